@@ -43,3 +43,5 @@ One counting for each name would only have renamed the loss: a program that foll
 It gets `writer_not_copied` with `copied_seq`, and 0.3.0 refused such a retry too. The refusal lasts after the writer has gone on, since a new write `copied_seq + 1` can overtake as well.
 The cost: a writer whose unanswered write was copied must read `copied_seq`. Backups do not carry that boundary, so after a restore the refusal is `number_too_old`.
 Origins that all go back to disks from before a start at 1 can still take a new write `copied_seq + 1` for the next, and so not tell of the lost ones before it.
+
+**Closed later: a first write that is sent again, and a primary that returns.** Both doubled writes. [The record of that attempt](faults-found/in-and-out.md) has the options.

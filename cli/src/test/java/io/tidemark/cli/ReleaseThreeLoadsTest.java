@@ -95,7 +95,8 @@ class ReleaseThreeLoadsTest {
       assertThat(restored.run("write", file, "--name", "monday").out()).contains("already");
       assertThat(restored.head()).isZero();
 
-      assertThat(restored.run("write", file("finished", 3), "--name", "a", "--again").code()).isZero();
+      assertThat(restored.run("write", file("finished", 3), "--name", "a", "--again").code())
+          .isZero();
       assertThat(restored.head()).isEqualTo(3);
     }
   }

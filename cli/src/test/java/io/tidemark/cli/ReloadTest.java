@@ -420,8 +420,8 @@ class ReloadTest {
         erase.formatted("erase", "absent"),
         erase.formatted("unerase", "lifted"),
         add.formatted("returning"));
-    link.before("/v1/export", () -> write(primary, 2, add.formatted("returning")));
-    beforeRewrite(() -> write(primary, 3, add.formatted("returning")));
+    link.before("/v1/export", () -> writeAs("returned", primary, 1, add.formatted("returning")));
+    beforeRewrite(() -> writeAs("returned", primary, 2, add.formatted("returning")));
     Object[] back = {"follow", "--from", link.url(), "--send-erasures-back"};
     assertThat(ok(standby.run(back)).out()).contains("4 keys");
     assertThat(ok(standby.run(back)).out()).contains("0 keys");
@@ -496,9 +496,13 @@ class ReloadTest {
   }
 
   private static void write(OneOrigin origin, int seq, String... changes) {
+    writeAs("clerk", origin, seq, changes);
+  }
+
+  private static void writeAs(String writer, OneOrigin origin, int seq, String... changes) {
     origin.write(
-        "{\"writer\": \"clerk\", \"seq\": %d, \"changes\": [%s]}"
-            .formatted(seq, String.join(",", changes)));
+        "{\"writer\": \"%s\", \"seq\": %d, \"changes\": [%s]}"
+            .formatted(writer, seq, String.join(",", changes)));
   }
 
   private static byte[] longSilent(byte[] sources) {

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a takeover, a named writer learns which of its writes the table holds. */
 class WriterTakeoverTest {
@@ -106,8 +109,89 @@ class WriterTakeoverTest {
     assertThat(add(standby, "w", 1, 1)).isEqualTo("writer_not_copied 3");
     assertThat(add(standby, "w", 1, 10)).isEqualTo("ok");
     write(standby, "w", 2, 2);
-    write(standby, "long", 1, 2);
-    assertThat(standby.rows()).containsExactly(total(6 + 65 * 33 + 10 + 2 + 3));
+    assertThat(add(standby, "long", 1, 1)).isEqualTo("writer_not_copied 65");
+    assertThat(add(standby, "long", 1, 20)).isEqualTo("ok");
+    write(standby, "long", 2, 2);
+    assertThat(standby.rows()).containsExactly(total(6 + 65 * 33 + 10 + 2 + 20 + 2));
+  }
+
+  @Test
+  void aFirstWriteIsKnownAtEveryHeirHoweverManyFollowedIt() throws IOException {
+    copy(primary, standby);
+    write(primary, "w", 1, 70);
+    primary.close();
+    primary = new OneOrigin(dir);
+    write(primary, "w", 71, 71);
+    copy(primary, standby);
+    ok(standby.run("backup", "--to", dir.resolve("backup")));
+    try (var third = new OneOrigin(dir.resolve("third"));
+        var restored = new OneOrigin(dir.resolve("restored"))) {
+      copy(standby, third);
+      ok(restored.run("restore", "--from", dir.resolve("backup")));
+      for (OneOrigin heir : List.of(standby, third, restored)) {
+        takeOver(heir);
+        assertThat(add(heir, "w", 1, 1)).isEqualTo("writer_not_copied 71");
+        assertThat(add(heir, "w", 1, 10)).isEqualTo("ok");
+        assertThat(heir.rows()).containsExactly(total(71 * 36 + 10));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void whatAWriterSentAgainIsNotCopiedWhenThePrimaryReturns(int copied) {
+    write(primary, "w", 1, copied);
+    copy(primary, standby);
+    write(primary, "w", copied + 1, 3);
+    takeOver(standby);
+    write(standby, "w", copied + 1, 3);
+
+    Outcome again = standby.run("follow", "--from", primary.url(), "--until-end");
+    assertThat(again.code()).isOne();
+    assertThat(again.err()).contains("'w'", "--allow-doubled-lines");
+    write(standby, "w", 4, 4);
+    assertThat(standby.rows()).containsExactly(total(10));
+  }
+
+  @Test
+  void norIsALoadThatWasRunAgainUnlessDoublesAreAllowed() throws IOException {
+    Path file =
+        Files.writeString(
+            dir.resolve("load"), "{\"op\":\"increment\",\"key\":\"u\",\"name\":\"n\",\"by\":10}");
+    copy(primary, standby);
+    ok(primary.run("write", file, "--name", "monday"));
+    takeOver(standby);
+    ok(standby.run("write", file, "--name", "monday"));
+
+    assertThat(standby.run("follow", "--from", primary.url(), "--until-end").code()).isOne();
+    assertThat(standby.rows()).containsExactly(total(10));
+
+    write(primary, "w", 1, 1);
+    write(standby, "w", 1, 1);
+    ok(standby.run("follow", "--from", primary.url(), "--until-end", "--allow-doubled-lines"));
+    write(primary, "other", 1, 1);
+    copy(primary, standby);
+    assertThat(standby.rows()).containsExactly(total(23));
+  }
+
+  @Test
+  void writersAndLoadsThatHadBeenCopiedWholeDoNotStopALaterCopy() throws IOException {
+    Path file =
+        Files.writeString(
+            dir.resolve("load"), "{\"op\":\"increment\",\"key\":\"u\",\"name\":\"n\",\"by\":100}");
+    write(primary, "going-on", 1, 2);
+    write(primary, "starting-again", 1, 2);
+    ok(primary.run("write", file, "--name", "monday"));
+    copy(primary, standby);
+    ok(primary.run("write", file, "--name", "tuesday"));
+    takeOver(standby);
+    write(standby, "going-on", 3, 3);
+    assertThat(add(standby, "starting-again", 1, 10)).isEqualTo("ok");
+    ok(standby.run("write", file, "--name", "monday", "--again"));
+    ok(standby.run("write", file, "--name", "wednesday"));
+
+    copy(primary, standby);
+    assertThat(standby.rows()).containsExactly(total(6 + 13 + 400));
   }
 
   @Test

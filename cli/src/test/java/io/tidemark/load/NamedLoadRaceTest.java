@@ -58,7 +58,8 @@ class NamedLoadRaceTest {
           before.accept(BookmarkedWrite.fromBytes(call.bytes()));
           return CompletableFuture.completedFuture(origin.http().call(call));
         };
-    return new Bookmarks(name, each -> new BookmarkClient(carrier, Duration.ofMinutes(1), each), List::of);
+    return new Bookmarks(
+        name, each -> new BookmarkClient(carrier, Duration.ofMinutes(1), each), List::of);
   }
 
   /** Returns false if it asks. */

@@ -166,20 +166,27 @@ public record Cursors(
    *     of one is known
    * @param copied whether its numbers are those of a followed log, as it has not written to this
    *     one
+   * @param first the fingerprint of its write 1; 0 if that is unknown
    */
-  public record Writer(String name, long seq, byte[] fingerprints, Boolean copied) {
+  public record Writer(String name, long seq, byte[] fingerprints, Boolean copied, Long first) {
     public Writer {
-      copied = Objects.requireNonNullElse(copied, false); // Backups before 0.4.0 lack it.
+      // Backups before 0.4.0 lack both.
+      copied = Objects.requireNonNullElse(copied, false);
+      first = Objects.requireNonNullElse(first, 0L);
+    }
+
+    public Writer withFirst(long first) {
+      return new Writer(name, seq, fingerprints, copied, first);
     }
 
     public Writer withCopied(boolean copied) {
-      return new Writer(name, seq, fingerprints, copied);
+      return new Writer(name, seq, fingerprints, copied, first);
     }
 
     public static Writer of(String name, long seq, long... fingerprints) {
       var bytes = ByteBuffer.allocate(Long.BYTES * fingerprints.length);
       bytes.asLongBuffer().put(fingerprints);
-      return new Writer(name, seq, bytes.array(), false);
+      return new Writer(name, seq, bytes.array(), false, 0L);
     }
 
     /** The fingerprints as numbers. */
@@ -195,6 +202,7 @@ public record Cursors(
           && name.equals(that.name)
           && seq == that.seq
           && copied.equals(that.copied)
+          && first.equals(that.first)
           && Arrays.equals(fingerprints, that.fingerprints);
     }
 
@@ -204,11 +212,11 @@ public record Cursors(
     }
 
     public void write(FieldWriter out) {
-      out.string(1, name).uint(2, seq).bytes(3, fingerprints).bool(4, copied);
+      out.string(1, name).uint(2, seq).bytes(3, fingerprints).bool(4, copied).fixed(5, first);
     }
 
     public static Writer read(FieldReader in) {
-      return new Writer(in.string(1), in.uint(2), in.bytes(3), in.bool(4));
+      return new Writer(in.string(1), in.uint(2), in.bytes(3), in.bool(4), in.fixed(5));
     }
   }
 

@@ -51,7 +51,7 @@ public final class PositionalCursors {
     return new Cursors(
         in.varint(),
         in.list(each -> decodeSource(each, plain)),
-        in.list(each -> new Writer(each.string(), each.varint(), each.bytes(), false)),
+        in.list(each -> new Writer(each.string(), each.varint(), each.bytes(), false, 0L)),
         in.list(Bookmark::decode),
         in.optional(Decoder::varint),
         plain ? null : in.optional(Decoder::bool),

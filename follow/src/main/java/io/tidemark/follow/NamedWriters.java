@@ -82,6 +82,9 @@ final class NamedWriters {
     }
     long[] kept = Arrays.copyOfRange(all, Math.max(0, all.length - Copy.FINGERPRINTS), all.length);
     moved.put(
-        next.name(), Cursors.Writer.of(next.name(), next.seq(), kept).withCopied(next.copied()));
+        next.name(),
+        Cursors.Writer.of(next.name(), next.seq(), kept)
+            .withCopied(next.copied())
+            .withFirst(next.first()));
   }
 }

@@ -41,7 +41,8 @@ public final class UnnamedLoad {
         }
         return sender;
       } catch (BookmarkClient.Moved moved) {
-        // A twin ends it with a higher number. An old copy of the origins shows an earlier run's end.
+        // A twin ends it with a higher number. An old copy of the origins shows an earlier run's
+        // end.
         if (Bookmark.FINISHED.equals(moved.now.note()) && !bookmark.isBelowItsHighest()) {
           return sender;
         }

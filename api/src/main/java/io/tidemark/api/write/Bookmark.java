@@ -41,6 +41,13 @@ public record Bookmark(
    */
   public static final String UNSURE = "?";
 
+  /**
+   * Whether it is a named load's that no --again has repeated: its note has format 1 and attempt 1.
+   */
+  public static boolean isOfFirstLoad(String name, String note) {
+    return name.startsWith(OF_LOAD) && note.startsWith("1 1 ");
+  }
+
   public static boolean isLoaded(String name, String note) {
     return name.startsWith(OF_LOAD) && note.endsWith(LOADED);
   }

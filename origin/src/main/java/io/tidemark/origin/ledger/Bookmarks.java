@@ -169,13 +169,21 @@ final class Bookmarks {
     return Stream.concat(cursors().stream(), finished.keySet().stream().map(this::cursor)).toList();
   }
 
-  /** Refuses a copy that moves a file which has gone on here too, as it repeats those lines. */
+  /** Refuses a copy that moves a file or load which has gone on here too, as it repeats lines. */
   @Nullable Outcome settle(IdempotencyKey.Copied claim) {
     for (Cursors.Bookmark cursor : claim.bookmarks()) {
       if (!claim.allowsDoubles() && Copy.isOfFile(cursor) && hasForked(cursor)) {
         return new Outcome.Refused(
             Outcome.Reason.FOLLOWED_TWICE,
             "`write --follow` has gone on with one file (bookmark %s) both here and in the followed cluster, so its lines would count twice, and nothing more was copied. This cluster's table shares lines with that log: do not publish it there. To go on, and mend those rows yourself, add --allow-doubled-lines"
+                .formatted(cursor.name()));
+      } else if (!claim.allowsDoubles()
+          && claim.hasChanges()
+          && Bookmark.isOfFirstLoad(cursor.name(), cursor.note())
+          && hasForked(cursor)) {
+        return new Outcome.Refused(
+            Outcome.Reason.FOLLOWED_TWICE,
+            "`write` has run under one --name (bookmark %s) both here and in the followed cluster, so its lines would count twice, and nothing more was copied. To go on, and mend those rows yourself, add --allow-doubled-lines"
                 .formatted(cursor.name()));
       }
     }
@@ -195,8 +203,12 @@ final class Bookmarks {
     if (Copy.isOfFile(cursor)) {
       return copyPlace(cursor);
     }
-    // Both clusters may run the same input, each on purpose. A run here keeps its own bookmark.
+    // A run here keeps its own bookmark.
     Kept kept = unfinished.getOrDefault(cursor.name(), finished.get(cursor.name()));
+    if (Bookmark.isOfFirstLoad(cursor.name(), cursor.note())) {
+      unfinished.computeIfPresent(
+          cursor.name(), (_, own) -> new Kept(own.last, own.receipt, Follows.of(cursor.note())));
+    }
     return kept == null || (kept.last.fingerprint() == SEEDED && cursor.seq() > kept.last.seq())
         ? seed(cursor)
         : Optional.empty();

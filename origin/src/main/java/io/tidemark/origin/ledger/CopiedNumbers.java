@@ -1,6 +1,5 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.api.write.Copy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,7 @@ enum CopiedNumbers {
   /** The outcome that the claim alone settles, or null if it is the writer's next write. */
   @Nullable Outcome settle(IdempotencyKey.Numbered claim, WriterHistory copied) {
     if (claim.seq() == 1) {
-      return mayRetryFirst(claim, copied)
+      return copied.first() == 0 || copied.first() == claim.fingerprint()
           ? refusal(
               copied.lastSeq(),
               "This may be a retry of the first, or a new write. Send what came after them "
@@ -45,14 +44,6 @@ enum CopiedNumbers {
         copiedSeq,
         "If this is a retry of one of them, it is saved: do not send it again. If it is a new write, it is not saved: send it under a new name, or with this writer's next number, "
             + (history.lastSeq() + 1));
-  }
-
-  private boolean mayRetryFirst(IdempotencyKey.Numbered claim, WriterHistory copied) {
-    long[] known = copied.latest(Copy.FINGERPRINTS);
-    if (known.length > 0 && known.length == copied.lastSeq()) {
-      return known[0] == claim.fingerprint();
-    }
-    return this == FIRST_HAND && copied.lastSeq() <= Copy.FINGERPRINTS;
   }
 
   private static Outcome refusal(long copiedSeq, String advice) {

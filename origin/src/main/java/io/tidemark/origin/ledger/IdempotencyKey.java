@@ -87,6 +87,10 @@ public sealed interface IdempotencyKey {
       List<String> retired,
       List<Cursors.Writer> writers)
       implements IdempotencyKey {
+    boolean hasChanges() {
+      return own.through() > own.after();
+    }
+
     public Copied(
         Offsets own,
         List<Copy.Reach> sources,

@@ -245,8 +245,10 @@ public final class Ledger {
       case IdempotencyKey.Offsets offsets -> sources.settle(offsets);
       case IdempotencyKey.Marked marked -> bookmarks.settle(marked, index);
       case IdempotencyKey.Copied copied -> {
-        Outcome settled = new Copies(sources).settle(copied);
-        yield settled != null ? settled : bookmarks.settle(copied);
+        var copies = new Copies(sources);
+        Outcome settled = copies.settle(copied);
+        settled = settled != null ? settled : bookmarks.settle(copied);
+        yield settled != null ? settled : writers.settleCopy(copied, copies.lackWriters());
       }
       case IdempotencyKey.Resolve resolve -> sources.settle(resolve);
     };

@@ -35,6 +35,7 @@ final class WriterHistory {
   private final WriteRing ring;
   private long lastSeq;
   private long usedAtMillis;
+  private long first;
 
   WriterHistory(int kept, long nowMillis) {
     this.kept = kept;
@@ -64,11 +65,11 @@ final class WriterHistory {
   /** The fingerprints of the latest writes that were saved whole, oldest first. */
   long[] latest(int most) {
     long after = Math.max(lastSeq - Math.min(most, kept), faults.isEmpty() ? 0 : faults.lastKey());
-    long first = lastSeq + 1;
-    while (first - 1 > after && ring.positions(first - 1) != UNKNOWN) {
-      first--;
+    long oldest = lastSeq + 1;
+    while (oldest - 1 > after && ring.positions(oldest - 1) != UNKNOWN) {
+      oldest--;
     }
-    return LongStream.rangeClosed(first, lastSeq).map(ring::fingerprint).toArray();
+    return LongStream.rangeClosed(oldest, lastSeq).map(ring::fingerprint).toArray();
   }
 
   /** The outcome that the number alone settles, or null if it is the next one. */
@@ -136,6 +137,17 @@ final class WriterHistory {
     }
   }
 
+  /**
+   * The fingerprint of write 1, which outlasts the ring; 0 if that was made before release 0.4.0.
+   */
+  long first() {
+    return first;
+  }
+
+  void first(long fingerprint) {
+    first = fingerprint;
+  }
+
   long lastSeq() {
     return lastSeq;
   }
@@ -146,7 +158,7 @@ final class WriterHistory {
 
   /** All but its ring. */
   void write(FieldWriter out) {
-    out.uint(1, usedAtMillis).uint(2, lastSeq);
+    out.uint(1, usedAtMillis).uint(2, lastSeq).fixed(4, first);
     faults.forEach((seq, bytes) -> out.message(3, to -> to.uint(1, seq).bytes(2, bytes)));
   }
 
@@ -156,6 +168,7 @@ final class WriterHistory {
 
   static WriterHistory read(FieldReader in, Decoder rings, int kept) {
     var history = open(kept, in.uint(1), in.uint(2), rings);
+    history.first = in.fixed(4);
     in.forEach(
         3, each -> history.keepFaults(each.uint(1), each.view(2).list(Receipt.Fault::decode)));
     return history;

@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import static io.tidemark.origin.ledger.FeatureLevel.NUMBERED_FIELDS;
 import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 
 import io.tidemark.api.write.Receipt;
@@ -44,6 +45,9 @@ final class Writers {
 
   /** The last copied number of each named writer that has gone on from it here. */
   private final Map<String, Long> continuedAfter = new TreeMap<>();
+
+  /** Each named writer's number in the followed log, as the last copy gave it. */
+  private final Map<String, Long> lastThere = new TreeMap<>();
 
   /** The one that has been idle longest comes first. */
   private final LinkedHashMap<String, WriterHistory> generated = new LinkedHashMap<>();
@@ -144,7 +148,8 @@ final class Writers {
     if (copied.remove(claim.writer()) != null) {
       // Without the copied fingerprints, no backup or standby of this log acknowledges them either.
       long copiedSeq = claim.seq() - 1;
-      named.put(claim.writer(), WriterHistory.seeded(KEPT, copiedSeq, new long[0], nowMillis));
+      long first = Objects.requireNonNull(named.get(claim.writer())).first();
+      seed(Cursors.Writer.of(claim.writer(), copiedSeq).withFirst(first), nowMillis);
       if (copiedSeq > 0) {
         continuedAfter.put(claim.writer(), copiedSeq);
       }
@@ -154,6 +159,9 @@ final class Writers {
       generated.putLast(claim.writer(), history);
     } else {
       history = named.computeIfAbsent(claim.writer(), _ -> new WriterHistory(KEPT, nowMillis));
+      if (claim.seq() == 1 && level.has(NUMBERED_FIELDS)) {
+        history.first(claim.fingerprint());
+      }
     }
     faultBytes -= history.faultBytes();
     history.add(claim.fingerprint(), receipt, nowMillis);
@@ -188,21 +196,44 @@ final class Writers {
   Cursors.Writer cursor(String name, int fingerprints) {
     WriterHistory history = Objects.requireNonNull(named.get(name));
     return Cursors.Writer.of(name, history.lastSeq(), history.latest(fingerprints))
-        .withCopied(copied.containsKey(name));
+        .withCopied(copied.containsKey(name))
+        .withFirst(history.first());
   }
 
   /** Takes a named writer over from a former log, whatever the cap. */
   void seed(Cursors.Writer from, long nowMillis) {
-    WriterHistory former =
-        named.put(from.name(), WriterHistory.seeded(KEPT, from.seq(), from.latest(), nowMillis));
+    WriterHistory history = WriterHistory.seeded(KEPT, from.seq(), from.latest(), nowMillis);
+    history.first(from.first());
+    WriterHistory former = named.put(from.name(), history);
     faultBytes -= former == null ? 0 : former.faultBytes();
     if (from.copied()) {
       copied.put(from.name(), CopiedNumbers.SECOND_HAND);
     }
   }
 
+  /**
+   * Refuses a copy that brings writes of one who has also written here, and may have sent those
+   * again.
+   *
+   * @param uncounted whether earlier copies may have come without their writers' numbers
+   */
+  @Nullable Outcome settleCopy(IdempotencyKey.Copied claim, boolean uncounted) {
+    for (Cursors.Writer there : claim.writers()) {
+      String name = there.name();
+      boolean moves = there.seq() != lastThere.getOrDefault(name, uncounted ? there.seq() : 0);
+      if (moves && lastSeq(name) > 0 && claim.hasChanges() && !claim.allowsDoubles()) {
+        return new Outcome.Refused(
+            Reason.FOLLOWED_TWICE,
+            "the writer '%s' has written here, and has writes in the followed cluster that are not copied. Any that it has sent to both would count twice, so nothing more was copied. To go on, and mend those rows yourself, add --allow-doubled-lines"
+                .formatted(name));
+      }
+    }
+    return null;
+  }
+
   /** Takes a named writer's number from a followed log, unless it has written here. */
   void copy(Cursors.Writer there, long nowMillis) {
+    lastThere.put(there.name(), there.seq());
     WriterHistory history = named.get(there.name());
     CopiedNumbers before = copied.get(there.name());
     if (history != null && before == null) {
@@ -224,6 +255,7 @@ final class Writers {
         .message(4, expired::write);
     out.map(5, copied, (numbers, to) -> to.constant(2, numbers));
     out.map(6, continuedAfter, (seq, to) -> to.uint(2, seq));
+    out.map(7, lastThere, (seq, to) -> to.uint(2, seq));
   }
 
   /** Appends the rings, in the order in which {@link #write} lists their writers. */
@@ -241,6 +273,7 @@ final class Writers {
     writers.expired = in.message(4, ExpiredIds::read);
     writers.copied.putAll(in.map(5, each -> each.constant(2, CopiedNumbers.values())));
     writers.continuedAfter.putAll(in.map(6, each -> each.uint(2)));
+    writers.lastThere.putAll(in.map(7, each -> each.uint(2)));
     return writers;
   }
 

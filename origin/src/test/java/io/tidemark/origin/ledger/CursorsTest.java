@@ -215,7 +215,7 @@ class CursorsTest {
     assertThat(log.refusal(startRestore)).as("a late copy of the first step").isNull();
     assertThat(log.ledger.head()).isEqualTo(2);
     assertThat(log.ledger.cursors(1000).writers())
-        .containsExactly(Cursors.Writer.of("w", 1501, 1498, 1499, 1500, 1501));
+        .containsExactly(Cursors.Writer.of("w", 1501, 1498, 1499, 1500, 1501).withFirst(1));
     assertThat(log.ledger.sources().getFirst().offset()).isEqualTo(5);
   }
 

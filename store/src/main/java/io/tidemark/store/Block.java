@@ -148,9 +148,9 @@ final class Block {
     return body(block) + length(block);
   }
 
-  /** The step that made it. For an inline image that is unknown, and later than any. */
+  /** The step that made it. For an inline image that is unknown, and later than any step. */
   static long born(long block) {
-    return block < 0 ? Long.MAX_VALUE : word(block);
+    return block < 0 ? Long.MAX_VALUE - 1 : word(block);
   }
 
   /** The slot that an image replaced. It has no address if the index had none for the key. */

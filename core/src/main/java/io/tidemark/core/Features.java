@@ -12,7 +12,10 @@ public final class Features {
   /** The field in which a stored record or a batch names the features that its reader needs. */
   public static final int FIELD = 15;
 
-  private static final List<String> SUPPORTED = List.of();
+  /** Tables besides the default one, caps on rates, and entries that go in pieces. */
+  public static final String TABLES = "tables";
+
+  private static final List<String> SUPPORTED = List.of(TABLES);
 
   private static final Pattern NAME = Pattern.compile("[a-z0-9-]{1,40}");
 

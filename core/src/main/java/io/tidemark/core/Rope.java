@@ -72,6 +72,16 @@ public final class Rope {
       return this;
     }
 
+    /** Appends a rope, copying only a piece that a slice has cut. */
+    public Builder share(Rope rope) {
+      for (int at = rope.from; at < rope.to; at = rope.end(at)) {
+        int count = rope.end(at) - at;
+        byte[] piece = rope.pieces.get(at);
+        share(piece != null ? piece : rope.slice(at - rope.from, count).toBytes(), count);
+      }
+      return this;
+    }
+
     public int length() {
       return length + tail.length();
     }

@@ -138,7 +138,7 @@ final class LaterBuild {
     insert(
         "server",
         "origin/OriginNode",
-        "new AdminRoutes\\([^;]*;",
+        "new TableRoutes\\([^;]*;",
         """
         http.post("%s", io.tidemark.net.tls.Permission.ADMIN, _ -> {
           io.tidemark.server.routes.ControlAnswers.await(

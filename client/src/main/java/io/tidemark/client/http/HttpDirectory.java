@@ -1,10 +1,12 @@
 package io.tidemark.client.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
+import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.stream.Directory;
@@ -30,14 +32,28 @@ public final class HttpDirectory implements Directory {
   private static final Call LOOKUP =
       Call.get("/v1/catalog").patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
 
+  /** Followed by a log id, and answered with {@code true} or {@code false}. */
+  public static final String DROPPED_PATH = "/v1/dropped-logs/";
+
   private final List<String> origins;
   private final List<String> relays;
   private final @Nullable Credentials credentials;
+  private final TableName table;
   private volatile boolean warned;
 
   /** Throws {@link IllegalArgumentException} if a URL cannot be called. */
   public HttpDirectory(
       List<String> origins, List<String> relays, @Nullable Credentials credentials) {
+    this(origins, relays, credentials, TableName.DEFAULT);
+  }
+
+  /** The same for any table. */
+  public HttpDirectory(
+      List<String> origins,
+      List<String> relays,
+      @Nullable Credentials credentials,
+      TableName table) {
+    this.table = table;
     this.origins = Origins.parse(origins, credentials != null).stream().map(URI::toString).toList();
     this.relays = relayUrls(relays, credentials != null);
     this.credentials = credentials;
@@ -65,6 +81,14 @@ public final class HttpDirectory implements Directory {
         .exceptionallyCompose(failure -> askRelays(held, failure))
         .thenCompose(found ->
             found.logId().equals(held) ? completedFuture(found) : poll(origins, held).result());
+  }
+
+  /** Whether an operator dropped the table of this log. A cluster that never had it says no. */
+  public CompletableFuture<Boolean> isDropped(UUID logId) {
+    Call call =
+        Call.get(DROPPED_PATH + logId).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
+    return send(origins, call)
+        .thenApply(answer -> new String(answer, UTF_8).strip().equals("true"));
   }
 
   /** A relay may be left on a dead log, so its word never leads a node from the log it holds. */
@@ -100,15 +124,20 @@ public final class HttpDirectory implements Directory {
   }
 
   private CompletableFuture<Catalog> ask(List<String> anyOf) {
-    return CompletableFuture.supplyAsync(
-        () -> fetch(anyOf), Thread.ofPlatform().daemon().name("tidemark-directory")::start);
+    return send(anyOf, LOOKUP.query("table", table.isDefault() ? null : table))
+        .thenApply(Catalog::fromBytesOrTree);
   }
 
-  private Catalog fetch(List<String> anyOf) {
+  private CompletableFuture<byte[]> send(List<String> anyOf, Call call) {
+    return CompletableFuture.supplyAsync(
+        () -> fetch(anyOf, call), Thread.ofPlatform().daemon().name("tidemark-directory")::start);
+  }
+
+  private byte[] fetch(List<String> anyOf, Call call) {
     var order = new ArrayList<>(anyOf);
     Collections.shuffle(order); // Spreads a fleet that starts at once.
     try (var nodes = new Origins(order, credentials, Grant.PARENTS)) {
-      return Catalog.fromBytesOrTree(nodes.call(LOOKUP));
+      return nodes.call(call);
     }
   }
 }

@@ -96,12 +96,14 @@ public final class HttpServer implements AutoCloseable {
     return name.isDefault() ? port : port.tables.computeIfAbsent(name, _ -> new HttpServer(port));
   }
 
-  /** The same on a port that is running, where no caller may find half of the routes. */
-  public HttpServer table(TableName name, Consumer<HttpServer> addRoutes) {
-    HttpServer view = name.isDefault() ? port : new HttpServer(port);
-    addRoutes.accept(view);
-    port.tables.put(name, view);
-    return view;
+  /** A view that nothing reaches until {@link #serveAs}, so no caller finds half of its routes. */
+  public HttpServer newView() {
+    return new HttpServer(port);
+  }
+
+  /** Makes this view that of a named table. */
+  public void serveAs(TableName name) {
+    port.tables.put(name, this);
   }
 
   /** The routes that answer whichever table a request names. They check its grant themselves. */

@@ -93,11 +93,16 @@ public final class Request {
   /** The table that the query names, or else the default one. */
   public TableName table() {
     List<String> names = target.parameters().getOrDefault("table", List.of());
+    if (names.size() > 1) {
+      throw new ApiException(400, "bad_table", "a request can name only one table");
+    }
+    return names.isEmpty() ? TableName.DEFAULT : tableNamed(names.getFirst());
+  }
+
+  /** Throws a 400 for a bad name. */
+  public static TableName tableNamed(String name) {
     try {
-      if (names.size() > 1) {
-        throw new IllegalArgumentException("a request can name only one table");
-      }
-      return names.isEmpty() ? TableName.DEFAULT : new TableName(names.getFirst());
+      return new TableName(name);
     } catch (IllegalArgumentException e) {
       throw new ApiException(400, "bad_table", Failures.describe(e));
     }

@@ -6,7 +6,6 @@ import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Node;
 import io.tidemark.core.PeerClock;
@@ -110,10 +109,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   }
 
   /** Returns an outcome for each of the entry's proposals. */
-  synchronized List<Outcome> apply(Point point, byte[] entry) {
+  synchronized List<Outcome> apply(Point point, Supplier<Entry> entry) {
     List<Outcome> outcomes =
         change(() -> {
-          Entry decoded = Decoder.whole(entry, Entry::decode);
+          Entry decoded = entry.get();
           if (!decoded.proposals().stream().allMatch(Applier::onlyTellsTime)) {
             lastChange = point.index();
           }
@@ -268,6 +267,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   @Override
   public long head() {
     return summary.head;
+  }
+
+  boolean has(String feature) {
+    return control.features().contains(feature);
   }
 
   long wallMillis() {

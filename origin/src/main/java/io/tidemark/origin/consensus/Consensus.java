@@ -1,29 +1,27 @@
 package io.tidemark.origin.consensus;
 
 import io.tidemark.api.seed.CapturedState;
-import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
-import io.tidemark.origin.consensus.peers.PeerClocks;
-import io.tidemark.origin.consensus.peers.PeerLinks;
-import io.tidemark.origin.consensus.peers.PeerRequest;
-import io.tidemark.origin.consensus.peers.Router;
+import io.tidemark.origin.directory.RateLimits;
+import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.ReplicatedState;
 import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.origin.ledger.Source;
+import io.tidemark.origin.writes.EntryBatcher;
 import io.tidemark.origin.writes.LeaderClock;
+import io.tidemark.origin.writes.RateCaps;
 import io.tidemark.origin.writes.TableChecks;
 import io.tidemark.origin.writes.WriterQueues;
 import io.tidemark.stream.OriginFeed;
@@ -33,7 +31,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -42,43 +39,35 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One origin's share in the log: it takes writes and commands, and gives the feed every committed
- * batch, its own ticks and the agreed digests. Safe on any thread.
+ * One origin's share in one table's log: it takes writes and commands, and gives the feed every
+ * committed batch, its own ticks and the agreed digests. Safe on any thread.
  */
 public final class Consensus {
-  private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
-  private static final Duration TICK = Duration.ofMillis(100);
-  private static final Duration TICK_DEADLINE = Duration.ofSeconds(1);
-  private static final Duration COMMAND_DEADLINE = Duration.ofSeconds(5);
-
+  private final RaftGroup group;
+  private final long number;
   private final ConsensusOptions options;
   private final Env env;
   private final TableChecks tables;
   private final OriginFeed feed;
   private final ReplicatedState control;
-  private final long clockId;
   private final CatchUp catchUp;
   private final Applier applier;
-  private final PeerLinks links;
-  private final PeerClocks wallClocks;
   private final Replication replication;
+  private final TableSlot.Opened opened;
+  private final EntryBatcher proposer;
   private final DiskRoom room;
   private final WriterQueues queues;
+  private final RateCaps caps;
   private final Succession succession;
-  private final HealthGate healthGate;
-  private final Router router;
+  private final Forwarder forwarder;
   private final Proofs proofs;
   private final Membership membership;
   private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
   private volatile Predicate<String> isReady = _ -> false;
-
-  private volatile boolean closed;
+  private volatile Consumer<Duration> linkListener = _ -> {};
   private List<?> announced = List.of();
-  private @Nullable String knownLeader;
 
   /**
    * The threads that a member runs on, all as urgent as the stream's. They may be one and the same.
@@ -89,7 +78,10 @@ public final class Consensus {
    */
   public record Loops(Env raft, Env checks, Loop heavy) {}
 
-  /** Does nothing yet. {@code journal} is a folder of its own, on the same volume as the log. */
+  /**
+   * For the default table, with a new group. Does nothing yet. {@code journal} is a folder of its
+   * own, on the same volume as the log.
+   */
   public Consensus(
       ConsensusOptions options,
       Loops loops,
@@ -98,30 +90,38 @@ public final class Consensus {
       OriginFeed feed,
       ReplicatedState control,
       TableChecks tables) {
-    this.options = options;
-    this.env = loops.raft;
+    this(
+        new RaftGroup(options, loops.raft, journal, highWater),
+        TableDefinition.DEFAULT,
+        loops,
+        feed,
+        control,
+        tables);
+  }
+
+  /** For the table of this number. Does nothing yet. */
+  public Consensus(
+      RaftGroup group,
+      long number,
+      Loops loops,
+      OriginFeed feed,
+      ReplicatedState control,
+      TableChecks tables) {
+    this.group = group;
+    this.number = number;
     this.tables = tables;
     this.feed = feed;
     this.control = control;
-    clockId = env.random().nextLong();
-    catchUp = new CatchUp(feed, () -> membership().others());
-    var clocks = new MemberClocks(env.clock(), clockId);
+    options = group.options;
+    env = group.env;
+    replication = group.replication;
+    room = group.room;
+    membership = group.membership;
+    catchUp = new CatchUp(feed, membership::others);
     var lane = new ApplyLane(env.loop(), loops.heavy);
-    applier = new Applier(this::members, control, feed, catchUp, clockId, clocks, lane);
-    links = new PeerLinks(env, peer -> membership().addressOf(peer));
-    wallClocks = new PeerClocks(env.clock(), links, () -> membership().otherVoters());
-    replication =
-        new Replication(
-            env,
-            lane,
-            journal,
-            options,
-            applier,
-            feed.through(),
-            highWater,
-            new LeaderClock(env.clock(), () -> members().voters().size(), wallClocks::readings),
-            this::review);
-    room = new DiskRoom(env, journal, options.reserveBytes());
+    applier = new Applier(this::members, control, feed, catchUp, group.clockId, group.clocks, lane);
+    proposer = replication.newProposer(number);
+    opened = new TableSlot.Opened(lane, applier, proposer, feed.through());
     queues =
         new WriterQueues(
             env.clock(),
@@ -129,26 +129,31 @@ public final class Consensus {
             loops.checks.workers(),
             tables,
             applier,
-            replication::propose);
+            proposer::submit);
+    caps = new RateCaps(env.clock());
     succession =
         new Succession(
             options.self().name(), name -> isReady.test(name), applier::hasTable, applier::hasRoom);
-    healthGate = new HealthGate(options.self().name(), () -> members().names().size());
-    membership =
-        new Membership(
-            env.loop(),
-            options.self().name(),
-            replication.raft(),
-            links,
-            name -> isReady.test(name),
-            feed,
-            applier::member);
-    router =
-        new Router(
-            env, options.self().name(), links, this::leaderName, replication::applied, this::lead);
+    forwarder = group.forwarderOf(number, this::lead);
     proofs =
         new Proofs(
-            applier, clocks, env.clock(), clockId, proof -> router.submit(proof, TICK_DEADLINE));
+            applier,
+            group.clocks,
+            env.clock(),
+            group.clockId,
+            proof -> submit(proof, RaftGroup.TICK_DEADLINE));
+  }
+
+  public RaftGroup group() {
+    return group;
+  }
+
+  Applier applier() {
+    return applier;
+  }
+
+  Forwarder forwarder() {
+    return forwarder;
   }
 
   /** The newest that this member has heard of. */
@@ -162,26 +167,14 @@ public final class Consensus {
 
   /** Takes a proposal as the leader. */
   private CompletableFuture<Outcome> lead(Proposal proposal) {
-    return proposal instanceof Proposal.Save save && isLeader()
-        ? queues.submit(save)
-        : replication.propose(proposal);
-  }
-
-  /** Followers know of a new leader a moment before it can take their proposals, so those wait. */
-  private CompletableFuture<Outcome> forwarded(Proposal proposal, EntryId sendersLast) {
-    if (!replication.raft().holds(sendersLast)) {
-      // A sender of another history would take the answer as proof that its own state is current.
-      return CompletableFuture.completedFuture(Router.NO_LEADER);
+    if (!(proposal instanceof Proposal.Save save) || !isLeader()) {
+      return proposer.submit(proposal);
     }
-    return options.self().name().equals(replication.status().leader()) && !router.isDirect()
-        ? router.submit(proposal, COMMAND_DEADLINE)
-        : lead(proposal);
-  }
-
-  /** This member counts only once it can take proposals. */
-  private @Nullable String leaderName() {
-    String name = replication.status().leader();
-    return options.self().name().equals(name) && !isLeader() ? null : name;
+    RateLimits limits = replication.directory().limitsOf(number);
+    // A retry of a saved write adds nothing. The ledger is not asked while that would block.
+    return limits.equals(RateLimits.NONE) || (!applier.isBusy() && applier.isSpent(save.claim()))
+        ? queues.submit(save)
+        : caps.submit(save, limits, queues::submit);
   }
 
   /**
@@ -191,57 +184,28 @@ public final class Consensus {
    */
   public void start(Predicate<String> ready) {
     isReady = ready;
-    options
-        .startWithout()
-        .forEach(name ->
-            LOG.warn(
-                "Starting without {}: saved writes that only it still holds will be lost", name));
-    env.loop()
-        .execute(() -> {
-          Applier.rehearse();
-          links.listen(this::answer);
-          replication.raft().start();
-          tick();
-        });
+    if (number == TableDefinition.DEFAULT) {
+      group.add(number, this, opened);
+      group.start(ready);
+    } else {
+      env.loop().execute(() -> group.add(number, this, opened));
+    }
   }
 
-  private CompletableFuture<Consumer<FieldWriter>> answer(PeerRequest request) {
-    return switch (request) {
-      case PeerRequest.AskTime _ ->
-          CompletableFuture.completedFuture(out -> out.uint(1, env.clock().wallMillis()));
-      case PeerRequest.Change change -> {
-        boolean begun = membership.begin(change.next());
-        yield CompletableFuture.completedFuture(out -> out.bool(1, begun));
-      }
-      case PeerRequest.Forward forward ->
-          forwarded(forward.proposal(), forward.applied()).thenApply(outcome -> outcome::write);
-    };
+  void peers(List<Node> others) {
+    feed.peers(others);
   }
 
-  private void tick() {
-    if (closed) {
-      return;
-    }
-    env.loop().schedule(TICK, this::tick);
-    links.dropSilent();
-    room.look();
-    review();
-    if (replication.status().started() && !failed().isDone()) {
-      yieldIfUnfit();
-      router.submit(beat(), TICK_DEADLINE);
-      proofs.restate();
-      replication.raiseMark();
-      wallClocks.askIfDue();
-      long lastTick = applier.lastTickNanos(options.self().name());
-      catchUp.holdBack(healthGate.review(sick(), lastTick, env.clock().nanos()));
-    }
+  /** See {@link CatchUp#holdBack}. */
+  void holdBack(@Nullable String reason) {
+    catchUp.holdBack(reason);
   }
 
   private @Nullable String sickness() {
     return sick().get(options.self().name());
   }
 
-  private void yieldIfUnfit() {
+  void yieldIfUnfit() {
     Predicate<String> heirs =
         succession.heirs(isLeader(), caughtUp(), queues.lacksTable(), room.isLow());
     if (heirs != null) {
@@ -249,24 +213,15 @@ public final class Consensus {
     }
   }
 
-  private Proposal beat() {
+  /** Its tables' digests at the recent marks. */
+  List<StateDigest> digests() {
     var digests = new ArrayList<StateDigest>();
     applier.marks().forEach(mark -> digests.addAll(tables.digestsAt(mark)));
-    return new Proposal.Beat(options.self(), clockId, env.clock().nanos(), room.isLow(), digests);
+    return digests;
   }
 
-  private void review() {
-    String leader = replication.status().leader();
-    if (!closed && !Objects.equals(leader, knownLeader)) {
-      LOG.info(
-          "Leader {} -> {} at position {}",
-          Objects.requireNonNullElse(knownLeader, "none"),
-          Objects.requireNonNullElse(leader, "none"),
-          head());
-      knownLeader = leader;
-    }
-    membership.review();
-    router.review();
+  void review() {
+    forwarder.review();
     List<?> now = List.of(Optional.ofNullable(leader()), isLeader(), term(), membership.urls());
     if (!now.equals(announced)) {
       announced = now;
@@ -284,7 +239,11 @@ public final class Consensus {
 
   /** See {@link io.tidemark.consensus.RaftDriver#onLinkDelay}. */
   public void onLinkDelay(Consumer<Duration> listener) {
-    replication.raft().onLinkDelay(listener);
+    linkListener = listener;
+  }
+
+  void linkDelay(Duration delay) {
+    linkListener.accept(delay);
   }
 
   /** Raft's term, which rises with each election. */
@@ -302,7 +261,7 @@ public final class Consensus {
 
   /** Completes once this member has applied all that was saved before the call. */
   public CompletableFuture<?> current() {
-    return commit(beat());
+    return commit(group.beat(digests()));
   }
 
   private CompletableFuture<byte[]> commit(Proposal proposal) {
@@ -312,7 +271,7 @@ public final class Consensus {
           new IOException("this origin is out of service: " + Status.HUNG_DISK));
     }
     CompletableFuture<byte[]> answer =
-        submit(proposal, COMMAND_DEADLINE)
+        submit(proposal, RaftGroup.COMMAND_DEADLINE)
             .thenCompose(outcome -> {
               if (outcome instanceof Outcome.Answered answered) {
                 return applier
@@ -324,14 +283,14 @@ public final class Consensus {
     Loop.Timer limit =
         env.loop()
             .schedule(
-                COMMAND_DEADLINE.multipliedBy(2),
+                RaftGroup.COMMAND_DEADLINE.multipliedBy(2),
                 () -> answer.completeExceptionally(new TimeoutException()));
     answer.whenCompleteAsync((_, _) -> limit.cancel(), env.loop());
     return answer;
   }
 
   public CompletableFuture<Outcome> submit(Proposal proposal, Duration deadline) {
-    return router.submit(proposal, deadline);
+    return forwarder.submit(proposal, deadline);
   }
 
   /** Fails if this member cannot go on, and its process should exit. Never completes otherwise. */
@@ -341,7 +300,7 @@ public final class Consensus {
 
   /** A deposed leader may believe so for a moment longer: nothing safe may rest on this. */
   public boolean isLeader() {
-    return replication.isLeader();
+    return replication.leads(number);
   }
 
   public @Nullable Node leader() {
@@ -493,22 +452,25 @@ public final class Consensus {
     return replication.raft().handOver(heirs);
   }
 
-  /** Hands over, to a ready member if it can, and stops. The loops must run until it completes. */
+  /**
+   * For the default table it stops the whole group, handing over to a ready member if it can. The
+   * loops must run until it completes.
+   */
   public CompletableFuture<Void> close() {
-    closed = true;
-    return handOver(isReady)
-        .thenCompose(done -> done ? CompletableFuture.completedFuture(true) : handOver(_ -> true))
-        .thenCompose(_ -> stop());
+    if (number == TableDefinition.DEFAULT) {
+      return group.close();
+    }
+    return CompletableFuture.runAsync(
+        () -> {
+          group.remove(number);
+          forwarder.close();
+          proposer.onDeposed();
+        },
+        env.loop());
   }
 
   /** Stops as if the process had died. */
   CompletableFuture<Void> stop() {
-    closed = true;
-    env.loop()
-        .execute(() -> {
-          router.close();
-          links.close();
-        });
-    return replication.raft().close();
+    return group.stop();
   }
 }

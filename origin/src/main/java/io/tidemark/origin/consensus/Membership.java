@@ -9,11 +9,11 @@ import io.tidemark.core.Role;
 import io.tidemark.core.io.Loop;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.PeerRequest;
-import io.tidemark.stream.OriginFeed;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -29,7 +29,7 @@ public final class Membership {
   private final RaftDriver raft;
   private final PeerLinks links;
   private final Predicate<String> isReady;
-  private final OriginFeed feed;
+  private final Consumer<List<Node>> onOthers;
   private final Function<String, @Nullable Node> described;
   private volatile List<Node> others = List.of();
   private volatile OriginUrls urls = OriginUrls.NONE;
@@ -41,14 +41,14 @@ public final class Membership {
       RaftDriver raft,
       PeerLinks links,
       Predicate<String> isReady,
-      OriginFeed feed,
+      Consumer<List<Node>> onOthers,
       Function<String, @Nullable Node> described) {
     this.loop = loop;
     this.self = self;
     this.raft = raft;
     this.links = links;
     this.isReady = isReady;
-    this.feed = feed;
+    this.onOthers = onOthers;
     this.described = described;
   }
 
@@ -63,7 +63,7 @@ public final class Membership {
             .toList();
     if (members.version() > 0) {
       if (!now.equals(others)) {
-        feed.peers(now);
+        onOthers.accept(now);
       }
       List<String> known =
           members.voters().stream()

@@ -4,64 +4,114 @@ import io.tidemark.consensus.Machine;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Features;
 import io.tidemark.core.Rope;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.origin.directory.ClusterSnapshot;
+import io.tidemark.origin.directory.EntryPiece;
+import io.tidemark.origin.directory.Reassembly;
+import io.tidemark.origin.directory.TableCommand;
+import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.directory.TableDirectory;
+import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.writes.EntryBatcher;
 import io.tidemark.origin.writes.LeaderClock;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins the proposer to Raft, and Raft to the applier. For Raft's loop, unless a method says so.
+ * Joins each table's proposer to Raft, and gives each committed entry to its table. For Raft's
+ * loop, unless a method says so.
  */
-final class Replication implements Machine, EntryBatcher.Log {
-  /** What applying an entry costs beyond its bytes. */
-  private static final int ENTRY_BYTES = 512;
-
-  private final ApplyLane lane;
-  private final Applier applier;
-  private long savedThrough;
+final class Replication implements Machine {
+  private final Env env;
+  private final ConsensusOptions options;
   private final HighWater highWater;
-
-  /** Whoever starts without a peer has agreed to lose what only that peer held. */
-  private final boolean acceptsLoss;
-
-  private final Runnable onChange;
+  private final LeaderClock clock;
+  private final Listener listener;
   private final RaftDriver raft;
-  private final EntryBatcher proposer;
   private final String self;
+  private final FlightWindow window;
+  private final TableSlot defaultSlot = new TableSlot(null);
+  private final NavigableMap<Long, TableSlot> slots = new ConcurrentSkipListMap<>();
+  private final EntryBatcher directoryProposer;
+  private @Nullable Applier defaultApplier;
+  private Reassembly reassembly = new Reassembly();
+  private volatile TableDirectory directory = TableDirectory.EMPTY;
   private EntryId applied = EntryId.NONE;
   private volatile Status status;
+  private boolean discarded;
 
-  /** The last term that this member led with all earlier entries through the lane. */
-  private volatile long levelTerm = -1;
+  /** The last entry that changed the directory or a named table. */
+  private long lastChange = -1;
 
-  /** {@code savedThrough} is where this member's log ended when it started. */
+  /** What the rest of the origin does about the log. */
+  interface Listener {
+    /** The status has changed. */
+    void onChange();
+
+    /** This member leads, and has applied all of this table that came before. */
+    void onLevel(long table);
+
+    void onDirectory(TableDirectory directory);
+
+    /** Durably deletes the logs of the named tables, none of which is open. */
+    CompletableFuture<?> discardNamedLogs();
+  }
+
   Replication(
       Env env,
-      ApplyLane lane,
       Disk journal,
       ConsensusOptions options,
-      Applier applier,
-      long savedThrough,
       HighWater highWater,
       LeaderClock clock,
-      Runnable onChange) {
-    this.lane = lane;
-    this.applier = applier;
-    this.savedThrough = savedThrough;
+      Listener listener) {
+    this.env = env;
+    this.options = options;
     this.highWater = highWater;
-
-    acceptsLoss = !options.startWithout().isEmpty();
-    this.onChange = onChange;
+    this.clock = clock;
+    this.listener = listener;
     self = options.self().name();
-    proposer = new EntryBatcher(env, this, clock, options.maxWriters());
+    window = new FlightWindow(env.clock());
+    slots.put(TableDefinition.DEFAULT, defaultSlot);
+    directoryProposer = newProposer(TableDefinition.DIRECTORY);
     raft = new RaftDriver(env, journal, options.raft(), this);
     status = raft.status();
+  }
+
+  /** Safe on any thread. */
+  EntryBatcher newProposer(long table) {
+    return new EntryBatcher(env, new TableLog(table), clock, options.maxWriters());
+  }
+
+  /** Safe on any thread. */
+  EntryBatcher directoryProposer() {
+    return directoryProposer;
+  }
+
+  /** The default table is opened before Raft starts. Another may have been dropped by now. */
+  void open(long number, TableSlot.Opened table) {
+    if (number == TableDefinition.DEFAULT) {
+      defaultApplier = table.applier();
+    }
+    Optional.ofNullable(slots.get(number)).ifPresent(slot -> slot.open(table));
+  }
+
+  private Applier defaultTable() {
+    return Objects.requireNonNull(defaultApplier);
   }
 
   /** The last entry that Raft has given. */
@@ -79,24 +129,74 @@ final class Replication implements Machine, EntryBatcher.Log {
   }
 
   /** Safe on any thread. */
-  CompletableFuture<Outcome> propose(Proposal proposal) {
-    return proposer.submit(proposal);
+  TableDirectory directory() {
+    return directory;
+  }
+
+  /** Whether an entry is arriving in pieces. */
+  boolean isInsideEntry() {
+    return !reassembly.isEmpty();
+  }
+
+  /** The default table has the cluster's time, so no other is led before it. Safe on any thread. */
+  boolean leads(long table) {
+    Status now = status;
+    TableSlot slot = table <= TableDefinition.DIRECTORY ? defaultSlot : slots.get(table);
+    return defaultSlot.leads(now) && slot != null && slot.leads(now);
   }
 
   @Override
   public void apply(EntryId id, byte[] entry) {
     requireOwnLog();
     applied = id;
-    lane.run(
-        ENTRY_BYTES + entry.length,
-        () -> applier.apply(id.point(), entry),
-        outcomes -> answer(() -> proposer.onApplied(id, outcomes)));
+    window.onCommitted(id.index());
+    var piece = EntryPiece.of(entry);
+    List<EntryPiece> whole = reassembly.add(id.term(), piece);
+    TableSlot slot = slots.get(piece.table());
+    if (piece.table() == TableDefinition.DIRECTORY) {
+      List<Outcome> outcomes = whole.isEmpty() ? List.of() : applyToAll(id, whole);
+      answer(() -> directoryProposer.onApplied(id, outcomes));
+    } else if (slot != null) {
+      if (piece.table() != TableDefinition.DEFAULT) {
+        lastChange = id.index();
+      }
+      slot.apply(id, whole, this::answer);
+    }
+  }
+
+  private List<Outcome> applyToAll(EntryId id, List<EntryPiece> whole) {
+    Entry entry = Decoder.whole(Reassembly.join(whole), Entry::decode);
+    var outcomes = new ArrayList<Outcome>();
+    for (Proposal proposal : entry.proposals()) {
+      TableCommand command = TableCommand.of(proposal);
+      Outcome refusal = directory.refusal(command);
+      if (command instanceof TableCommand.Beat(var beat, var digests)) {
+        slots.forEach((number, slot) -> slot.tick(id.point(), entry, beat, digests.get(number)));
+      } else if (refusal == null) {
+        lastChange = id.index();
+        adopt(directory.apply(command, id.point()));
+      }
+      outcomes.add(refusal != null ? refusal : new Outcome.Answered(id.index(), new byte[0]));
+    }
+    return outcomes;
+  }
+
+  private void adopt(TableDirectory next) {
+    var dropped = new TreeSet<>(slots.tailMap(TableDefinition.DIRECTORY).keySet());
+    for (TableDefinition table : next.tables()) {
+      slots.computeIfAbsent(table.number(), _ -> new TableSlot(table.logId()));
+      dropped.remove(table.number());
+    }
+    dropped.forEach(number -> Objects.requireNonNull(slots.remove(number)).onDropped());
+    directory = next;
+    levelIfLeading();
+    listener.onDirectory(next);
   }
 
   /** With no peer to remember an entry, its callers wait until the mark does. */
   private void answer(Runnable callers) {
     if (status.members().isOnlyVoter(self)) {
-      highWater.raise(applier.reached(), callers);
+      highWater.raise(reached(), callers);
     } else {
       callers.run();
     }
@@ -104,7 +204,14 @@ final class Replication implements Machine, EntryBatcher.Log {
 
   /** Has the mark follow what is applied. */
   void raiseMark() {
-    highWater.raise(applier.reached(), () -> {});
+    highWater.raise(reached(), () -> {});
+  }
+
+  private HighWater.@Nullable Mark reached() {
+    HighWater.Mark mark = defaultTable().reached();
+    return mark == null || mark.index() >= lastChange
+        ? mark
+        : new HighWater.Mark(mark.logId(), lastChange, mark.head());
   }
 
   /** Before anything is applied, as that would replace this folder's log and sweep its tables. */
@@ -119,14 +226,29 @@ final class Replication implements Machine, EntryBatcher.Log {
   public void restore(EntryId last, Rope state) {
     requireOwnLog();
     applied = last;
-    lane.run(ApplyLane.HEAVY, () -> applier.restore(state.toBytes()), _ -> {});
+    var snapshot = ClusterSnapshot.of(state);
+    lastChange = snapshot.index();
+    reassembly = new Reassembly();
+    snapshot.unfinished().forEach(piece -> reassembly.add(snapshot.term(), piece));
+    adopt(snapshot.directory());
+    snapshot
+        .ledgers()
+        .forEach((number, ledger) -> Objects.requireNonNull(slots.get(number)).restore(ledger));
   }
 
   @Override
   public CompletableFuture<Rope> snapshot() {
-    var taken = new CompletableFuture<CompletableFuture<Rope>>();
-    lane.run(ApplyLane.HEAVY, applier::snapshot, taken::complete);
-    return taken.thenCompose(durable -> durable);
+    if (lastChange < 0 && reassembly.isEmpty()) {
+      return defaultSlot.snapshot();
+    }
+    var ledgers = new ConcurrentSkipListMap<Long, Rope>();
+    var all =
+        new ClusterSnapshot(lastChange, directory, reassembly.term(), reassembly.held(), ledgers);
+    var taken = new ArrayList<CompletableFuture<?>>();
+    slots.forEach((number, slot) ->
+        taken.add(slot.snapshot().thenAccept(ledger -> ledgers.put(number, ledger))));
+    return CompletableFuture.allOf(taken.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> all.toRope());
   }
 
   @Override
@@ -136,8 +258,9 @@ final class Replication implements Machine, EntryBatcher.Log {
       raft.failed().completeExceptionally(new IllegalStateException(objection));
       return raft.failed();
     }
-    savedThrough = 0;
-    return CompletableFuture.allOf(applier.discardLog(), highWater.discard());
+    discarded = true;
+    return CompletableFuture.allOf(
+        defaultTable().discardLog(), listener.discardNamedLogs(), highWater.discard());
   }
 
   @Override
@@ -146,58 +269,95 @@ final class Replication implements Machine, EntryBatcher.Log {
     status = next;
     if (self.equals(before.leader())
         && (next.term() != before.term() || !self.equals(next.leader()))) {
-      // Behind the entries that are committed, whose callers can still be answered.
-      lane.run(0, () -> next, _ -> proposer.onDeposed());
+      window.clear();
+      directoryProposer.onDeposed();
+      slots.values().forEach(TableSlot::onDeposed);
     }
-    if (next.leading() && levelTerm != next.term()) {
-      lane.run(0, next::term, this::onLevel);
+    levelIfLeading();
+    listener.onChange();
+  }
+
+  private void levelIfLeading() {
+    Status now = status;
+    if (now.leading()) {
+      slots.forEach(
+          (number, slot) -> slot.level(now.term(), this::mayLead, () -> listener.onLevel(number)));
     }
-    onChange.run();
   }
 
   /**
    * A leader has every committed entry, and the log and the mark know of no others. So if either
    * goes further, entries are lost, and to lead would give their positions to other changes.
    */
-  private void onLevel(long term) {
-    String loss = loss();
+  private boolean mayLead(TableSlot.Opened table) {
+    String loss = loss(table);
     if (loss != null) {
       raft.failed().completeExceptionally(new IllegalStateException(loss));
-      return;
     }
-    levelTerm = term;
-    onChange.run();
+    return loss == null;
   }
 
-  private @Nullable String loss() {
-    if (!acceptsLoss && applier.head() < savedThrough) {
+  private @Nullable String loss(TableSlot.Opened table) {
+    // Whoever starts without a peer has agreed to lose what only that peer held.
+    boolean acceptsLoss = !options.startWithout().isEmpty();
+    Applier applier = table.applier();
+    if (!acceptsLoss && !discarded && applier.head() < table.savedThrough()) {
       return "saved writes are missing: journal/ ends at position %d, but log/ holds changes through %d. Put the journal back, or restore a backup into empty folders"
-          .formatted(applier.head(), savedThrough);
+          .formatted(applier.head(), table.savedThrough());
     }
     String objection = highWater.objection(status.logId());
-    return objection != null || acceptsLoss
+    return objection != null || acceptsLoss || !applier.equals(defaultApplier)
         ? objection
-        : highWater.shortfall(applier.appliedIndex(), applier.head());
+        : highWater.shortfall(Math.max(lastChange, applier.appliedIndex()), applier.head());
   }
 
-  @Override
-  public boolean isLeader() {
-    Status now = status;
-    return now.leading() && levelTerm == now.term();
-  }
+  /** The log as one table's proposer sees it. */
+  private final class TableLog implements EntryBatcher.Log {
+    private final long table;
 
-  @Override
-  public @Nullable EntryId append(byte[] entry) {
-    return raft.propose(entry);
-  }
+    TableLog(long table) {
+      this.table = table;
+    }
 
-  @Override
-  public @Nullable UUID offer() {
-    return applier.logId() == null ? status.logId() : null;
-  }
+    @Override
+    public boolean isLeader() {
+      return leads(table);
+    }
 
-  @Override
-  public long wallMillis() {
-    return applier.wallMillis();
+    @Override
+    public Iterator<byte[]> cut(byte[] entry) {
+      return table != TableDefinition.DEFAULT || defaultTable().has(Features.TABLES)
+          ? EntryPiece.cut(table, entry)
+          : EntryBatcher.Log.super.cut(entry);
+    }
+
+    @Override
+    public boolean hasRoom(boolean inPieces) {
+      // A lone table's small entries are in nobody's way.
+      return (directory.tables().isEmpty() && !inPieces) || window.hasRoom(table);
+    }
+
+    @Override
+    public @Nullable EntryId append(byte[] entry) {
+      EntryId id = raft.propose(entry);
+      if (id != null) {
+        window.onAppended(id.index(), table, entry.length);
+      }
+      return id;
+    }
+
+    @Override
+    public @Nullable UUID offer() {
+      TableSlot slot = slots.get(table);
+      if (slot != null && slot.logId() != null) {
+        return slot.logId();
+      }
+      return defaultTable().logId() == null ? status.logId() : null;
+    }
+
+    @Override
+    public long wallMillis() {
+      return defaultTable().wallMillis();
+    }
   }
 }

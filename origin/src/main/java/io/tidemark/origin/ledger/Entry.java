@@ -9,7 +9,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Raft entry.
+ * One table's entry in the Raft log.
  *
  * @param logId the leader's offer of a log id; the first entry's is taken
  * @param namedWriters the leader's cap, so that members set up differently still decide alike
@@ -25,7 +25,6 @@ public record Entry(
     this(logId, wallMillis, namedWriters, proposals, FeatureLevel.CURRENT);
   }
 
-  /** Field 5 is reserved for the table's name. */
   public void encode(Encoder bytes) {
     if (level != FeatureLevel.CURRENT) {
       throw new IllegalStateException("an earlier release's entry is only ever read");

@@ -39,7 +39,10 @@ public sealed interface Outcome {
     KEY_ERASED(409),
     FOLLOWED_TWICE(409),
     COPY_BEHIND(429),
-    WRITER_NOT_COPIED(409);
+    WRITER_NOT_COPIED(409),
+    TABLE_EXISTS(409),
+    TOO_MANY_TABLES(409),
+    RATE_LIMITED(429);
 
     private final int status;
 

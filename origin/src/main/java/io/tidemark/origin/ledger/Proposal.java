@@ -193,7 +193,7 @@ public sealed interface Proposal {
     return this instanceof Command command ? bytes + command.bytes.length : bytes;
   }
 
-  /** Its kind is its first field. Field 14 of each kind is reserved for the table's name. */
+  /** Its kind is its first field. */
   default void write(FieldWriter out) {
     switch (this) {
       case Save p ->

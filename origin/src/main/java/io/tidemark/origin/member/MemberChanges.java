@@ -18,14 +18,22 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Adds and removes origins, a step at each call. A step's future gives what is still awaited, in
  * words, or nothing once all is done. Safe on any thread.
+ *
+ * @param otherTables what keeps a member from serving all the other tables, or null
  */
 public record MemberChanges(
-    Node self, Membership membership, Peers peers, ControlState state, Member member) {
+    Node self,
+    Membership membership,
+    Peers peers,
+    ControlState state,
+    Member member,
+    Function<String, @Nullable String> otherTables) {
   /** How the members stand. */
   public MemberPlan plan() {
     Status status = membership.status();
@@ -35,6 +43,7 @@ public record MemberChanges(
       OriginStanding standing = peers.standing(name);
       String sickness = status.sick().get(name);
       Optional.ofNullable(sickness != null ? sickness : trouble(standing))
+          .or(() -> Optional.ofNullable(otherTables.apply(name)))
           .ifPresent(why -> troubles.put(name, why));
       if (standing != null && !Status.SILENT.equals(sickness)) {
         running.add(name);
@@ -43,7 +52,7 @@ public record MemberChanges(
     return new MemberPlan(status.members(), status.settled(), troubles, running);
   }
 
-  private @Nullable String trouble(@Nullable OriginStanding standing) {
+  @Nullable String trouble(@Nullable OriginStanding standing) {
     if (standing == null) {
       return "it is catching up with the log";
     }

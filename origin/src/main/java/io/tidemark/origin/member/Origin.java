@@ -9,9 +9,11 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.TableScope;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
 import io.tidemark.origin.consensus.HighWater;
+import io.tidemark.origin.consensus.RaftGroup;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlSettings;
@@ -22,6 +24,7 @@ import io.tidemark.origin.control.GapCloser;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.control.Roster;
 import io.tidemark.origin.control.VersionHistory;
+import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
@@ -47,11 +50,17 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** All of an origin but its HTTP and its builds. Safe on any thread. */
+/**
+ * All that an origin does for one table, but its HTTP and its builds. That of the default table
+ * also runs Raft, which {@link NamedTables} share. Safe on any thread.
+ */
 public final class Origin {
   private static final Logger LOG = LoggerFactory.getLogger(Origin.class);
   private static final Duration OFTEN = Duration.ofMillis(100);
@@ -65,7 +74,16 @@ public final class Origin {
    * @param threads for decisions, which may read the disk and must not wait behind a build
    */
   public record Loops(
-      Env stream, Env bulk, Env tables, Env control, Consensus.Loops consensus, Executor threads) {}
+      Env stream, Env bulk, Env tables, Env control, Consensus.Loops consensus, Executor threads) {
+    /** A named table's own, of the same kinds. Only Raft's is shared. */
+    public Loops in(TableScope scope) {
+      var own =
+          new Consensus.Loops(
+              consensus.raft(), scope.env(consensus.checks()), scope.env(tables).loop());
+      return new Loops(
+          scope.env(stream), scope.env(bulk), scope.env(tables), scope.env(control), own, threads);
+    }
+  }
 
   public record Settings(
       ConsensusOptions consensus,
@@ -92,30 +110,53 @@ public final class Origin {
   private final FeatureGate features;
   private final OriginVersions versions;
   private final SnapshotCutter cutter;
+  private volatile Function<String, @Nullable String> otherTables = _ -> null;
 
   /**
-   * Opens its folders, which blocks.
+   * Opens the default table's folders and the journal's, which blocks.
    *
    * @param opened is given each part as it opens. Closing them from the top stops the origin
    */
   public Origin(Loops loops, Disk disk, Settings settings, Deque<AutoCloseable> opened)
       throws IOException {
+    this(loops, disk, settings, opened, null, TableDefinition.DEFAULT);
+  }
+
+  /** Without a group, it makes one. */
+  Origin(
+      Loops loops,
+      Disk disk,
+      Settings settings,
+      Deque<AutoCloseable> opened,
+      @Nullable RaftGroup group,
+      long number)
+      throws IOException {
     this.loops = loops;
     this.settings = settings;
     self = settings.consensus.self();
     random = new SplittableRandom(loops.control.random().nextLong());
-    var highWater =
-        new HighWater(loops.consensus.raft(), disk.folder("member"), disk.folder("chunks"));
+    HighWater highWater =
+        group != null
+            ? null
+            : new HighWater(loops.consensus.raft(), disk.folder("member"), disk.folder("chunks"));
     bulk = new Bulk(loops.bulk, disk.folder("chunks"), self, settings.bulk);
     opened.push(bulk);
-    feed = new OriginFeed(loops.stream, disk.folder("log"), self, bulk, settings.stream);
+    feed = new OriginFeed(loops.stream, logIn(disk), self, bulk, settings.stream);
     opened.push(() -> feed.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     var mirror = new MirroredFeed(feed, loops.stream, loops.tables);
     tables = new OriginTables(loops.tables, mirror, bulk, state::control);
     opened.push(() -> tables.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     consensus =
-        new Consensus(
-            settings.consensus, loops.consensus, journalIn(disk), highWater, feed, state, tables);
+        group != null
+            ? new Consensus(group, number, loops.consensus, feed, state, tables)
+            : new Consensus(
+                settings.consensus,
+                loops.consensus,
+                journalIn(disk),
+                Objects.requireNonNull(highWater),
+                feed,
+                state,
+                tables);
     opened.push(() -> consensus.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     chores = new Chores(loops.control, loops.threads);
     opened.push(chores);
@@ -130,7 +171,9 @@ public final class Origin {
             () -> state.control().roster().nodes(),
             () -> state.control().rollingVersion());
     peers = new Peers(loops.control, self.name(), consensus::members, watch, member);
-    memberChanges = new MemberChanges(self, consensus.membership(), peers, state, member);
+    memberChanges =
+        new MemberChanges(
+            self, consensus.membership(), peers, state, member, name -> otherTables.apply(name));
     proposer = new CommandSender(consensus::propose, loops.threads);
     features =
         new FeatureGate(state, watch::survey, () -> consensus.members().names(), peers::standing);
@@ -142,6 +185,10 @@ public final class Origin {
         new SnapshotCutter(versions, feed, tableChunks(), room, loops.control, settings.control);
   }
 
+  static Disk logIn(Disk disk) {
+    return disk.folder("log");
+  }
+
   /** The folder of Raft's journal. */
   public static Disk journalIn(Disk disk) {
     return disk.folder("journal");
@@ -149,12 +196,17 @@ public final class Origin {
 
   /** Returns at once. It is ready later, when it has caught up with the others. */
   public void start(Rollbacks rollbacks) {
+    start(rollbacks, _ -> true);
+  }
+
+  /** It hands the lead only to an origin that also passes this test. */
+  void start(Rollbacks rollbacks, Predicate<String> mayLead) {
     loops.stream.loop().execute(this::listenToFeed);
     member.start();
     peers.start();
     // An origin has no stream coming in by which to tell that its transfers fill its link.
     consensus.onLinkDelay(bulk::streamDelay);
-    consensus.start(name -> ifReady(name).isPresent());
+    consensus.start(name -> isReady(name) && mayLead.test(name));
     var steward =
         new DeciderRunner(
             state,
@@ -191,6 +243,33 @@ public final class Origin {
         Duration.ofMinutes(1),
         "prune reports",
         () -> watch.prune(state.control().roster().nodes().keySet()));
+  }
+
+  /** See {@link MemberChanges#otherTables}. */
+  void alsoJudgeMembersBy(Function<String, @Nullable String> trouble) {
+    otherTables = trouble;
+  }
+
+  /** Stops a named table, without blocking. */
+  CompletableFuture<Void> stop() {
+    chores.close();
+    return consensus
+        .close()
+        .thenCompose(_ -> tables.close())
+        .thenCompose(_ -> feed.close())
+        .whenComplete((_, _) -> bulk.close());
+  }
+
+  Loops loops() {
+    return loops;
+  }
+
+  Settings settings() {
+    return settings;
+  }
+
+  boolean isReady(String origin) {
+    return ifReady(origin).isPresent();
   }
 
   private Optional<OriginStanding> ifReady(String origin) {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
@@ -22,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the leader's proposals into Raft entries. This is the one place where writes wait to be
+ * Turns one table's proposals into Raft entries. This is the one place where writes wait to be
  * batched: while several callers write, entries leave on a beat, and otherwise at once. For Raft's
  * loop, except where a method says otherwise.
  */
@@ -57,11 +58,26 @@ public final class EntryBatcher {
 
     /** The ledger's time. */
     long wallMillis();
+
+    /** The Raft entries that carry one of this table's. */
+    default Iterator<byte[]> cut(byte[] entry) {
+      return List.of(entry).iterator();
+    }
+
+    /**
+     * Whether the links have room for more of this table. Never false while it has none on them.
+     */
+    default boolean hasRoom(boolean inPieces) {
+      return true;
+    }
   }
 
   private record Waiting(Proposal proposal, int weight, CompletableFuture<Outcome> result) {}
 
   private record Flight(EntryId id, int bytes, List<Waiting> batch) {}
+
+  /** An entry of which some pieces have yet to be appended. */
+  private record Unfinished(Iterator<byte[]> pieces, List<Waiting> batch) {}
 
   private final Env env;
   private final Log log;
@@ -76,6 +92,7 @@ public final class EntryBatcher {
   private final Deque<Flight> flights = new ArrayDeque<>();
   private long flightBytes;
   private boolean awaitingBeat;
+  private @Nullable Unfinished unfinished;
 
   public EntryBatcher(Env env, Log log, LeaderClock clock, int maxWriters) {
     this.env = env;
@@ -106,10 +123,14 @@ public final class EntryBatcher {
   /** A full entry would gain nothing by waiting for the beat. */
   private void look() {
     lookDue.set(awaitingBeat);
-    while (!queue.isEmpty()
-        && flightBytes < FLIGHT_BYTES
-        && (!awaitingBeat || queuedBytes.get() >= ENTRY_BYTES)) {
-      propose(take());
+    while (flightBytes < FLIGHT_BYTES && log.hasRoom(unfinished != null)) {
+      if (unfinished != null) {
+        appendPiece(unfinished);
+      } else if (!queue.isEmpty() && (!awaitingBeat || queuedBytes.get() >= ENTRY_BYTES)) {
+        propose(take());
+      } else {
+        return;
+      }
     }
   }
 
@@ -133,19 +154,30 @@ public final class EntryBatcher {
     List<Proposal> proposals = batch.stream().map(Waiting::proposal).toList();
     long millis = clock.millis(log.wallMillis());
     new Entry(log.offer(), millis, maxWriters, proposals).encode(out);
-    EntryId id = log.append(out.toBytes());
-    if (id == null) {
-      answer(batch, Router.BUSY);
+    if (!appendPiece(new Unfinished(log.cut(out.toBytes()), batch))) {
       return;
     }
-    flights.add(new Flight(id, out.length(), batch));
-    flightBytes += out.length();
     // A lone caller that waits for each answer would gain nothing from the beat.
     if (!awaitingBeat && callers(batch) > 0 && hasSeveralCallers()) {
       awaitingBeat = true;
       lookDue.set(true);
       env.loop().schedule(BEAT.minusMillis(millis % BEAT.toMillis()), this::onBeat);
     }
+  }
+
+  /** Callers wait for the last piece. An entry that is given up before that has done nothing. */
+  private boolean appendPiece(Unfinished entry) {
+    byte[] piece = entry.pieces.next();
+    boolean last = !entry.pieces.hasNext();
+    EntryId id = log.isLeader() ? log.append(piece) : null;
+    unfinished = id == null || last ? null : entry;
+    if (id == null) {
+      answer(entry.batch, log.isLeader() ? Router.BUSY : NOT_LEADER);
+      return false;
+    }
+    flights.add(new Flight(id, piece.length, last ? entry.batch : List.of()));
+    flightBytes += piece.length;
+    return true;
   }
 
   private boolean hasSeveralCallers() {
@@ -169,7 +201,7 @@ public final class EntryBatcher {
     look();
   }
 
-  /** Takes the outcomes of every entry that is applied, in order, whoever proposed it. */
+  /** Takes the outcomes of each of the table's entries, in order, whoever proposed it. */
   public void onApplied(EntryId id, List<Outcome> outcomes) {
     while (!flights.isEmpty() && flights.element().id.index() <= id.index()) {
       Flight flight = land();
@@ -178,7 +210,8 @@ public final class EntryBatcher {
             .batch
             .get(i)
             .result
-            .complete(flight.id.equals(id) ? outcomes.get(i) : Router.UNKNOWN);
+            .complete(
+                flight.id.equals(id) && !outcomes.isEmpty() ? outcomes.get(i) : Router.UNKNOWN);
       }
     }
     look();
@@ -188,6 +221,10 @@ public final class EntryBatcher {
   public void onDeposed() {
     while (!flights.isEmpty()) {
       answer(land().batch, Router.UNKNOWN);
+    }
+    if (unfinished != null) {
+      answer(unfinished.batch, NOT_LEADER);
+      unfinished = null;
     }
     while (!queue.isEmpty()) {
       answer(take(), NOT_LEADER);

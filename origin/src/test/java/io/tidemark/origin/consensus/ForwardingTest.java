@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.Router;
+import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.simkit.SimHost;
@@ -29,6 +30,7 @@ class ForwardingTest {
       new Router(
           follower.env(),
           "follower",
+          TableDefinition.DEFAULT,
           links,
           () -> "leader",
           () -> EntryId.NONE,

@@ -6,6 +6,7 @@ import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.Router;
+import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.simkit.Simulation;
@@ -25,6 +26,7 @@ class RouterTest {
       new Router(
           env,
           "self",
+          TableDefinition.DEFAULT,
           new PeerLinks(env, _ -> null),
           () -> leader,
           () -> EntryId.NONE,

@@ -10,7 +10,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,7 +33,17 @@ public final class Workers implements AutoCloseable {
 
   public Workers(int threads) {
     this.threads = threads;
-    pool = Executors.newFixedThreadPool(threads, Urgency.BULK.threads("publish-"));
+    var fixed =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Urgency.BULK.threads("publish-"));
+    // Each table has its own, and most are idle.
+    fixed.allowCoreThreadTimeOut(true);
+    pool = fixed;
   }
 
   /** Leaves a core to saving and streaming changes, which also come first on the others. */

@@ -115,6 +115,19 @@ final class Faults {
     after(time, kind.ordinal() < TO_ONE_NODE.size() ? hit(kind, member) : disturb(kind, member));
   }
 
+  /** Now and then does to a named table what concerns that table alone. */
+  void disturbTable(Fleet table) {
+    if (random.nextInt(3) == 0) {
+      var own = new Faults(table, line -> story.accept(table.label() + ": " + line));
+      own.inject(
+          anyOf(
+              List.of(
+                  Kind.ROT, Kind.REFRESH, Kind.SNAPSHOT, Kind.DROP_LOG, Kind.IDLE, Kind.ROLL_BACK)),
+          anyOf(table.members()));
+      healedAtNanos = Math.max(healedAtNanos, own.healedAtNanos);
+    }
+  }
+
   /** Returns what undoes the fault. */
   private Runnable hit(Kind kind, Member member) {
     var host = member.host;

@@ -3,6 +3,7 @@ package io.tidemark.rig.sim;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.Epoch;
+import io.tidemark.core.TableName;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Control;
@@ -10,12 +11,14 @@ import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
+import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.stream.Directory;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** The simulated nodes, and the writer, pipeline and operator that keep their origins busy. */
 final class Fleet {
   private final Simulation sim;
+  private final TableName table;
+  private final String label;
+  private @Nullable TableOperator tables;
   private final Traffic traffic;
   private final StreamSettings streamSettings;
   private final List<OriginHost> origins = new ArrayList<>();
@@ -41,7 +47,7 @@ final class Fleet {
   private final List<SimRelay> relays = new ArrayList<>();
   private final List<SimSubscriber> subscribers = new ArrayList<>();
   private final List<Era> eras = new ArrayList<>();
-  private final List<Member> isolated = new ArrayList<>();
+  private final List<SimHost> isolated;
   private Duration logRetention = Duration.ofDays(1);
   private boolean writing = true;
   private @Nullable SimRelay namedRelay;
@@ -52,6 +58,9 @@ final class Fleet {
 
   Fleet(Simulation sim, int zones, int originCount, int relayCount, int subscriberCount) {
     this.sim = sim;
+    table = TableName.DEFAULT;
+    label = table.value();
+    isolated = new ArrayList<>();
     this.traffic = new Traffic(sim.random());
     this.streamSettings =
         StreamSettings.defaults()
@@ -73,13 +82,75 @@ final class Fleet {
     eras.add(new Era(this));
   }
 
+  /** The same nodes as they serve a named table, with a model and clients of its own. */
+  Fleet(Fleet cluster, TableName table, String label) {
+    this.table = table;
+    this.label = label;
+    sim = cluster.sim;
+    traffic = cluster.traffic;
+    streamSettings = cluster.streamSettings;
+    founders = cluster.founders;
+    isolated = cluster.isolated;
+    tables = cluster.tables;
+    cluster.relays.forEach(relay -> relays.add(twin(relay, new SimRelay(this, relay))));
+    // The last subscriber names no other table.
+    cluster
+        .subscribers
+        .subList(0, cluster.subscribers.size() - 1)
+        .forEach(host -> subscribers.add(twin(host, new SimSubscriber(this, host))));
+    eras.add(new Era(this));
+    followMembersOf(cluster);
+  }
+
+  private static <T extends Member> T twin(T original, T twin) {
+    original.twins.add(twin);
+    return twin;
+  }
+
+  OriginHost twinOf(OriginHost original) {
+    return everOrigins.stream()
+        .filter(twin -> twin.host.equals(original.host))
+        .findFirst()
+        .orElseGet(() -> {
+          everOrigins.add(twin(original, new OriginHost(this, original)));
+          return everOrigins.getLast();
+        });
+  }
+
+  void followMembersOf(Fleet cluster) {
+    origins.clear();
+    cluster.origins.forEach(origin -> origins.add(twinOf(origin)));
+  }
+
+  /** For origins that start from now on. Some writes are then large enough to go in pieces. */
+  void haveTablesOf(TableOperator operator) {
+    tables = operator;
+  }
+
+  Optional<TableOperator> tables() {
+    return Optional.ofNullable(tables);
+  }
+
+  TableName table() {
+    return table;
+  }
+
+  /** Tells apart the tables that have had one name. */
+  String label() {
+    return label;
+  }
+
   /** For origins that start from now on. */
   void retainLogFor(Duration time) {
     logRetention = time;
   }
 
   void start() {
-    members().forEach(Member::start);
+    if (table.isDefault()) {
+      members().forEach(Member::start);
+    } else {
+      members().stream().filter(member -> member.host.isUp()).forEach(Member::boot);
+    }
     sim.afterEachEvent(this::watchOrigins);
     sim.every(Duration.ofMillis(30), this::write);
     sim.every(Duration.ofSeconds(1), this::operate);
@@ -96,9 +167,21 @@ final class Fleet {
 
   private void write() {
     if (writing && isIdle()) {
-      write(traffic.changes());
+      write(
+          tables != null && sim.random().nextInt(100) == 0
+              ? padded(traffic.changes())
+              : traffic.changes());
     }
     era().writer.resendIfDue();
+  }
+
+  private static List<Change> padded(List<Change> changes) {
+    var all =
+        new ArrayList<>(
+            Collections.nCopies(30, Change.put("padding", Map.of("t", "x".repeat(20_000)))));
+    all.add(Change.delete("padding"));
+    all.addAll(changes);
+    return all;
   }
 
   /** Only while {@link #isIdle}. */
@@ -305,7 +388,7 @@ final class Fleet {
   }
 
   void isolate(List<? extends Member> side) {
-    isolated.addAll(side);
+    side.forEach(member -> isolated.add(member.host));
     var others = members().stream().filter(member -> !side.contains(member));
     sim.network()
         .partition(
@@ -319,7 +402,7 @@ final class Fleet {
   }
 
   boolean isolated(Member member) {
-    return isolated.contains(member);
+    return isolated.contains(member.host);
   }
 
   List<Member> members() {

@@ -10,16 +10,21 @@ import io.tidemark.consensus.raft.Snapshot;
 import io.tidemark.consensus.raft.Stored;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
+import io.tidemark.core.io.TableScope;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
 import io.tidemark.origin.control.Rollbacks;
+import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,9 +57,17 @@ final class OriginHost extends Member {
     super(fleet, Role.ORIGIN, number, zone);
   }
 
+  OriginHost(Fleet fleet, OriginHost original) {
+    super(fleet, original);
+  }
+
   @Override
   void boot() {
     freeMemory();
+    if (!fleet.table().isDefault()) {
+      // It opens once the log says so.
+      return;
+    }
     Env env = host.env();
     tablesLoop = new OutlivingLoop(env.loop());
     var loops =
@@ -89,9 +102,57 @@ final class OriginHost extends Member {
     if (joins) {
       origin.consensus().membership().mayJoin(fleet.truth().logId());
     }
-    origin.start(
-        new Rollbacks(
-            origin.state(), (number, terms, _) -> fleet.pipeline().rollBack(born, number, terms)));
+    fleet
+        .tables()
+        .ifPresent(operator ->
+            new NamedTables(origin, host.disk(), new TableHost(operator, loops, env))
+                .failed()
+                .whenComplete((_, cause) -> failure = cause));
+    origin.start(rollbacks(born));
+  }
+
+  private Rollbacks rollbacks(Incarnation of) {
+    return new Rollbacks(
+        of.origin.state(), (number, terms, _) -> fleet.pipeline().rollBack(of, number, terms));
+  }
+
+  /** Gives each named table, as it opens, to this host's twin in that table's fleet. */
+  private final class TableHost implements NamedTables.Host {
+    private final TableOperator operator;
+    private final Origin.Loops node;
+    private final Env env;
+    private final Map<TableName, OutlivingLoop> tablesLoops = new HashMap<>();
+
+    TableHost(TableOperator operator, Origin.Loops node, Env env) {
+      this.operator = operator;
+      this.node = node;
+      this.env = env;
+    }
+
+    @Override
+    public TableScope open(TableName table) {
+      return OriginHost.this.open(table);
+    }
+
+    @Override
+    public Origin.Loops loops(TableScope scope) {
+      Origin.Loops own = node.in(scope);
+      Env plain = scope.env(env);
+      var loop = new OutlivingLoop(plain.loop());
+      tablesLoops.put(scope.name(), loop);
+      var tables = new Env(plain.clock(), loop, plain.workers(), plain.network(), plain.random());
+      return new Origin.Loops(
+          own.stream(), own.bulk(), tables, own.control(), own.consensus(), own.threads());
+    }
+
+    @Override
+    public NamedTables.Service serve(TableDefinition table, Origin origin) {
+      OriginHost twin = operator.fleetOf(table).twinOf(OriginHost.this);
+      var born = new Incarnation(origin, env);
+      twin.life = born;
+      twin.tablesLoop = tablesLoops.get(table.name());
+      return new NamedTables.Service(twin.rollbacks(born), () -> {});
+    }
   }
 
   /** An origin that cannot open its log exits, and its supervisor starts it again. */

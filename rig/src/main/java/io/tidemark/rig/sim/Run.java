@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One seed: a fleet starts, suffers faults under load, is healed, and must converge. */
 final class Run {
@@ -25,11 +26,15 @@ final class Run {
     /** Builds are also queued, paused, halted and rolled back. */
     ROLLOUTS,
     /** Origins are also added and removed, and one may return with an old copy of its disk. */
-    MEMBERS
+    MEMBERS,
+    /** Tables are also created and dropped, and in half of the runs the members change too. */
+    TABLES
   }
 
   private final Mix mix;
   private final MemberOperator operator;
+  private final TableOperator tables;
+  private final boolean membersChange;
   private final Simulation sim;
   private final RandomGenerator random;
   private final Fleet fleet;
@@ -58,6 +63,11 @@ final class Run {
             relays,
             random.nextInt(2, 7));
     operator = new MemberOperator(fleet, story);
+    tables = new TableOperator(fleet, story);
+    membersChange = mix == Mix.MEMBERS || (mix == Mix.TABLES && random.nextBoolean());
+    if (mix == Mix.TABLES) {
+      fleet.haveTablesOf(tables);
+    }
     if (!relayFaultsOnly && random.nextBoolean()) {
       fleet.retainLogFor(Duration.ofSeconds(random.nextInt(2, 10)));
     }
@@ -84,6 +94,7 @@ final class Run {
       return sim.events();
     } finally {
       fleet.freeMemory();
+      tables.freeMemory();
     }
   }
 
@@ -104,7 +115,7 @@ final class Run {
       kinds.removeIf(kind -> kind != Faults.Kind.KILL && random.nextInt(3) > 0);
       kinds.addAll(Faults.OF_ROLLOUTS);
     }
-    if (mix == Mix.MEMBERS) {
+    if (mix == Mix.MEMBERS || mix == Mix.TABLES) {
       kinds.remove(Faults.Kind.RECREATE_LOG);
       kinds.addAll(List.of(Faults.Kind.COPY_ORIGINS, Faults.Kind.OLD_COPY, Faults.Kind.REFRESH));
     }
@@ -113,8 +124,12 @@ final class Run {
 
     while (sim.nanos() < end) {
       sim.runFor(Duration.ofMillis(random.nextLong(2 * meanGapMillis)));
-      if (mix == Mix.MEMBERS) {
+      if (membersChange) {
         operator.beginAny();
+      }
+      if (mix == Mix.TABLES) {
+        tables.beginAny();
+        tables.fleets().forEach(faults::disturbTable);
       }
       List<? extends Member> victims = relayFaultsOnly ? fleet.relays() : fleet.members();
       faults.inject(
@@ -134,9 +149,10 @@ final class Run {
 
   private void converge() {
     await("CATCHES_UP under load", this::allLive);
-    fleet.writing(false);
+    fleets().forEach(each -> each.writing(false));
     await("CONVERGES", () -> allLive() && allAtHead());
-    if (fleet.subscribers().stream()
+    if (fleets().stream()
+        .flatMap(each -> each.subscribers().stream())
         .map(SimSubscriber::reader)
         .anyMatch(reader -> reader != null && reader.wasSpoiled())) {
       sim.runFor(Duration.ofSeconds(10));
@@ -150,28 +166,42 @@ final class Run {
     });
   }
 
+  private List<Fleet> fleets() {
+    return mix == Mix.TABLES
+        ? Stream.concat(Stream.of(fleet), tables.fleets().stream()).toList()
+        : List.of(fleet);
+  }
+
   private boolean allLive() {
-    if (!operator.isIdle()
-        || !fleet.isSettled()
-        || !fleet.origins().stream().allMatch(OriginHost::serves)) {
+    return operator.isIdle() && tables.isSettled() && fleets().stream().allMatch(Run::isLive);
+  }
+
+  private static boolean isLive(Fleet fleet) {
+    if (!fleet.isSettled() || !fleet.origins().stream().allMatch(OriginHost::serves)) {
       return false;
     }
     Catalog catalog = fleet.catalog();
-    return all(health ->
-        health.state() == Health.State.LIVE
-            && catalog.logId().equals(health.logId())
-            && health.version() == catalog.live()
-            && health.stalenessMillis() < 1000);
+    return all(
+        fleet,
+        health ->
+            health.state() == Health.State.LIVE
+                && catalog.logId().equals(health.logId())
+                && health.version() == catalog.live()
+                && health.stalenessMillis() < 1000);
   }
 
   private boolean allAtHead() {
+    return fleets().stream().allMatch(Run::isAtHead);
+  }
+
+  private static boolean isAtHead(Fleet fleet) {
     long head = fleet.truth().head();
     return fleet.isIdle()
-        && all(health -> health.position() == head && health.verifiedPosition() == head)
+        && all(fleet, health -> health.position() == head && health.verifiedPosition() == head)
         && fleet.relays().stream().allMatch(relay -> relay.position() == head);
   }
 
-  private boolean all(Predicate<Health> condition) {
+  private static boolean all(Fleet fleet, Predicate<Health> condition) {
     return fleet.subscribers().stream()
         .map(SimSubscriber::health)
         .allMatch(health -> health != null && condition.test(health));
@@ -182,29 +212,33 @@ final class Run {
         !reached.getAsBoolean();
         sim.runFor(Duration.ofMillis(200))) {
       if (sim.nanos() > end) {
-        String nodes =
-            fleet.subscribers().stream()
-                .map(it -> it.host + " " + it.health())
-                .collect(Collectors.joining("\n  "));
-        var relays = fleet.relays().stream().map(SimRelay::position).toList();
         throw new AssertionError(
-            "%s: not within %d s. Head %d, %s, relays at %s\n  %s"
+            "%s: not within %d s. %s"
                 .formatted(
                     invariant,
                     CONVERGE_WITHIN.toSeconds(),
-                    fleet.truth().head(),
-                    fleet.describeOrigins(),
-                    relays,
-                    nodes));
+                    fleets().stream().map(Run::describe).collect(Collectors.joining("\n"))));
       }
     }
   }
 
+  private static String describe(Fleet fleet) {
+    String nodes =
+        fleet.subscribers().stream()
+            .map(it -> it.host + " " + it.health())
+            .collect(Collectors.joining("\n  "));
+    var relays = fleet.relays().stream().map(SimRelay::position).toList();
+    return "Table %s: head %d, %s, relays at %s\n  %s"
+        .formatted(fleet.label(), fleet.truth().head(), fleet.describeOrigins(), relays, nodes);
+  }
+
   private void forEachReader(Consumer<Reader> action) {
-    for (SimSubscriber subscriber : fleet.subscribers()) {
-      Reader reader = subscriber.reader();
-      if (reader != null) {
-        action.accept(reader);
+    for (Fleet each : fleets()) {
+      for (SimSubscriber subscriber : each.subscribers()) {
+        Reader reader = subscriber.reader();
+        if (reader != null) {
+          action.accept(reader);
+        }
       }
     }
   }

@@ -33,6 +33,9 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--members", description = "Instead, also add and remove origins.")
   private boolean members;
 
+  @Option(names = "--tables", description = "Instead, also create and drop tables.")
+  private boolean tables;
+
   @Override
   public Integer call() {
     long failed = LongStream.range(first, first + seeds).parallel().filter(this::fails).count();
@@ -41,6 +44,9 @@ public final class SimCommand implements Callable<Integer> {
   }
 
   private Run.Mix mix() {
+    if (tables) {
+      return Run.Mix.TABLES;
+    }
     if (members) {
       return Run.Mix.MEMBERS;
     }

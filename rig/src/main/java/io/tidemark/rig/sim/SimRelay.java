@@ -1,10 +1,12 @@
 package io.tidemark.rig.sim;
 
 import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.TableScope;
 import io.tidemark.stream.Relay;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +18,21 @@ final class SimRelay extends Member {
     super(fleet, Role.RELAY, number, zone);
   }
 
+  SimRelay(Fleet fleet, SimRelay original) {
+    super(fleet, original);
+  }
+
   @Override
   void boot() {
-    Bulk bulk = startBulk();
-    Env env = host.env();
+    TableScope scope = openScope();
+    var bulk =
+        new Bulk(scope.env(host.env()), disk().folder("chunks"), node, BulkSettings.defaults());
+    Env env = scope.env(host.env());
     relay =
         new Relay(
             env,
             bulk,
-            host.disk().folder("log"),
+            disk().folder("log"),
             node,
             fleet.directory(this, env),
             fleet.streamSettings());

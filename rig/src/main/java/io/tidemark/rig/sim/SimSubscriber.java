@@ -4,6 +4,7 @@ import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.TableScope;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.replica.Subscription;
@@ -39,10 +40,15 @@ final class SimSubscriber extends Member {
     super(fleet, Role.SUBSCRIBER, number, zone);
   }
 
+  SimSubscriber(Fleet fleet, SimSubscriber original) {
+    super(fleet, original);
+  }
+
   @Override
   void boot() {
     freeMemory();
-    Env env = host.env();
+    TableScope scope = openScope();
+    Env env = scope.env(host.env());
     var settings =
         new Subscription.Settings(table, BulkSettings.defaults(), fleet.streamSettings(), REPLICA);
     Observer noted =
@@ -50,7 +56,7 @@ final class SimSubscriber extends Member {
             observer, () -> Objects.requireNonNull(subscription().replica().catalog()).logId());
     subscription =
         new Subscription(
-            env, host.env(), host.disk(), node, fleet.directory(this, env), settings, noted);
+            env, scope.env(host.env()), disk(), node, fleet.directory(this, env), settings, noted);
     reader = new Reader(fleet, host, subscription.replica(), verdicts);
   }
 

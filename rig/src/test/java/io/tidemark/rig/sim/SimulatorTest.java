@@ -34,6 +34,16 @@ class SimulatorTest {
   }
 
   @Test
+  void soDoesOneWithTablesThatAreCreatedAndDropped() {
+    LongStream.rangeClosed(1, 3)
+        .parallel()
+        .forEach(seed ->
+            assertThat(new Run(seed, Run.Mix.TABLES, _ -> {}).execute())
+                .as("seed %d", seed)
+                .isPositive());
+  }
+
+  @Test
   void aSeedReplaysEventForEvent() {
     assertThat(new Run(77, _ -> {}).execute()).isEqualTo(new Run(77, _ -> {}).execute());
   }

@@ -1,52 +1,33 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.api.status.FleetStatus;
 import io.tidemark.consensus.journal.OtherMembersException;
 import io.tidemark.consensus.raft.RemovedException;
-import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
+import io.tidemark.core.io.TableScope;
 import io.tidemark.net.Transport;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.NodeHost;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.node.RunningNode;
-import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
-import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
-import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlSettings;
-import io.tidemark.origin.control.ControlState;
-import io.tidemark.origin.control.Rollbacks;
+import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.member.Chores;
+import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.origin.tables.OriginTables;
-import io.tidemark.origin.tables.OriginVersions;
 import io.tidemark.origin.upgrade.RatisImport;
 import io.tidemark.origin.writes.WarmUp;
-import io.tidemark.publish.Publisher;
 import io.tidemark.publish.build.HeapTarget;
-import io.tidemark.publish.erasure.Withholder;
-import io.tidemark.server.routes.AdminRoutes;
-import io.tidemark.server.routes.CutRoutes;
-import io.tidemark.server.routes.ErasureRoutes;
-import io.tidemark.server.routes.ExportRoutes;
-import io.tidemark.server.routes.FeedRoutes;
-import io.tidemark.server.routes.Lookups;
 import io.tidemark.server.routes.OriginRoutes;
-import io.tidemark.server.routes.PublishRoutes;
-import io.tidemark.server.routes.RestoreRoutes;
-import io.tidemark.server.routes.StatusRoutes;
-import io.tidemark.server.routes.TicketRoutes;
-import io.tidemark.server.routes.WriteRoutes;
+import io.tidemark.server.routes.TableRoutes;
 import io.tidemark.server.status.Dashboard;
-import io.tidemark.server.status.FleetMetrics;
-import io.tidemark.server.status.FreshnessHistory;
-import io.tidemark.server.status.StatusAssembler;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,15 +35,18 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** One origin process: an {@link Origin} on real threads and files, with HTTP and publishing. */
 public final class OriginNode implements RunningNode {
   private static final Duration SELDOM = Duration.ofSeconds(1);
   private static final Duration OFTEN = Duration.ofMillis(100);
+
+  private static final long CLOSE_SECONDS = 5;
 
   private final Deque<AutoCloseable> opened;
   private final NodeHost host;
@@ -111,7 +95,7 @@ public final class OriginNode implements RunningNode {
         new Origin.Settings(
             consensusOptions,
             ControlSettings.of(options.logRetention(), options.waveInterval()),
-            options.bulk(),
+            options.bulk().sharing(),
             StreamSettings.defaults());
     origin = new Origin(loops, host.disk(), settings, opened);
     opened.push(() -> {
@@ -136,79 +120,25 @@ public final class OriginNode implements RunningNode {
   private void run(NodeOptions node, OriginOptions options) throws IOException {
     HttpServer http = host.http().server();
     Consensus consensus = origin.consensus();
-    ControlState state = origin.state();
-    CommandSender proposer = origin.proposer();
-    OriginVersions versions = origin.versions();
-    var publisher =
-        new Publisher(
-            versions,
-            origin.feed(),
-            origin.tableChunks(),
-            origin.tables()::liveView,
-            new ConsensusSources(origin, options.awaitRestore()),
-            new ControlErasures(state, proposer),
-            consensus::lastChanges,
-            node.dir().resolve("scratch"));
-    opened.push(publisher);
-    var publishes = new PublishRoutes(publisher.site());
-    opened.push(publishes::cancelAll);
-    var rollbacks = new Rollbacks(state, publisher.on(threads));
-    var seeds = new RestoreRoutes(consensus, publisher.site(), options.awaitRestore());
-    var withholder = new Withholder(publisher.site(), consensus::seed, consensus.proofs()::feeds);
-    var observer =
-        new StatusAssembler(
-            node().name(),
-            consensus::wallMillis,
-            state,
-            origin.watch(),
-            origin.features(),
-            consensus::head,
-            origin.peers()::standing,
-            this::sources,
-            new FeedRoutes(consensus)::feeds,
-            seeds::awaited,
-            ControlSettings.of(options.logRetention(), options.waveInterval()));
-    var timeline = new FreshnessHistory(observer);
-    var status =
-        new OriginStatus(
-            origin.member(),
-            consensus,
-            origin.feed(),
-            origin.bulk(),
-            origin.tables(),
-            seeds::awaited);
-
-    seeds.register(http);
-    new WriteRoutes(consensus, seeds::awaited, withholder::filter).addTo(http);
-    new FeedRoutes(consensus).addTo(http);
-    publishes.register(http, consensus::isLeader);
-    new CutRoutes(publisher.site()).register(http, seeds::awaited, proposer);
-    new TicketRoutes(proposer, consensus::wallMillis).register(http);
-    new ExportRoutes(publisher.site()).register(http);
-    new ErasureRoutes(publisher.site(), consensus::seed).register(http);
-    http.get("/v1/catalog", Permission.OBSERVE, this::catalog);
-    http.post(
-        "/v1/read",
-        Permission.READ,
-        new Lookups(versions, origin.tables(), consensus, loops.control().clock())::read);
-    new StatusRoutes(observer, timeline, proposer).register(http);
-    Dashboard.register(http);
-    new OriginRoutes(origin.memberChanges(), proposer).register(http);
-    new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed).register(http);
-    status.register(host.http().metrics());
-    new FleetMetrics(observer).register(host.http().metrics());
-
-    origin.failed().whenComplete((_, failure) -> stop(Failures.cause(failure)));
-    origin.start(rollbacks);
-    startChores(timeline);
+    var first = new ServedTable(host, node, options, null, origin, threads, http);
+    opened.push(first::close);
+    var named = new NamedTables(origin, host.disk(), new TableHost(node, options));
+    opened.push(() -> named.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
+    Dashboard.register(http.wholeNode());
+    new OriginRoutes(origin.memberChanges(), origin.proposer()).register(http.wholeNode());
+    new TableRoutes(origin, named).register(http);
+    first.register(host.http().metrics());
+    CompletableFuture.anyOf(origin.failed(), named.failed())
+        .whenComplete((_, failure) -> stop(Failures.cause(failure)));
+    origin.start(first.rollbacks());
+    startChores(named);
     if (!node.origins().isEmpty()) {
       origin.chores().every(OFTEN, "ask which cluster to join", new Joining(node, consensus));
     }
-    origin.chores().every(OFTEN, "read what a restore withholds", withholder::load);
-    new ErasureChores(
-            publisher.site(), consensus, Origin.journalIn(host.disk()), node.dir().resolve("raft"))
-        .start(origin.chores(), options.logRetention());
-    host.http().start(origin.member()::whyNotReady, status::fields);
+    host.http()
+        .start(
+            () -> Optional.ofNullable(origin.member().whyNotReady()).orElseGet(named::whyNotReady),
+            first.status()::fields);
     opened.push(host.http());
   }
 
@@ -221,37 +151,52 @@ public final class OriginNode implements RunningNode {
     }
   }
 
-  private void startChores(FreshnessHistory timeline) {
+  private void startChores(NamedTables named) {
     Chores chores = origin.chores();
     var warmUp = new WarmUp(loops.consensus().checks(), origin.tables());
     chores.every(
         SELDOM,
         "rehearse leading",
         new Rehearsal(origin.feed(), warmUp, () -> origin.member().whyNotReady() == null));
-    chores.every(SELDOM, "size the heap", () -> HeapTarget.watchLog(origin.feed().bytes()));
-    chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
+    chores.every(
+        SELDOM,
+        "size the heap",
+        () -> HeapTarget.watchLog(origin.feed().bytes() + named.logBytes()));
   }
 
-  private Response catalog(Request request) {
-    Catalog catalog = origin.member().catalog();
-    if (catalog == null) {
-      throw ApiException.unavailable("this origin is not ready: " + origin.member().whyNotReady());
+  /** Runs each named table on loops like the default one's, with routes of its own. */
+  private final class TableHost implements NamedTables.Host {
+    private final NodeOptions node;
+    private final OriginOptions options;
+
+    TableHost(NodeOptions node, OriginOptions options) {
+      this.node = node;
+      this.options = options;
     }
-    return Response.of(Response.BINARY, catalog.toBytes());
-  }
 
-  private List<FleetStatus.Source> sources() {
-    long now = origin.consensus().wallMillis();
-    return origin.consensus().sources().stream()
-        .filter(source -> !source.retired() || !source.kept().isEmpty())
-        .map(source ->
-            new FleetStatus.Source(
-                source.name(),
-                source.offset(),
-                source.retired() ? 0 : Math.max(0, now - source.contactMillis()),
-                source.setAside(),
-                source.unresolved()))
-        .toList();
+    @Override
+    public TableScope open(TableName table) {
+      return host.transport().tables().open(table);
+    }
+
+    @Override
+    public Origin.Loops loops(TableScope scope) {
+      return loops.in(scope);
+    }
+
+    @Override
+    public NamedTables.Service serve(TableDefinition table, Origin of) throws IOException {
+      HttpServer routes = host.http().server().newView();
+      var served = new ServedTable(host, node, options, table, of, threads, routes);
+      routes.get("/v1/status", Permission.OBSERVE, _ -> Response.json(served.status().fields()));
+      routes.serveAs(table.name());
+      return new NamedTables.Service(
+          served.rollbacks(),
+          () -> {
+            routes.close();
+            served.close();
+          });
+    }
   }
 
   /** See {@link OriginTables#flipByte}. */

@@ -5,52 +5,86 @@ import static io.tidemark.node.Figures.known;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
-import io.tidemark.core.Catalog;
-import io.tidemark.core.Health;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
+import io.tidemark.core.io.Disk;
 import io.tidemark.formats.Json;
-import io.tidemark.net.tls.Permission;
-import io.tidemark.node.Figures;
-import io.tidemark.node.Metrics;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Grant;
 import io.tidemark.node.NodeHost;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.node.RunningNode;
 import io.tidemark.node.http.ApiException;
-import io.tidemark.node.http.Response;
-import io.tidemark.stream.Relay;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running relay. Nothing in its folder is needed: it is all fetched again if lost. */
 public final class RelayNode implements RunningNode {
-  private static final int LEAVE_SECONDS = 10;
+  private static final Logger LOG = LoggerFactory.getLogger(RelayNode.class);
 
   private final NodeHost host;
-  private final Bulk bulk;
-  private final Relay relay;
+  private final Set<TableName> named;
+  private final Predicate<TableName> wanted;
+  private final Function<TableName, RelayedTable> opener;
+  private final NavigableMap<TableName, RelayedTable> tables = new ConcurrentSkipListMap<>();
+  private final TableWatch watch;
+  private boolean closed;
 
   private RelayNode(
-      NodeHost host,
-      HttpDirectory directory,
-      BulkSettings bulkSettings,
-      StreamSettings streamSettings) {
-    this.host = host;
-    var transport = host.transport();
-    this.bulk =
-        new Bulk(transport.bulkEnv(), host.disk().folder("chunks"), host.self(), bulkSettings);
-    this.relay =
-        new Relay(
-            transport.streamEnv(),
-            bulk,
-            host.disk().folder("stream"),
-            host.self(),
-            directory,
-            streamSettings);
+      NodeOptions options,
+      List<String> otherRelays,
+      BulkSettings bulk,
+      StreamSettings stream,
+      Set<TableName> named)
+      throws IOException {
+    Credentials credentials = options.credentials();
+    Function<TableName, HttpDirectory> directories =
+        table -> new HttpDirectory(options.origins(), otherRelays, credentials, table);
+    // A bad URL is refused before anything is opened.
+    var _ = directories.apply(TableName.DEFAULT);
+    this.named = new TreeSet<>(named);
+    if (credentials != null) {
+      for (TableName table : named) {
+        credentials.requireTable(Role.RELAY, table);
+      }
+    }
+    wanted =
+        table ->
+            named.isEmpty()
+                ? credentials == null || credentials.mayUse(table, Set.of(Grant.RELAY))
+                : named.contains(table);
+    host = new NodeHost(Role.RELAY, options);
+    opener = table -> new RelayedTable(host, table, directories.apply(table), bulk, stream);
+    take(TableName.DEFAULT);
+    resume();
+    var http = host.http();
+    Optional.ofNullable(tables.get(TableName.DEFAULT))
+        .ifPresent(table -> table.addMetrics(http.metrics()));
+    http.metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
+    http.server()
+        .onUnknownTable(table -> {
+          throw ApiException.unavailable("this relay does not carry the table " + table);
+        });
+    http.start(this::whyNotReady, this::status);
+    watch = new TableWatch(new Origins(options.origins(), credentials), this);
   }
 
   public static RelayNode start(NodeOptions options, BulkSettings bulk, StreamSettings stream)
@@ -62,47 +96,90 @@ public final class RelayNode implements RunningNode {
   public static RelayNode start(
       NodeOptions options, List<String> otherRelays, BulkSettings bulk, StreamSettings stream)
       throws IOException {
-    var directory = new HttpDirectory(options.origins(), otherRelays, options.credentials());
-    var node = new RelayNode(new NodeHost(Role.RELAY, options), directory, bulk, stream);
-    var http = node.host.http();
-    node.addMetrics(http.metrics());
-    http.server().get("/v1/catalog", Permission.OBSERVE, _ -> node.catalog());
-    http.start(
-        () -> node.relay.catalog() == null ? "no origin has answered yet" : null, node::status);
-    return node;
+    return start(options, otherRelays, bulk, stream, Set.of());
   }
 
-  private Response catalog() {
-    Catalog catalog = relay.catalog();
-    if (catalog == null) {
-      throw ApiException.unavailable("this relay has not heard from an origin yet");
+  /** Carries these tables, or if there are none, all that it is granted. */
+  public static RelayNode start(
+      NodeOptions options,
+      List<String> otherRelays,
+      BulkSettings bulk,
+      StreamSettings stream,
+      Set<TableName> tables)
+      throws IOException {
+    return new RelayNode(options, otherRelays, bulk.sharing(), stream, Set.copyOf(tables));
+  }
+
+  /** Takes up the tables on its disk, which needs no origin, and deletes those not wanted. */
+  private void resume() {
+    try {
+      Disk folder = host.disk().folder(TableName.FOLDER);
+      for (String name : folder.folders().stream().filter(TableName::isValid).toList()) {
+        if (wanted.test(new TableName(name))) {
+          take(new TableName(name));
+        } else {
+          folder.deleteFolder(name);
+        }
+      }
+      if (!wanted.test(TableName.DEFAULT)) {
+        host.disk().deleteFolder("chunks");
+        host.disk().deleteFolder("stream");
+      }
+    } catch (IOException e) {
+      LOG.warn("could not look through the tables on the disk: {}", Failures.describe(e));
     }
-    return Response.of(Response.BINARY, catalog.toBytes());
+  }
+
+  Map<TableName, RelayedTable> tables() {
+    return tables;
+  }
+
+  /** Carries the table from now on, if it is to. */
+  synchronized void take(TableName table) {
+    if (!closed && wanted.test(table)) {
+      tables.computeIfAbsent(table, opener);
+    }
+  }
+
+  void drop(TableName table) throws IOException {
+    RelayedTable held = tables.remove(table);
+    if (held != null) {
+      LOG.info("table {}: carried -> dropped", table);
+      held.close().join();
+      host.disk().folder(TableName.FOLDER).deleteFolder(table.value());
+    }
+  }
+
+  /** A table that is new to a relay which takes all does not make it unready. */
+  private @Nullable String whyNotReady() {
+    Predicate<TableName> known =
+        name -> Optional.ofNullable(tables.get(name)).map(RelayedTable::logId).isPresent();
+    if (named.isEmpty()) {
+      return tables.keySet().stream().anyMatch(known) ? null : "no origin has answered yet";
+    }
+    return named.stream()
+        .filter(known.negate())
+        .findFirst()
+        .map(name -> "no origin has given the table " + name)
+        .orElse(null);
+  }
+
+  private long sum(ToLongFunction<Bulk> count) {
+    return tables.values().stream().map(RelayedTable::bulk).mapToLong(count).sum();
   }
 
   private Map<String, @Nullable Object> status() {
-    Health health = relay.health();
-    return Json.object(
-        "state", health.state().word(),
-        "position", Math.max(0, relay.position()),
-        "staleness_ms", known(health.stalenessMillis()),
-        "children", relay.children(),
-        "upstream", relay.upstream(),
-        "reason", health.reason().isEmpty() ? null : health.reason(),
-        "bulk_bytes_sent", bulk.bytesSent(),
-        "bulk_bytes_received", bulk.bytesReceived());
-  }
-
-  private void addMetrics(Metrics metrics) {
-    metrics.gauge("position", "The last change that this node holds.", relay::position);
-    metrics.gauge(
-        "children", "The nodes for which this one is the primary parent.", relay::children);
-    metrics.gauge(
-        "staleness_seconds",
-        "An upper bound on how far behind this node is; infinite if unknown.",
-        () -> Figures.stalenessSeconds(relay.health().stalenessMillis()));
-    metrics.problems(relay::health);
-    metrics.bulkBytes(bulk::bytesSent, bulk::bytesReceived);
+    var each = new TreeMap<String, Map<String, @Nullable Object>>();
+    tables.forEach((name, table) -> each.put(name.value(), table.status()));
+    Map<String, @Nullable Object> fields = Json.object();
+    fields.putAll(
+        each.size() == 1
+            ? each.firstEntry().getValue()
+            : each.getOrDefault(TableName.DEFAULT.value(), fields));
+    fields.put("bulk_bytes_sent", sum(Bulk::bytesSent));
+    fields.put("bulk_bytes_received", sum(Bulk::bytesReceived));
+    fields.put("tables", each);
+    return fields;
   }
 
   @Override
@@ -111,10 +188,14 @@ public final class RelayNode implements RunningNode {
   }
 
   @Override
-  public void close() {
-    try (host;
-        bulk) {
-      relay.leave().completeOnTimeout(null, LEAVE_SECONDS, TimeUnit.SECONDS).join();
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    watch.close();
+    try (host) {
+      tables.values().stream().map(RelayedTable::close).toList().forEach(CompletableFuture::join);
     }
   }
 }

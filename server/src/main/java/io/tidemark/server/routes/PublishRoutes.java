@@ -82,6 +82,7 @@ public final class PublishRoutes {
   private record Sent(long rows, String digest) {}
 
   private final BuildSite site;
+  private volatile BooleanSupplier takesNoBuilds = () -> false;
   private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
   private final Map<String, Run> latestBySeries = new ConcurrentHashMap<>();
   private final Interrupted interrupted = new Interrupted(RESUMABLE);
@@ -110,6 +111,11 @@ public final class PublishRoutes {
     http.delete("/v1/publish/{upload}", Permission.PUBLISH, this::withdraw);
   }
 
+  /** Refuses a publish whenever this holds. */
+  public void refuseWhile(BooleanSupplier condition) {
+    takesNoBuilds = condition;
+  }
+
   public void cancelAll() {
     uploads.values().forEach(upload -> upload.job().cancel());
     interrupted.clear();
@@ -128,6 +134,10 @@ public final class PublishRoutes {
     Optional<Published> earlier = site.versions().history().withId(asked.id());
     if (earlier.isPresent() && !asked.dryRun()) {
       return retry(earlier.get(), asked, request.query("digest"));
+    }
+    if (takesNoBuilds.getAsBoolean()) {
+      throw new ApiException(
+          409, "no_builds", "this table was created with --no-builds, and changes only by writes");
     }
     return Response.streaming(Response.JSON_LINES, out -> serve(asked, request, out));
   }

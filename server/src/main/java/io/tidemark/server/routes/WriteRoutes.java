@@ -405,7 +405,8 @@ public final class WriteRoutes {
       case WRONG_OFFSET -> error.with("offset", refused.number());
       case NOT_A_NUMBER, OVERFLOW, ROW_TOO_LARGE, KEY_ERASED ->
           withFaults(error.with("change", refused.number()), refused.faults());
-      case BUSY, TABLE_BEHIND, COPY_BEHIND, DISK_FULL, SEEDING -> error.header("Retry-After", "1");
+      case BUSY, TABLE_BEHIND, COPY_BEHIND, DISK_FULL, SEEDING, RATE_LIMITED ->
+          error.header("Retry-After", "1");
       case WRONG_IDENTITY,
           NO_SUCH_SOURCE,
           NOT_EMPTY,
@@ -416,6 +417,8 @@ public final class WriteRoutes {
           FOLLOWED_TWICE,
           TOO_MANY_WRITERS,
           TOO_MANY_SOURCES,
+          TABLE_EXISTS,
+          TOO_MANY_TABLES,
           NO_LEADER,
           UNKNOWN_OUTCOME ->
           error;

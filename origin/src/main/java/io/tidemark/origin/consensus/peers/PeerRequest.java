@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** What one member asks of another. */
 public sealed interface PeerRequest {
   /** Answered with the proposal's outcome. {@code applied} is the sender's last entry. */
-  record Forward(Proposal proposal, EntryId applied) implements PeerRequest {}
+  record Forward(long table, Proposal proposal, EntryId applied) implements PeerRequest {}
 
   /** Answered with the peer's wall clock. */
   record AskTime() implements PeerRequest {}
@@ -25,7 +25,8 @@ public sealed interface PeerRequest {
               1,
               to ->
                   to.message(1, request.proposal, Proposal::write)
-                      .message(2, request.applied::write));
+                      .message(2, request.applied::write)
+                      .uint(3, request.table));
       case Change request -> out.message(3, to -> to.message(1, request.next, Members::write));
       case AskTime _ -> out.message(2, _ -> {});
     }
@@ -34,7 +35,8 @@ public sealed interface PeerRequest {
   /** Null for a request that only a later release knows. */
   static @Nullable PeerRequest read(int kind, FieldReader in) {
     return switch (kind) {
-      case 1 -> new Forward(in.message(1, Proposal::read), in.message(2, EntryId::read));
+      case 1 ->
+          new Forward(in.uint(3), in.message(1, Proposal::read), in.message(2, EntryId::read));
       case 2 -> new AskTime();
       case 3 -> new Change(in.message(1, Members::read));
       default -> null;

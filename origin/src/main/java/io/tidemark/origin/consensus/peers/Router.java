@@ -45,6 +45,7 @@ public final class Router {
 
   private final Env env;
   private final String self;
+  private final long table;
   private final PeerLinks links;
   private final Supplier<@Nullable String> leader;
   private final Supplier<EntryId> applied;
@@ -59,12 +60,14 @@ public final class Router {
   public Router(
       Env env,
       String self,
+      long table,
       PeerLinks links,
       Supplier<@Nullable String> leader,
       Supplier<EntryId> applied,
       Function<Proposal, CompletableFuture<Outcome>> proposer) {
     this.env = env;
     this.self = self;
+    this.table = table;
     this.links = links;
     this.leader = leader;
     this.applied = applied;
@@ -175,7 +178,7 @@ public final class Router {
         ? CompletableFuture.completedFuture(BUSY)
         : links.call(
             target,
-            new PeerRequest.Forward(each.proposal, applied.get()),
+            new PeerRequest.Forward(table, each.proposal, applied.get()),
             Outcome::read,
             () -> each.startAt(env.clock().nanos()));
   }

@@ -1,0 +1,340 @@
+package io.tidemark.origin.consensus;
+
+import io.tidemark.consensus.RaftDriver;
+import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.FieldWriter;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import io.tidemark.origin.consensus.peers.PeerClocks;
+import io.tidemark.origin.consensus.peers.PeerLinks;
+import io.tidemark.origin.consensus.peers.PeerRequest;
+import io.tidemark.origin.consensus.peers.Router;
+import io.tidemark.origin.directory.TableCommand;
+import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.directory.TableDirectory;
+import io.tidemark.origin.ledger.Outcome;
+import io.tidemark.origin.ledger.Proposal;
+import io.tidemark.origin.writes.LeaderClock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What all of an origin's tables share: the members, Raft and its journal, the clocks and the
+ * ticks. Each table has a {@link Consensus} on it. Safe on any thread.
+ */
+public final class RaftGroup {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+  private static final Duration TICK = Duration.ofMillis(100);
+  static final Duration TICK_DEADLINE = Duration.ofSeconds(1);
+  static final Duration COMMAND_DEADLINE = Duration.ofSeconds(5);
+
+  /** Digests that have not changed are stated again at every so many ticks. */
+  private static final int RESTATE_TICKS = 20;
+
+  /** Whoever keeps the named tables' folders. Called on Raft's loop. */
+  public interface Keeper {
+    void onDirectory(TableDirectory directory);
+
+    /** Durably deletes their logs, which are of an abandoned history. None is open. */
+    CompletableFuture<?> discardLogs();
+  }
+
+  final ConsensusOptions options;
+  final Env env;
+  final long clockId;
+  final MemberClocks clocks;
+  final Replication replication;
+  final DiskRoom room;
+  final Membership membership;
+  private final PeerLinks links;
+  private final PeerClocks wallClocks;
+  private final HealthGate healthGate;
+  private final Forwarder forwarder;
+  private final Map<Long, Consensus> tables = new ConcurrentSkipListMap<>();
+  private volatile @Nullable Keeper keeper;
+  private volatile Predicate<String> isReady = _ -> false;
+  private volatile boolean closed;
+
+  // On Raft's loop.
+  private final Map<Long, List<StateDigest>> stated = new HashMap<>();
+  private @Nullable String knownLeader;
+  private long ticks;
+  private @Nullable CompletableFuture<Void> awaitedTick;
+
+  /** Does nothing yet. {@code journal} is a folder of its own, on the same volume as the logs. */
+  RaftGroup(ConsensusOptions options, Env env, Disk journal, HighWater highWater) {
+    this.options = options;
+    this.env = env;
+    clockId = env.random().nextLong();
+    clocks = new MemberClocks(env.clock(), clockId);
+    links = newLinks();
+    wallClocks = new PeerClocks(env.clock(), links, () -> membership().otherVoters());
+    var clock =
+        new LeaderClock(
+            env.clock(), () -> status().members().voters().size(), wallClocks::readings);
+    replication = new Replication(env, journal, options, highWater, clock, new Changes());
+    room = new DiskRoom(env, journal, options.reserveBytes());
+    healthGate = new HealthGate(self(), () -> status().members().names().size());
+    membership =
+        new Membership(
+            env.loop(),
+            self(),
+            replication.raft(),
+            links,
+            name -> isReady.test(name),
+            others -> tables.values().forEach(table -> table.peers(others)),
+            name -> defaultTable().applier().member(name));
+    forwarder = forwarderOf(TableDefinition.DIRECTORY, replication.directoryProposer()::submit);
+  }
+
+  private PeerLinks newLinks() {
+    return new PeerLinks(env, peer -> membership().addressOf(peer));
+  }
+
+  /**
+   * The default table shares the links that the clocks keep open, so an election costs no dialling.
+   */
+  Forwarder forwarderOf(long table, Function<Proposal, CompletableFuture<Outcome>> lead) {
+    PeerLinks own = table == TableDefinition.DEFAULT ? links : newLinks();
+    return new Forwarder(env, self(), table, replication, own, lead);
+  }
+
+  private String self() {
+    return options.self().name();
+  }
+
+  private Membership membership() {
+    return membership;
+  }
+
+  private Status status() {
+    return replication.status();
+  }
+
+  private Consensus defaultTable() {
+    return Objects.requireNonNull(tables.get(TableDefinition.DEFAULT));
+  }
+
+  /** On Raft's loop, or before that has started. */
+  void add(long number, Consensus table, TableSlot.Opened opened) {
+    tables.put(number, table);
+    replication.open(number, opened);
+  }
+
+  /** On Raft's loop. */
+  void remove(long number) {
+    tables.remove(number);
+    stated.remove(number);
+  }
+
+  /** To be called before the start. */
+  public void keptBy(Keeper named) {
+    keeper = named;
+  }
+
+  /** As far as this member has applied the log. */
+  public TableDirectory directory() {
+    return replication.directory();
+  }
+
+  /**
+   * Completes once {@link #directory} shows the command. A refusal is a {@link DeclinedException}.
+   */
+  public CompletableFuture<?> change(TableCommand command) {
+    return forwarder
+        .submit(command.toProposal(), COMMAND_DEADLINE)
+        .thenCompose(outcome -> {
+          if (outcome instanceof Outcome.Refused refused) {
+            throw new DeclinedException(refused);
+          }
+          return defaultTable().current();
+        });
+  }
+
+  /**
+   * Completes once {@link #directory} shows all that was done before the call. Any number of
+   * callers within 20 ms share one entry, as a whole fleet may ask for a table that is gone.
+   */
+  public CompletableFuture<?> nextTick() {
+    return CompletableFuture.completedFuture(this)
+        .thenComposeAsync(
+            _ -> {
+              if (awaitedTick == null) {
+                awaitedTick =
+                    env.after(TICK.dividedBy(5))
+                        .thenCompose(_ -> {
+                          awaitedTick = null;
+                          return defaultTable().current().thenRun(() -> {});
+                        });
+              }
+              return awaitedTick;
+            },
+            env.loop());
+  }
+
+  void start(Predicate<String> ready) {
+    isReady = ready;
+    replication
+        .raft()
+        .onLinkDelay(delay -> tables.values().forEach(table -> table.linkDelay(delay)));
+    options
+        .startWithout()
+        .forEach(name ->
+            LOG.warn(
+                "Starting without {}: saved writes that only it still holds will be lost", name));
+    env.loop()
+        .execute(() -> {
+          Applier.rehearse();
+          links.listen(this::answer);
+          replication.raft().start();
+          tick();
+        });
+  }
+
+  private CompletableFuture<Consumer<FieldWriter>> answer(PeerRequest request) {
+    return switch (request) {
+      case PeerRequest.AskTime _ ->
+          CompletableFuture.completedFuture(out -> out.uint(1, env.clock().wallMillis()));
+      case PeerRequest.Change change -> {
+        boolean begun = membership.begin(change.next());
+        yield CompletableFuture.completedFuture(out -> out.bool(1, begun));
+      }
+      case PeerRequest.Forward forward -> forwarded(forward).thenApply(outcome -> outcome::write);
+    };
+  }
+
+  private CompletableFuture<Outcome> forwarded(PeerRequest.Forward forward) {
+    Optional<Forwarder> to =
+        forward.table() == TableDefinition.DIRECTORY
+            ? Optional.of(forwarder)
+            : Optional.ofNullable(tables.get(forward.table())).map(Consensus::forwarder);
+    return to.map(table -> table.receive(forward.proposal(), forward.applied()))
+        .orElseGet(() -> CompletableFuture.completedFuture(Router.NO_LEADER));
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    env.loop().schedule(TICK, this::tick);
+    forwarder.dropSilent();
+    tables.values().forEach(table -> table.forwarder().dropSilent());
+    room.look();
+    review();
+    if (status().started() && !replication.raft().failed().isDone()) {
+      tables.values().forEach(Consensus::yieldIfUnfit);
+      if (directory().tables().isEmpty() && !replication.isInsideEntry()) {
+        // It then shares an entry, and so a sync, with the table's writes.
+        defaultTable().submit(beat(defaultTable().digests()), TICK_DEADLINE);
+        stated.clear();
+      } else {
+        beatForAll();
+      }
+      tables.values().forEach(table -> table.proofs().restate());
+      replication.raiseMark();
+      wallClocks.askIfDue();
+      long lastTick = defaultTable().applier().lastTickNanos(self());
+      String unfit = healthGate.review(status().sick(), lastTick, env.clock().nanos());
+      tables.values().forEach(table -> table.holdBack(unfit));
+    }
+  }
+
+  Proposal.Beat beat(List<StateDigest> digests) {
+    return new Proposal.Beat(options.self(), clockId, env.clock().nanos(), room.isLow(), digests);
+  }
+
+  /** An idle table adds nearly nothing to it. */
+  private void beatForAll() {
+    ticks++;
+    var news = new TreeMap<Long, List<StateDigest>>();
+    tables.forEach((number, table) -> {
+      List<StateDigest> now = table.digests();
+      if (!now.equals(stated.put(number, now)) || (ticks + number) % RESTATE_TICKS == 0) {
+        news.put(number, now);
+      }
+    });
+    forwarder
+        .submit(new TableCommand.Beat(beat(List.of()), news).toProposal(), TICK_DEADLINE)
+        .thenAccept(outcome -> {
+          if (outcome instanceof Outcome.Refused) {
+            env.loop().execute(stated::clear);
+          }
+        });
+  }
+
+  private void review() {
+    String leader = status().leader();
+    if (!closed && !Objects.equals(leader, knownLeader)) {
+      LOG.info(
+          "Leader {} -> {} at position {}",
+          Objects.requireNonNullElse(knownLeader, "none"),
+          Objects.requireNonNullElse(leader, "none"),
+          defaultTable().head());
+      knownLeader = leader;
+    }
+    membership.review();
+    forwarder.review();
+    tables.values().forEach(Consensus::review);
+  }
+
+  /** Hands over, to a ready member if it can, and stops. */
+  CompletableFuture<Void> close() {
+    closed = true;
+    RaftDriver raft = replication.raft();
+    return raft.handOver(isReady)
+        .thenCompose(
+            done -> done ? CompletableFuture.completedFuture(true) : raft.handOver(_ -> true))
+        .thenCompose(_ -> stop());
+  }
+
+  CompletableFuture<Void> stop() {
+    closed = true;
+    env.loop()
+        .execute(() -> {
+          forwarder.close();
+          tables.values().forEach(table -> table.forwarder().close());
+        });
+    return replication.raft().close();
+  }
+
+  private final class Changes implements Replication.Listener {
+    @Override
+    public void onChange() {
+      review();
+    }
+
+    @Override
+    public void onLevel(long table) {
+      if (table == TableDefinition.DEFAULT) {
+        review();
+      } else {
+        Optional.ofNullable(tables.get(table)).ifPresent(Consensus::review);
+      }
+    }
+
+    @Override
+    public void onDirectory(TableDirectory directory) {
+      Optional.ofNullable(keeper).ifPresent(named -> named.onDirectory(directory));
+    }
+
+    @Override
+    public CompletableFuture<?> discardNamedLogs() {
+      Keeper named = keeper;
+      return named == null ? CompletableFuture.completedFuture(null) : named.discardLogs();
+    }
+  }
+}

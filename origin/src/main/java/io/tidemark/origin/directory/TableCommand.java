@@ -1,0 +1,87 @@
+package io.tidemark.origin.directory;
+
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.TableName;
+import io.tidemark.origin.ledger.Proposal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What an entry of the {@link TableDirectory} holds. Each is safe to apply twice. */
+public sealed interface TableCommand {
+  /** {@code id} is random, and tells a retry from another request for the same name. */
+  record Create(UUID id, TableName name, boolean builds, boolean awaitsRestore, RateLimits limits)
+      implements TableCommand {}
+
+  /** It names the log, so that a late copy spares the next table of that name. */
+  record Drop(UUID logId) implements TableCommand {}
+
+  /** Sets a table's {@link RateLimits}. One that is null stays as it is. */
+  record Limit(long number, @Nullable Long table, @Nullable Long writer) implements TableCommand {}
+
+  /**
+   * One member's tick for every table at once.
+   *
+   * @param digests by table number. A table that is missing has those that the member last stated
+   */
+  record Beat(Proposal.Beat beat, Map<Long, List<StateDigest>> digests) implements TableCommand {}
+
+  default Proposal toProposal() {
+    return new Proposal.Command(FieldWriter.toBytes(this::write));
+  }
+
+  static TableCommand of(Proposal proposal) {
+    return FieldReader.of(((Proposal.Command) proposal).bytes())
+        .oneOf("command about tables", TableCommand::read);
+  }
+
+  private void write(FieldWriter out) {
+    switch (this) {
+      case Create c ->
+          out.message(
+              1,
+              to -> {
+                to.uuid(1, c.id).string(2, c.name.value()).bool(3, c.builds);
+                to.bool(4, c.awaitsRestore).message(5, c.limits::write);
+              });
+      case Drop c -> out.message(2, to -> to.uuid(1, c.logId));
+      case Limit c ->
+          out.message(
+              3, to -> to.uint(1, c.number).optionalUint(2, c.table).optionalUint(3, c.writer));
+      case Beat c ->
+          out.message(
+              4,
+              to ->
+                  to.message(1, c.beat::write)
+                      .messages(2, c.digests.entrySet(), TableCommand::writeDigests));
+    }
+  }
+
+  private static void writeDigests(Map.Entry<Long, List<StateDigest>> table, FieldWriter out) {
+    out.uint(1, table.getKey()).messages(2, table.getValue(), StateDigest::write);
+  }
+
+  private static @Nullable TableCommand read(int kind, FieldReader in) {
+    return switch (kind) {
+      case 1 ->
+          new Create(
+              in.uuid(1),
+              TableName.read(in.string(2)),
+              in.bool(3),
+              in.bool(4),
+              in.message(5, RateLimits::read));
+      case 2 -> new Drop(in.uuid(1));
+      case 3 -> new Limit(in.uint(1), in.optionalUint(2), in.optionalUint(3));
+      case 4 -> {
+        var digests = new TreeMap<Long, List<StateDigest>>();
+        in.forEach(2, table -> digests.put(table.uint(1), table.messages(2, StateDigest::read)));
+        yield new Beat((Proposal.Beat) in.message(1, Proposal::read), digests);
+      }
+      default -> null;
+    };
+  }
+}

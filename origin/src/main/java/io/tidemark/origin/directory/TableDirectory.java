@@ -1,0 +1,151 @@
+package io.tidemark.origin.directory;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Point;
+import io.tidemark.core.TableName;
+import io.tidemark.origin.ledger.Outcome;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables that a cluster has besides the default one.
+ *
+ * @param created how many tables have ever been created
+ * @param limits by table number, the default table's too
+ * @param requests the ids of the latest creations, so that a late copy revives no dropped table
+ * @param dropped the logs of the latest tables that were dropped, which nodes may therefore delete
+ */
+public record TableDirectory(
+    long created,
+    List<TableDefinition> tables,
+    Map<Long, RateLimits> limits,
+    List<UUID> requests,
+    List<UUID> dropped) {
+  public static final TableDirectory EMPTY =
+      new TableDirectory(0, List.of(), Map.of(), List.of(), List.of());
+
+  private static final int IDS_KEPT = 10_000;
+
+  public Optional<TableDefinition> get(TableName name) {
+    return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+  }
+
+  public RateLimits limitsOf(long number) {
+    return limits.getOrDefault(number, RateLimits.NONE);
+  }
+
+  /** Why the command must not be applied, or null. */
+  public Outcome.@Nullable Refused refusal(TableCommand command) {
+    if (!(command instanceof TableCommand.Create create) || requests.contains(create.id())) {
+      return null;
+    } else if (create.name().isDefault() || get(create.name()).isPresent()) {
+      return new Outcome.Refused(
+          Outcome.Reason.TABLE_EXISTS, "there is a table %s already".formatted(create.name()));
+    }
+    return tables.size() + 1 < TableName.MAX_TABLES
+        ? null
+        : new Outcome.Refused(
+            Outcome.Reason.TOO_MANY_TABLES,
+            "a cluster has at most %d tables, counting default: drop one first"
+                .formatted(TableName.MAX_TABLES));
+  }
+
+  /** The directory after a command that was not refused, in the entry at this point. */
+  public TableDirectory apply(TableCommand command, Point point) {
+    return switch (command) {
+      case TableCommand.Create create -> requests.contains(create.id()) ? this : add(create, point);
+      case TableCommand.Drop(UUID logId) ->
+          tables.stream()
+              .filter(table -> table.logId().equals(logId))
+              .findFirst()
+              .map(this::without)
+              .orElse(this);
+      case TableCommand.Limit limit -> limit(limit);
+      case TableCommand.Beat _ -> this;
+    };
+  }
+
+  /** The point is in the log id, so the same request in another history makes another log. */
+  private TableDirectory add(TableCommand.Create create, Point point) {
+    byte[] seed = new Encoder().uuid(create.id()).i64(point.epoch()).i64(point.index()).toBytes();
+    long number = TableDefinition.DIRECTORY + created + 1;
+    var table =
+        new TableDefinition(
+            number,
+            create.name(),
+            UUID.nameUUIDFromBytes(seed),
+            create.builds(),
+            create.awaitsRestore());
+
+    return new TableDirectory(
+        created + 1,
+        Stream.concat(tables.stream(), Stream.of(table)).toList(),
+        limitsWith(number, create.limits()),
+        appended(requests, create.id()),
+        dropped);
+  }
+
+  private static List<UUID> appended(List<UUID> ids, UUID next) {
+    return Stream.concat(ids.stream().skip(ids.size() < IDS_KEPT ? 0 : 1), Stream.of(next))
+        .toList();
+  }
+
+  private TableDirectory without(TableDefinition gone) {
+    List<TableDefinition> left = tables.stream().filter(table -> !table.equals(gone)).toList();
+    return new TableDirectory(
+        created,
+        left,
+        limitsWith(gone.number(), RateLimits.NONE),
+        requests,
+        appended(dropped, gone.logId()));
+  }
+
+  private TableDirectory limit(TableCommand.Limit limit) {
+    long number = limit.number();
+    if (number != TableDefinition.DEFAULT && tables.stream().noneMatch(t -> t.number() == number)) {
+      return this;
+    }
+    var next =
+        new RateLimits(
+            Objects.requireNonNullElse(limit.table(), limitsOf(number).table()),
+            Objects.requireNonNullElse(limit.writer(), limitsOf(number).writer()));
+    return new TableDirectory(created, tables, limitsWith(number, next), requests, dropped);
+  }
+
+  private Map<Long, RateLimits> limitsWith(long number, RateLimits next) {
+    var all = new TreeMap<>(limits);
+    all.put(number, next);
+    all.remove(number, RateLimits.NONE);
+    return all;
+  }
+
+  void write(FieldWriter out) {
+    out.uint(1, created).messages(2, tables, TableDefinition::write);
+    out.messages(
+        3,
+        limits.entrySet(),
+        (each, to) -> to.uint(1, each.getKey()).message(2, each.getValue()::write));
+    out.values(4, requests, (id, bytes) -> bytes.uuid(id));
+    out.values(5, dropped, (id, bytes) -> bytes.uuid(id));
+  }
+
+  static TableDirectory read(FieldReader in) {
+    var limits = new TreeMap<Long, RateLimits>();
+    in.forEach(3, each -> limits.put(each.uint(1), each.message(2, RateLimits::read)));
+    return new TableDirectory(
+        in.uint(1),
+        in.messages(2, TableDefinition::read),
+        limits,
+        in.values(4, Decoder::uuid),
+        in.values(5, Decoder::uuid));
+  }
+}

@@ -1,0 +1,37 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.origin.control.Terms;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The first and only version of a table that takes no builds. */
+public final class EmptyVersion {
+  private static final Terms TERMS = new Terms("empty", 0, false, true);
+
+  private EmptyVersion() {}
+
+  /** Publishes no rows as of the log's start, unless there is a version. Blocks. */
+  public static void publish(BuildSite site, Job job) throws IOException {
+    job.await(site.versions().sync());
+    if (site.versions().history().all().isEmpty()) {
+      var plan = new Draft.Plan(1, new NoRows(), Seam.at(0), List.of(), true, null);
+      try (var _ = new LogLease(site, job);
+          Draft draft = Draft.build(site, plan, job)) {
+        draft.commit(TERMS, null);
+      }
+    }
+  }
+
+  private record NoRows() implements RowSource {
+    @Override
+    public Supplier<Rows> take(int partition) {
+      return Rows::new;
+    }
+
+    @Override
+    public long bytes() {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.tidemark.server.origin;
+
+import io.tidemark.api.status.FleetStatus;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.TableName;
+import io.tidemark.net.SystemClock;
+import io.tidemark.net.tls.Permission;
+import io.tidemark.node.Metrics;
+import io.tidemark.node.NodeHost;
+import io.tidemark.node.NodeOptions;
+import io.tidemark.node.http.ApiException;
+import io.tidemark.node.http.HttpServer;
+import io.tidemark.node.http.Request;
+import io.tidemark.node.http.Response;
+import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.control.CommandSender;
+import io.tidemark.origin.control.ControlSettings;
+import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.Rollbacks;
+import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.member.Chores;
+import io.tidemark.origin.member.NamedTables;
+import io.tidemark.origin.member.Origin;
+import io.tidemark.origin.tables.OriginVersions;
+import io.tidemark.publish.Publisher;
+import io.tidemark.publish.build.EmptyVersion;
+import io.tidemark.publish.build.Job;
+import io.tidemark.publish.erasure.Withholder;
+import io.tidemark.server.routes.AdminRoutes;
+import io.tidemark.server.routes.CutRoutes;
+import io.tidemark.server.routes.ErasureRoutes;
+import io.tidemark.server.routes.ExportRoutes;
+import io.tidemark.server.routes.FeedRoutes;
+import io.tidemark.server.routes.Lookups;
+import io.tidemark.server.routes.PublishRoutes;
+import io.tidemark.server.routes.RestoreRoutes;
+import io.tidemark.server.routes.StatusRoutes;
+import io.tidemark.server.routes.TicketRoutes;
+import io.tidemark.server.routes.WriteRoutes;
+import io.tidemark.server.status.FleetMetrics;
+import io.tidemark.server.status.FreshnessHistory;
+import io.tidemark.server.status.StatusAssembler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What an origin's process adds to one table's {@link Origin}: builds, status and routes. */
+final class ServedTable {
+
+  private static final Duration OFTEN = Duration.ofMillis(100);
+
+  private final Origin origin;
+  private final Publisher publisher;
+  private final PublishRoutes publishes;
+  private final Rollbacks rollbacks;
+  private final StatusAssembler observer;
+  private final OriginStatus status;
+  private final Job firstVersion = new Job();
+
+  /**
+   * Adds the table's routes and chores.
+   *
+   * @param table null for the default one
+   */
+  ServedTable(
+      NodeHost host,
+      NodeOptions node,
+      OriginOptions options,
+      @Nullable TableDefinition table,
+      Origin origin,
+      Executor threads,
+      HttpServer http)
+      throws IOException {
+    this.origin = origin;
+    Path dir =
+        table == null
+            ? node.dir()
+            : node.dir().resolve(TableName.FOLDER).resolve(NamedTables.folderOf(table));
+    boolean awaitsRestore = table == null ? options.awaitRestore() : table.awaitsRestore();
+    boolean takesBuilds = table == null || table.builds();
+    BooleanSupplier lacksEmptyVersion =
+        () -> !takesBuilds && !awaitsRestore && !origin.state().hasVersions();
+    Consensus consensus = origin.consensus();
+    ControlState state = origin.state();
+    CommandSender proposer = origin.proposer();
+    OriginVersions versions = origin.versions();
+    publisher =
+        new Publisher(
+            versions,
+            origin.feed(),
+            origin.tableChunks(),
+            origin.tables()::liveView,
+            new ConsensusSources(origin, awaitsRestore),
+            new ControlErasures(state, proposer),
+            consensus::lastChanges,
+            dir.resolve("scratch"));
+
+    publishes = new PublishRoutes(publisher.site());
+
+    rollbacks = new Rollbacks(state, publisher.on(threads));
+    var seeds = new RestoreRoutes(consensus, publisher.site(), awaitsRestore);
+    var withholder = new Withholder(publisher.site(), consensus::seed, consensus.proofs()::feeds);
+    observer =
+        new StatusAssembler(
+            host.self().name(),
+            consensus::wallMillis,
+            state,
+            origin.watch(),
+            origin.features(),
+            consensus::head,
+            origin.peers()::standing,
+            this::sources,
+            new FeedRoutes(consensus)::feeds,
+            seeds::awaited,
+            ControlSettings.of(options.logRetention(), options.waveInterval()));
+    var timeline = new FreshnessHistory(observer);
+    status =
+        new OriginStatus(
+            origin.member(),
+            consensus,
+            origin.feed(),
+            origin.bulk(),
+            origin.tables(),
+            seeds::awaited);
+
+    seeds.register(http);
+    // With no version there is no table to check an increment against.
+    new WriteRoutes(
+            consensus,
+            () -> lacksEmptyVersion.getAsBoolean() ? "this new table to go live" : seeds.awaited(),
+            withholder::filter)
+        .addTo(http);
+    new FeedRoutes(consensus).addTo(http);
+    publishes.register(http, consensus::isLeader);
+    new CutRoutes(publisher.site()).register(http, seeds::awaited, proposer);
+    new TicketRoutes(proposer, consensus::wallMillis).register(http);
+    new ExportRoutes(publisher.site()).register(http);
+    new ErasureRoutes(publisher.site(), consensus::seed).register(http);
+    http.get("/v1/catalog", Permission.OBSERVE, this::catalog);
+    http.post(
+        "/v1/read",
+        Permission.READ,
+        new Lookups(versions, origin.tables(), consensus, SystemClock.INSTANCE)::read);
+    new StatusRoutes(observer, timeline, proposer).register(http);
+
+    new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed).register(http);
+
+    Chores chores = origin.chores();
+    chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
+    chores.every(OFTEN, "read what a restore withholds", withholder::load);
+    new ErasureChores(
+            publisher.site(), consensus, Origin.journalIn(host.disk()), node.dir().resolve("raft"))
+        .start(chores, options.logRetention());
+    if (!takesBuilds) {
+      // A restore brings its rows as a build.
+      publishes.refuseWhile(() -> !awaitsRestore || state.hasVersions());
+      chores.every(
+          OFTEN,
+          "publish an empty table",
+          () -> {
+            if (lacksEmptyVersion.getAsBoolean() && consensus.isLeader() && consensus.caughtUp()) {
+              EmptyVersion.publish(publisher.site(), firstVersion);
+            }
+          });
+    }
+  }
+
+  Rollbacks rollbacks() {
+    return rollbacks;
+  }
+
+  OriginStatus status() {
+    return status;
+  }
+
+  void register(Metrics metrics) {
+    status.register(metrics);
+    new FleetMetrics(observer).register(metrics);
+  }
+
+  private Response catalog(Request request) {
+    Catalog catalog = origin.member().catalog();
+    if (catalog == null) {
+      throw ApiException.unavailable("this origin is not ready: " + origin.member().whyNotReady());
+    }
+    return Response.of(Response.BINARY, catalog.toBytes());
+  }
+
+  private List<FleetStatus.Source> sources() {
+    long now = origin.consensus().wallMillis();
+    return origin.consensus().sources().stream()
+        .filter(source -> !source.retired() || !source.kept().isEmpty())
+        .map(source ->
+            new FleetStatus.Source(
+                source.name(),
+                source.offset(),
+                source.retired() ? 0 : Math.max(0, now - source.contactMillis()),
+                source.setAside(),
+                source.unresolved()))
+        .toList();
+  }
+
+  void close() {
+    firstVersion.cancel();
+    publishes.cancelAll();
+    publisher.close();
+  }
+}

@@ -1,0 +1,198 @@
+package io.tidemark.server.routes;
+
+import io.tidemark.api.status.TableList;
+import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.core.Features;
+import io.tidemark.core.TableName;
+import io.tidemark.formats.Json;
+import io.tidemark.net.tls.Permission;
+import io.tidemark.node.http.ApiException;
+import io.tidemark.node.http.HttpServer;
+import io.tidemark.node.http.Request;
+import io.tidemark.node.http.Response;
+import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.directory.RateLimits;
+import io.tidemark.origin.directory.TableCommand;
+import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.directory.TableDirectory;
+import io.tidemark.origin.fleet.Sighting;
+import io.tidemark.origin.member.NamedTables;
+import io.tidemark.origin.member.Origin;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, lists, caps and drops tables. */
+public record TableRoutes(Origin defaultTable, NamedTables named) {
+  private static final Duration STEP = Duration.ofMillis(20);
+
+  /** A cluster that has just started enables its features once it has heard from the fleet. */
+  private static final Duration FEATURE_WAIT = Sighting.SILENCE.plusSeconds(3);
+
+  private static final Duration OPEN_WAIT = Duration.ofSeconds(2);
+
+  public void register(HttpServer server) {
+    HttpServer http = server.wholeNode();
+    http.get(TableList.PATH, Permission.OBSERVE, this::list);
+    http.post(TableList.PATH + "/{name}", Permission.ADMIN, this::create);
+    http.delete(TableList.PATH + "/{name}", Permission.ADMIN, this::drop);
+    http.post(TableList.PATH + "/{name}/limits", Permission.ADMIN, this::limit);
+    http.get(
+        HttpDirectory.DROPPED_PATH + "{log}",
+        Permission.OBSERVE,
+        request -> {
+          UUID log = uuid("the log id", request.pathParameter("log"));
+          return Response.json(directory().dropped().contains(log));
+        });
+    http.onUnknownTable(this::awaitIfKnown);
+  }
+
+  private Consensus consensus() {
+    return defaultTable.consensus();
+  }
+
+  private TableDirectory directory() {
+    return consensus().group().directory();
+  }
+
+  private void catchUp() {
+    WriteRoutes.requireCaughtUp(consensus());
+    ControlAnswers.await(consensus().group().nextTick());
+  }
+
+  /** The table may have been created at another origin a moment ago. */
+  private void awaitIfKnown(TableName name) {
+    catchUp();
+    if (!await(OPEN_WAIT, () -> directory().get(name).isEmpty() || named.get(name).isPresent())) {
+      throw ApiException.unavailable(
+          "this origin has yet to open the table %s; try another".formatted(name));
+    }
+  }
+
+  private static boolean await(Duration limit, BooleanSupplier condition) {
+    for (long left = limit.dividedBy(STEP); left > 0 && !condition.getAsBoolean(); left--) {
+      LockSupport.parkNanos(STEP.toNanos());
+    }
+    return condition.getAsBoolean();
+  }
+
+  private Response list(Request request) {
+    catchUp();
+    TableDirectory now = directory();
+    Stream<TableName> others = now.tables().stream().map(TableDefinition::name).sorted();
+    return Response.json(
+        new TableList(
+            Stream.concat(Stream.of(TableName.DEFAULT), others)
+                .filter(request::mayUse)
+                .map(name -> describe(now, name))
+                .toList()));
+  }
+
+  private TableDefinition find(TableDirectory in, TableName name) {
+    return name.isDefault()
+        ? new TableDefinition(
+            TableDefinition.DEFAULT, name, Objects.requireNonNull(consensus().logId()), true, false)
+        : in.get(name).orElseThrow(() -> ApiException.noSuchTable(name));
+  }
+
+  private TableList.Table describe(TableDirectory in, TableName name) {
+    TableDefinition table = find(in, name);
+    RateLimits limits = in.limitsOf(table.number());
+    long head = named.get(name).map(origin -> origin.consensus().head()).orElse(0L);
+    return new TableList.Table(
+        name.value(), table.logId(), table.builds(), limits.table(), limits.writer(), head);
+  }
+
+  private static TableName nameIn(Request request) {
+    TableName name = Request.tableNamed(request.pathParameter("name"));
+    if (!request.mayUse(name)) {
+      throw ApiException.notGranted(name);
+    }
+    return name;
+  }
+
+  private static UUID uuid(String what, String text) {
+    try {
+      return UUID.fromString(text);
+    } catch (IllegalArgumentException e) {
+      throw ApiException.badRequest(what + " must be a UUID");
+    }
+  }
+
+  private void change(TableCommand command) {
+    WriteRoutes.requireCaughtUp(consensus());
+    await(FEATURE_WAIT, () -> defaultTable.state().features().contains(Features.TABLES));
+    try {
+      defaultTable.features().require(Features.TABLES);
+    } catch (RefusedException e) {
+      throw ControlAnswers.refused(e);
+    }
+    ControlAnswers.await(consensus().group().change(command));
+  }
+
+  private Response create(Request request) {
+    TableName name = nameIn(request);
+    String id = request.query("id");
+    var create =
+        new TableCommand.Create(
+            id == null ? UUID.randomUUID() : uuid("`id`", id),
+            name,
+            request.query("builds") == null || request.queryFlag("builds"),
+            request.queryFlag("await_restore"),
+            new RateLimits(
+                request.queryLong("max_rate", 0), request.queryLong("max_writer_rate", 0)));
+    change(create);
+    // So that a caller's next request is seldom told to wait.
+    boolean startsLive = !create.builds() && !create.awaitsRestore();
+    await(
+        OPEN_WAIT,
+        () ->
+            named
+                .get(name)
+                .filter(origin ->
+                    origin.member().whyNotReady() == null
+                        && (!startsLive || origin.state().hasVersions()))
+                .isPresent());
+    return Response.json(describe(directory(), name));
+  }
+
+  private Response drop(Request request) {
+    TableName name = nameIn(request);
+    if (name.isDefault()) {
+      throw new ApiException(409, "default_table", "the table default cannot be dropped");
+    }
+    catchUp();
+    String given = request.query("log_id");
+    UUID log = given == null ? find(directory(), name).logId() : uuid("`log_id`", given);
+    if (!directory().dropped().contains(log)) {
+      if (!find(directory(), name).logId().equals(log)) {
+        throw new ApiException(
+            409,
+            "another_table",
+            "the table %s has another log than %s: nothing was dropped".formatted(name, log));
+      }
+      change(new TableCommand.Drop(log));
+    }
+    return Response.json(Json.object("dropped", name.value(), "log_id", log.toString()));
+  }
+
+  private Response limit(Request request) {
+    TableName name = nameIn(request);
+    catchUp();
+    change(
+        new TableCommand.Limit(
+            find(directory(), name).number(),
+            rate(request, "max_rate"),
+            rate(request, "max_writer_rate")));
+    return Response.json(describe(directory(), name));
+  }
+
+  private static @Nullable Long rate(Request request, String parameter) {
+    return request.query(parameter) == null ? null : request.queryLong(parameter);
+  }
+}

@@ -1,0 +1,247 @@
+package io.tidemark.server.origin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.core.Failures;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
+import io.tidemark.core.io.TableScope;
+import io.tidemark.formats.Json;
+import io.tidemark.net.Address;
+import io.tidemark.net.FileDisk;
+import io.tidemark.net.FileTrees;
+import io.tidemark.net.Transport;
+import io.tidemark.node.NodeOptions;
+import io.tidemark.replica.Observer;
+import io.tidemark.replica.ReplicaSettings;
+import io.tidemark.replica.Subscription;
+import io.tidemark.server.relay.RelayNode;
+import io.tidemark.simkit.Ports;
+import io.tidemark.store.Table;
+import io.tidemark.store.TableSettings;
+import io.tidemark.store.TableView;
+import io.tidemark.stream.StreamSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Three origins, relays and subscribers with several tables, on real sockets and disks. */
+class TablesTest {
+  @TempDir Path dir;
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final Map<String, String> peers = new TreeMap<>();
+  private final OriginNode[] origins = new OriginNode[3];
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final int listenPorts = Ports.three();
+  private final int httpPorts = Ports.three();
+
+  private record Answer(int status, JsonNode body) {
+    String refusal() {
+      return status + " " + body.path("error").asString("");
+    }
+  }
+
+  @BeforeEach
+  void start() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      peers.put("o" + i, "127.0.0.1:" + (listenPorts + i));
+    }
+    for (int i = 0; i < 3; i++) {
+      startOrigin(i);
+    }
+  }
+
+  private void startOrigin(int i) throws IOException {
+    var node =
+        new NodeOptions(
+            dir.resolve("o" + i),
+            "o" + i,
+            Node.DEFAULT_REGION,
+            "z1",
+            Address.parse(peers.get("o" + i)),
+            Address.parse("127.0.0.1:" + (httpPorts + i)),
+            null,
+            List.of(),
+            null,
+            false);
+    origins[i] = OriginNode.start(node, OriginOptions.of(peers));
+    opened.addLast(origins[i]);
+  }
+
+  @AfterEach
+  void stop() {
+    Failures.closeAll(opened);
+    assertThat(failures).isEmpty();
+  }
+
+  private List<String> urls() {
+    return IntStream.range(0, 3).mapToObj(i -> "http://127.0.0.1:" + (httpPorts + i)).toList();
+  }
+
+  private static void until(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(1)).until(condition);
+  }
+
+  /** Repeats the call while the answer only says to wait. */
+  private Answer call(int origin, String method, String path, String body) {
+    var request =
+        HttpRequest.newBuilder(URI.create(urls().get(origin) + path))
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () -> {
+              var response = http.send(request, HttpResponse.BodyHandlers.ofString());
+              return new Answer(response.statusCode(), Json.mapper().readTree(response.body()));
+            },
+            answer ->
+                !answer
+                    .refusal()
+                    .matches("503.*|429 (seeding|busy|table_behind)|409 feature_disabled"));
+  }
+
+  private Answer create(String nameAndQuery) {
+    return call(0, "POST", "/v1/tables/" + nameAndQuery + "&id=" + UUID.randomUUID(), "");
+  }
+
+  private Answer count(int origin, String table, long seq, int times) {
+    String change = "{\"op\":\"increment\",\"key\":\"k\",\"name\":\"n\",\"by\":1}";
+    return call(
+        origin,
+        "POST",
+        "/v1/changes?table=" + table,
+        "{\"writer\":\"w\",\"seq\":%d,\"changes\":[%s]}"
+            .formatted(seq, String.join(",", Collections.nCopies(times, change))));
+  }
+
+  private void relay(String name, String... tables) throws IOException {
+    opened.push(
+        RelayNode.start(
+            NodeOptions.loopback(dir.resolve(name), name, urls()),
+            List.of(),
+            BulkSettings.defaults(),
+            StreamSettings.defaults(),
+            Stream.of(tables).map(TableName::new).collect(Collectors.toSet())));
+  }
+
+  private Table subscribe(String name, String table) throws IOException {
+    var transport = new Transport(Address.ANY_LOOPBACK_PORT, null, failures::add);
+    TableScope scope = transport.tables().open(new TableName(table));
+    var subscription =
+        new Subscription(
+            scope.env(transport.streamEnv()),
+            scope.env(transport.bulkEnv()),
+            new FileDisk(dir.resolve(name)),
+            new Node(name, Role.SUBSCRIBER, "z1", transport.address(), ""),
+            new HttpDirectory(urls(), List.of(), null, scope.name()),
+            new Subscription.Settings(
+                TableSettings.defaults(),
+                BulkSettings.defaults(),
+                StreamSettings.defaults(),
+                ReplicaSettings.defaults()),
+            Observer.NONE);
+    opened.push(transport);
+    return subscription.replica().table();
+  }
+
+  private static void awaitCount(Table table, long count) {
+    until(() -> table.loaded() && table.position() == count);
+    try (TableView view = table.newView().open()) {
+      assertThat(view.get("k".getBytes(UTF_8)).tags().toMap()).containsEntry("n", "" + count);
+    }
+  }
+
+  private List<String> tablesAt(String node) throws IOException {
+    return new FileDisk(dir.resolve(node).resolve("tables")).folders();
+  }
+
+  @Test
+  void tablesHaveTheirOwnLogsAndReachOnlyThoseWhoNameThemUntilTheyAreDropped() throws Exception {
+    relay("all");
+    relay("some", "ads");
+    JsonNode firstIds = create("ids?builds=false").body.get("log_id");
+    create("ads?builds=false");
+    Table ids = subscribe("s1", "ids");
+    Table ads = subscribe("s2", "ads");
+    assertThat(count(1, "ids", 1, 3).body.get("last").asLong()).isEqualTo(3);
+    assertThat(count(2, "ads", 1, 50_000).body.get("last").asLong()).isEqualTo(50_000);
+    assertThat(count(0, "default", 1, 1).body.get("last").asLong()).isEqualTo(1);
+    awaitCount(ids, 3);
+    awaitCount(ads, 50_000);
+    until(() -> tablesAt("all").size() == 2 && !tablesAt("some").isEmpty());
+    assertThat(tablesAt("some")).containsExactly("ads");
+    assertThat(dir.resolve("some/stream")).doesNotExist();
+
+    assertThat(create("ids?builds=true").refusal()).isEqualTo("409 table_exists");
+    assertThat(create("Ids?builds=true").refusal()).isEqualTo("400 bad_table");
+    assertThat(count(1, "idz", 1, 1).refusal()).isEqualTo("404 no_such_table");
+    assertThat(count(1, "", 2, 1).refusal()).isEqualTo("400 bad_table");
+    assertThat(call(1, "DELETE", "/v1/tables/default", "").refusal())
+        .isEqualTo("409 default_table");
+
+    String drop = "/v1/tables/ids?log_id=" + firstIds.asString();
+    assertThat(call(1, "DELETE", drop, "").status).isEqualTo(200);
+    assertThat(count(2, "ids", 2, 1).refusal()).isEqualTo("404 no_such_table");
+    for (String node : List.of("all", "o0", "o1", "o2")) {
+      until(() -> tablesAt(node).size() == 1);
+    }
+    assertThat(create("ids?builds=false").body.get("log_id")).isNotEqualTo(firstIds);
+    assertThat(call(1, "DELETE", drop, "").status).as("a late retry").isEqualTo(200);
+    assertThat(count(2, "ids", 1, 2).body.get("last").asLong()).isEqualTo(2);
+    awaitCount(subscribe("s3", "ids"), 2);
+    awaitCount(ids, 3);
+  }
+
+  @Test
+  void tablesAndTheirCapsOutliveRestartsAndAnEmptyDisk() throws Exception {
+    create("spend?builds=false&max_writer_rate=1");
+    assertThat(count(0, "spend", 1, 1000).status).isEqualTo(200);
+    Stream.of(origins).forEach(OriginNode::close);
+    FileTrees.delete(dir.resolve("o2"));
+    for (int i = 0; i < 3; i++) {
+      startOrigin(i);
+    }
+
+    // Each leader lets a writer's first write through.
+    long seq = 2;
+    Answer answer = count(2, "spend", seq, 1000);
+    while (answer.status == 200 && seq < 10) {
+      answer = count(2, "spend", ++seq, 1000);
+    }
+    assertThat(answer.refusal()).isEqualTo("429 rate_limited");
+    call(1, "POST", "/v1/tables/spend/limits?max_writer_rate=0", "");
+    assertThat(count(2, "spend", seq, 1000).body.get("last").asLong()).isEqualTo(seq * 1000);
+    awaitCount(subscribe("s1", "spend"), seq * 1000);
+  }
+}

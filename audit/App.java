@@ -30,6 +30,8 @@ import java.util.stream.Stream;
 /** An application on the public library, as a writer or a subscriber. It prints record events. */
 public final class App implements Listener {
   private static final List<String> FIXED_KEYS = List.of("last-write", "total", "build", "text");
+  private static final int CROWD = 40;
+  private static final ThreadLocal<String> SPEAKER = ThreadLocal.withInitial(() -> "");
 
   public static void main(String[] args) throws Exception {
     List<String> origins = List.of(args[1].split(","));
@@ -37,10 +39,43 @@ public final class App implements Listener {
       write(origins, Duration.ofSeconds(Long.parseLong(args[2])));
       return;
     }
+    if (args[0].equals("crowd")) {
+      crowd(origins, args);
+      return;
+    }
     var builder = Subscriber.builder().origins(origins).name(args[2]).zone(args[3]).insecure(true);
     builder.listen(args[4] + ":7400").directory(Path.of(args[5]));
+    String relays = System.getProperty("relays", "");
+    if (!relays.isEmpty()) {
+      // By reflection, as this file must also compile against 0.3.0.
+      builder
+          .getClass()
+          .getMethod("relays", List.class)
+          .invoke(builder, List.of(relays.split(",")));
+    }
     try (Subscriber table = builder.listener(new App()).review(App::review).start()) {
-      read(table, Integer.parseInt(args[6]));
+      read(table, Integer.parseInt(args[6]), 10);
+    }
+  }
+
+  /** Many subscribers, each with its own name, port and folder, and a thread that reads it. */
+  private static void crowd(List<String> origins, String[] args) {
+    for (int i = 0; i < CROWD; i++) {
+      String name = args[2] + "." + i;
+      var builder = Subscriber.builder().origins(origins).name(name).zone(args[3]).insecure(true);
+      builder.listen(args[4] + ":" + (7500 + i)).directory(Path.of(args[5], name));
+      Thread.ofPlatform()
+          .start(
+              () -> {
+                SPEAKER.set(",'node':'" + name + "'");
+                emit("'start'");
+                try (Subscriber table = builder.start()) {
+                  read(table, Integer.parseInt(args[6]), 200);
+                } catch (Exception e) {
+                  e.printStackTrace();
+                  System.exit(1);
+                }
+              });
     }
   }
 
@@ -78,9 +113,9 @@ public final class App implements Listener {
   }
 
   /** Reads a few rows from each view, and now and then every row, which keeps the view open. */
-  private static void read(Subscriber table, int size) throws Exception {
+  private static void read(Subscriber table, int size, int pauseMillis) throws Exception {
     var random = new Random();
-    for (int round = 1; ; round++, Thread.sleep(10)) {
+    for (int round = 1; ; round++, Thread.sleep(pauseMillis)) {
       double t0 = now();
       try (View view = table.view()) {
         boolean whole = round % 150 == 0;
@@ -160,7 +195,7 @@ public final class App implements Listener {
   }
 
   private static void emit(String format, Object... values) {
-    String event = "{'kind':" + format.formatted(values) + ",'t1':" + now() + "}";
+    String event = "{'kind':" + format.formatted(values) + SPEAKER.get() + ",'t1':" + now() + "}";
     System.out.println(event.replace('\'', '"'));
   }
 }

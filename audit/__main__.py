@@ -14,7 +14,9 @@ from . import checker, move, move_model, rerun
 from .history import History
 from .in_place import InPlace
 from .kafka import Kafka
+from .members import Members
 from .move_model import IN_PLACE, KAFKA
+from .outages import NoOrigins, NoRelays, StandIns
 from .record import load
 from .scenarios import SCENARIOS, Run
 from .stories import STORIES
@@ -23,6 +25,8 @@ HOME = Path(__file__).resolve().parent.parent
 WITH_KAFKA = {KAFKA: Kafka, IN_PLACE: InPlace} | dict.fromkeys(move.NAMES, move.Move)
 NAMES = [*SCENARIOS, *WITH_KAFKA]
 RUNS: dict[str, type[Run]] = {rerun.NAME: rerun.Rerun, **STORIES}
+RUNS |= {name: Members for name in SCENARIOS if SCENARIOS[name].traits.spares}
+RUNS |= {"no-relays": NoRelays, "stand-ins": StandIns, "no-origins": NoOrigins}
 UPGRADES = [*(name for name in SCENARIOS if SCENARIOS[name].upgrade), IN_PLACE, *move.NAMES]
 
 

@@ -156,8 +156,14 @@ def no_reloads(history: History) -> Iterator[str]:
                 yield f"{process} loaded {after - before} snapshots between {window['t0']:.1f} and {window['t1']:.1f}"
 
 
+def _exits_as_removed(history: History, event: Event) -> bool:
+    begun = [c["verb"] for c in history.events["change"] if c["node"] == event["node"] and c["t1"] < event["t1"]]
+    return event["code"] == 0 and begun[-1:] == ["remove"]
+
+
 def recovers(history: History) -> Iterator[str]:
-    for event in history.events["exit"] + history.events["stalled"]:
+    exits = [event for event in history.events["exit"] if not _exits_as_removed(history, event)]
+    for event in exits + history.events["stalled"]:
         yield event.get("error") or f"a node exited by itself: {brief(event)}"
     for read in history.events["read"]:
         if read.get("repairs") or read.get("state") == "diverged":

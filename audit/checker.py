@@ -3,6 +3,7 @@
 from collections import Counter
 from typing import Iterator
 
+from . import check_cluster as cluster
 from . import check_data as data
 from . import check_stories as stories
 from . import check_time as time
@@ -17,6 +18,7 @@ CHECKS: list[Check] = [
     *(time.wait_reaches_all, time.no_reloads, time.recovers, time.honest_feed_lag, time.serves_cut_off),
     *(time.honest_old_version, data.exact_backups, data.keeps_stored),
     *stories.CHECKS,
+    *cluster.CHECKS,
 ]
 
 
@@ -46,6 +48,9 @@ def counts(history: History) -> Counter[str]:
         erasures=sum(change["op"] == "erase" for change in history.log),
         power_cuts=len(events["power"]),
         vetoes=len(events["veto"]),
+        changes_of_origins=len(events["changed"]),
+        hosts_in_line=sum(line["waiting"] for line in events["line"]),
+        starts_without_origins=len(events["started_alone"]),
         faults=len(events["fault"]),
         faults_during_publish=sum(fault["publishing"] for fault in events["fault"]),
     )
@@ -115,6 +120,7 @@ def plants(events: Events) -> Iterator[tuple[str, Check, Events]]:
 
 
 def missed_plants(events: Events) -> Iterator[str]:
-    for name, check, planted in (plants if events["run"][0]["scenario"] == "calm" else stories.plants)(events):
+    general = plants if events["run"][0]["scenario"] == "calm" else stories.plants
+    for name, check, planted in [*general(events), *cluster.plants(events)]:
         if not any(check(History(planted))):
             yield f"{check.__name__} missed a planted fault: {name}"

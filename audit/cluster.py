@@ -19,6 +19,7 @@ from .record import Record, now
 from .wire import HTTP_PORT, REDIS_PORT, request
 
 ROLES = {"origin": 3, "relay": 2, "sidecar": 3, "embedded": 1, "writer": 1}
+APPLICATIONS = {"embedded": "-Xmx256m", "writer": "-Xmx256m", "crowd": "-Xmx2g"}
 DISK_SIZE = "2g"
 
 
@@ -39,12 +40,22 @@ class Node:
     process: "subprocess.Popen[str] | None" = None
     life: int = 0  # Rises as a process is started and as it is stopped, so that it tells who answered.
 
+    def runs(self) -> bool:
+        return self.process is not None and self.process.poll() is None
+
+
+def urls_of(nodes: list[Node]) -> str:
+    return ",".join(f"http://{node.host}:{HTTP_PORT}" for node in nodes)
+
 
 @dataclass(frozen=True)
 class Traits:
     """How a cluster and its load differ from the plain ones."""
 
     origins: int = ROLES["origin"]
+    spares: int = 0  # Machines for origins that are added later.
+    crowds: int = 0  # Processes with 40 subscribers each.
+    names_relays: bool = False  # Nodes are given `--relay`.
     real_disks: bool = False
     paced_origins: bool = False
     erasures: bool = False
@@ -61,7 +72,7 @@ class Cluster:
         self.nodes: list[Node] = []
         self.erased: list[str] = []
         sh("mount -t tmpfs tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
-        for role, count in (ROLES | {"origin": traits.origins}).items():
+        for role, count in (ROLES | {"origin": traits.origins + traits.spares, "crowd": traits.crowds}).items():
             for number in range(1, count + 1):
                 name, net = f"{role}-{number}", f"10.0.{len(self.nodes)}"
                 node = Node(name, role, f"z{number % 2}", f"{net}.2", Path("/run/disks", name), checkout)
@@ -76,9 +87,11 @@ class Cluster:
                     ip -n {name} link set lo up; ip -n {name} link set eth0 up
                     ip -n {name} route add default via {net}.1"""
                 )
-        self.origins, self.subscribers = self.of("origin"), self.of("sidecar", "embedded")
-        self.servers = self.of("origin", "relay", "sidecar", "embedded")
-        self.urls = ",".join(f"http://{node.host}:{HTTP_PORT}" for node in self.origins)
+        for node in self.origins[traits.origins :]:
+            node.role = "spare"
+        self.subscribers = self.of("sidecar", "embedded")
+        self.first_urls = self.urls
+        self.joining = False  # Origins are given `--join`, and not `--peers`.
         # Compiled against the first release of the run, the application must work on the next as it is.
         self.jdk = sh(f"source '{checkout}/bin/common.sh'; find_jdk; echo $JAVA_HOME").strip()
         sh(f"'{self.jdk}/bin/javac' -cp '{checkout}/out/cli/lib/*' -d /run/app '{Path(__file__).parent}/App.java'")
@@ -86,30 +99,58 @@ class Cluster:
     def of(self, *roles: str) -> list[Node]:
         return [node for node in self.nodes if node.role in roles]
 
+    @property
+    def origins(self) -> list[Node]:
+        return self.of("origin")
+
+    @property
+    def servers(self) -> list[Node]:
+        return self.of("origin", "relay", "sidecar", "embedded")
+
+    @property
+    def urls(self) -> str:
+        return urls_of(self.origins)
+
+    def takers_of_writes(self) -> list[Node]:
+        """The origins, and removed ones that still run: a client may know no better."""
+        return self.origins + [node for node in self.of("spare") if node.runs()]
+
     def leader(self) -> Node | None:
         return next((n for n in self.origins if request(n.host, "GET /v1/status", timeout=0.3)[1].get("leader")), None)
 
-    def command(self, node: Node) -> list[str]:
+    def command(self, node: Node, urls: str) -> list[str]:
         name, extra = node.name + node.suffix, self.flags.get(node.role, "").split()
-        if node.role in ("embedded", "writer"):
-            java = [f"{self.jdk}/bin/java", "--enable-native-access=ALL-UNNAMED", "-Xmx256m", "-cp"]
-            own = [name, node.zone, node.host, str(node.dir), str(self.rows)] if node.role == "embedded" else extra
-            return [*java, f"/run/app:{node.checkout}/out/cli/lib/*", "App", node.role, self.urls, *own]
+        relays = urls_of(self.of("relay")) if self.traits.names_relays else ""
+        if node.role in APPLICATIONS:
+            java = [
+                f"{self.jdk}/bin/java",
+                "--enable-native-access=ALL-UNNAMED",
+                APPLICATIONS[node.role],
+                f"-Drelays={relays}",
+                "-cp",
+            ]
+            own = [name, node.zone, node.host, str(node.dir), str(self.rows)] if node.role != "writer" else extra
+            return [*java, f"/run/app:{node.checkout}/out/cli/lib/*", "App", node.role, urls, *own]
         peers = ",".join(f"{origin.name}={origin.host}:7400" for origin in self.origins)
+        others = f"--join {urls}" if self.joining else f"--peers {peers}"
+        sources = f"--origin {urls}" + (f" --relay {relays}" if relays else "")
         by_role = {
-            "origin": f"origin --peers {peers} --wave-interval 500ms",
-            "relay": f"relay --origin {self.urls}",
-            "sidecar": f"subscriber --origin {self.urls} --resp {node.host}:{REDIS_PORT}",
+            "origin": f"origin {others} --wave-interval 500ms",
+            "relay": f"relay {sources}",
+            "sidecar": f"subscriber {sources} --resp {node.host}:{REDIS_PORT}",
         }
+        by_role["spare"] = by_role["origin"]
         common = f"--name {name} --zone {node.zone} --listen {node.host}:7400 --http {node.host}:{HTTP_PORT}"
         flags = f"{by_role[node.role]} {common} --dir {node.dir} --insecure".split()
         return [f"{node.checkout}/bin/tidemark", *flags, *extra]
 
-    def start(self, node: Node) -> None:
+    def start(self, node: Node, urls: str | None = None) -> None:
+        """It is told of the present origins, or else of `urls`."""
         # Each start is a reboot, to its clocks. The application stamps its events, so it keeps the monotonic one.
         skew = random.randrange(86400)
-        clocks = [f"--boottime={skew}", f"--monotonic={0 if node.role in ('embedded', 'writer') else skew}"]
-        command = ["nsenter", f"--net=/run/netns/{node.name}", "unshare", "--time", *clocks, *self.command(node)]
+        clocks = [f"--boottime={skew}", f"--monotonic={0 if node.role in APPLICATIONS else skew}"]
+        command = ["nsenter", f"--net=/run/netns/{node.name}", "unshare", "--time", *clocks]
+        command += self.command(node, urls or self.urls)
         node.life += 1
         self.record.add("start", node=node.name, life=node.life)
         with (self.folder / f"{node.name}.log").open("a") as log:
@@ -123,7 +164,7 @@ class Cluster:
         """Records the application's events, and any exit that was not asked for."""
         for line in process.stdout or []:
             if line.startswith('{"kind"') and line.endswith("\n"):
-                self.record.add(**json.loads(line), node=node.name, life=life)
+                self.record.add(**{"node": node.name} | json.loads(line), life=life)
         code = process.wait()
         if node.life == life:
             self.record.add("exit", node=node.name, code=code)

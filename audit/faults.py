@@ -123,6 +123,12 @@ class Faults:
             self.pause(0.3, 2.5)
         yield
 
+    def first_flags(self, node: Node) -> Fault:
+        """Restarts with the addresses of the first origins, of which none may be left. Origins get the present ones."""
+        self.cluster.stop([node])
+        yield
+        self.cluster.start(node, None if node.role == "origin" else self.cluster.first_urls)
+
     def kill_all(self, node: Node) -> Fault:
         with self.down(*self.cluster.of(node.role)):
             yield

@@ -105,14 +105,14 @@ class Pipeline:
             file.writelines(json.dumps({"key": key, "tags": tags}) + "\n" for key, tags in rows)
             json.dump(stamp["offsets"], offsets)
         command = [f"{self.cluster.subscribers[-1].checkout}/bin/tidemark", "publish", file.name, "--json", *flags]
-        command += [f"--origin={self.cluster.urls}", f"--id={build}", f"--at={stamp['at']}", "--timeout=30s"]
+        command += [f"--id={build}", f"--at={stamp['at']}", "--timeout=30s"]
         command += [f"--at-offsets={offsets.name}"] if stamp["offsets"] else []
 
         def attempt(_: Node) -> bool | None:
             t0, limit = now(), self.rng.uniform(0.3, 1.5) if self.rng.random() < 0.2 else PATIENCE_S
             self.publishing.set()
             try:
-                result = subprocess.run(command, capture_output=True, timeout=limit)
+                result = subprocess.run([*command, f"--origin={self.cluster.urls}"], capture_output=True, timeout=limit)
                 code, answer = result.returncode, json.loads(result.stdout)
             except subprocess.TimeoutExpired:
                 code, answer = -9, {}

@@ -19,14 +19,15 @@ def summary(table: Table) -> Event:
 class Reader:
     def __init__(self, cluster: Cluster, node: Node) -> None:
         self.cluster, self.node = cluster, node
+        self.at_origin = node.role in ("origin", "spare")
         self.dump_due = threading.Event()
 
     def poll(self, done: threading.Event) -> None:
         ways: dict[Callable[[], object], float]
         ways = {self.read: 1, self.redis: 0.5, self.status: 0.3, self.ask_for_dump: 150 / self.cluster.rows}
-        if self.node.role == "origin":
+        if self.at_origin:
             ways = {self.read: 1, self.fleet: 0.2, self.recent_log: 0.03}
-        while not done.wait(0.02 if self.node.role == "origin" else 0.01):
+        while not done.wait(0.02 if self.at_origin else 0.01):
             random.choices(list(ways), list(ways.values()))[0]()
 
     def ask_for_dump(self) -> None:
@@ -57,7 +58,7 @@ class Reader:
         status, answer = request(self.node.host, "POST /v1/read", {"keys": keys})
         if status == 200:
             self.end("read", began, **answer | {"rows": dict(zip(keys, answer["rows"], strict=True))})
-        elif status and self.node.role != "origin":
+        elif status and not self.at_origin:
             self.end("refusal", began, error=answer["error"])
         return status == 200
 

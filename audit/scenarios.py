@@ -55,6 +55,25 @@ SCENARIOS = {
     "sick": Scenario([], traits=Traits(real_disks=True, paced_origins=True)),
     "origin-reads": Scenario(["stutter"], ("leader", "origin"), Pipeline.gentle_step, seconds=20, outages=(2,)),
     "deploy": Scenario([], seconds=15),
+    "members": Scenario(
+        [*PROCESS, *NETWORK, *["wipe", "old_disk", "amnesia", "first_flags"] * 2], seconds=120, traits=Traits(spares=3)
+    ),
+    "members-short-log": Scenario(
+        [*PROCESS, *CUTS, "wipe", "old_disk"],
+        step=Pipeline.step_with_vetoes,
+        seconds=120,
+        flags={"origin": "--log-retention 3s", "writer": "600"},
+        traits=Traits(spares=3, erasures=True),
+    ),
+    "members-calm": Scenario([], step=Pipeline.gentle_step, seconds=60, outages=(2,), traits=Traits(spares=3)),
+    "no-relays": Scenario(PROCESS + NETWORK + ["wipe", "old_disk"], step=Pipeline.step_with_vetoes),
+    "stand-ins": Scenario(
+        ["kill", "freeze", "stutter", "wipe", *CUTS],
+        ("leader", "origin", "crowd"),
+        rows=1000,
+        traits=Traits(crowds=3),
+    ),
+    "no-origins": Scenario([], step=Pipeline.step_with_vetoes, seconds=120, traits=Traits(names_relays=True)),
     # The table is larger than the log that a subscriber misses meanwhile, or else it might rightly load a snapshot.
     "upgrade": Scenario(ALL, seconds=20, rows=40_000, upgrade=signal.SIGTERM),
     "upgrade-killed": Scenario(ALL, seconds=30, rows=40_000, upgrade=signal.SIGKILL),
@@ -111,16 +130,22 @@ class Run:
         self.record.add("level", t0=t0)
 
     def round(self) -> None:
-        """Up to three faults overlap. No node has two but for cuts, and at most one disk is lost."""
+        self.strike([], set())
+        self.level()
+
+    def strike(self, struck: list[tuple[str, str]], taken: set[Node]) -> None:
+        """Up to three faults overlap, besides those that have `struck` and `taken` some nodes already.
+
+        No node has two but for cuts, and at most one disk is lost."""
         rng, cluster, t0 = self.faults.rng, self.cluster, now()
-        struck: list[tuple[str, str]] = []
         lasting: list[Fault] = []
-        taken: set[Node] = set()
         for _ in range(rng.choice([1, 1, 2, 2, 3]) if self.scenario.faults else 0):
             kind, role = rng.choice(self.scenario.faults), rng.choice(self.scenario.victims)
             node = rng.choice(cluster.of(role) or cluster.origins)
             node = (role == "leader" and cluster.leader()) or node
             if kind == ("damage" if node.role == "origin" else "amnesia"):
+                kind = "wipe"
+            if kind == "amnesia" and len(cluster.origins) < 3:
                 kind = "wipe"
             needs = set() if kind in CUTS else set(cluster.of(node.role)) if kind in OF_MANY else {node}
             needs = set(cluster.servers) if kind == "blackout" else needs
@@ -139,7 +164,6 @@ class Run:
             next(fault, None)
             self.faults.pause(0, 0.5)
         self.record.add("round", t0=t0, faults=struck)
-        self.level()
 
     def rounds(self) -> None:
         t0 = now()
@@ -218,9 +242,9 @@ class Run:
 
     def stages(self) -> None:
         cluster = self.cluster
-        for node in cluster.nodes:
+        for node in cluster.servers + cluster.of("writer", "crowd"):
             cluster.start(node)
-        polled = [Reader(cluster, node) for node in cluster.of("origin", "sidecar")]
+        polled = [Reader(cluster, node) for node in cluster.of("origin", "spare", "sidecar")]
         readers = [self.spawn(job, self.stop_readers) for each in polled for job in (each.poll, each.keep_dumping)]
         self.wait(lambda: self.unready("origin"))
         self.pipeline.first()

@@ -57,7 +57,8 @@ class Writer:
         """Sends to any origin until the outcome is known. One attempt in eight is abandoned almost at once."""
         while True:
             timeout = self.rng.uniform(0.001, 0.01) if self.rng.random() < 1 / 8 else 1
-            status, answer = request(self.rng.choice(self.cluster.origins).host, "POST /v1/changes", body, timeout)
+            origin = self.rng.choice(self.cluster.takers_of_writes())
+            status, answer = request(origin.host, "POST /v1/changes", body, timeout)
             if 0 < status < 500 and status != 429:
                 return {**answer, "status": status}
             self.record.add("retry", writer=self.name, status=status)

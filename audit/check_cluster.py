@@ -1,0 +1,83 @@
+"""Checks of the runs in `members.py` and `outages.py`, and the faults that are planted to prove them."""
+
+import math
+from typing import Iterator
+
+from .check_data import in_order, saved_once, whole_states
+from .check_stories import Check
+from .check_time import honest_staleness, recovers
+from .history import History, brief
+from .model import TOTAL
+from .record import Event, Events
+
+
+def agreed_members(history: History) -> Iterator[str]:
+    for listing in history.events["members"]:
+        if listing["voters"] != listing["expected"]:
+            yield f"these are not the voters that the commands left: {brief(listing)}"
+
+
+def starts_without_origins(history: History) -> Iterator[str]:
+    """A host that has vetoed a version may have nothing to start on."""
+    for start in history.events["started_alone"]:
+        vetoed = any(veto["node"] == start["node"] and veto["t1"] < start["t1"] for veto in history.events["veto"])
+        if not start["ready"] and not vetoed:
+            yield f"it stayed unready beside a sound relay: {brief(start)}"
+
+
+def starts_on_sound_version(history: History) -> Iterator[str]:
+    """A host knew that a version was undone if it started afterwards, and says that it has been current since."""
+    undone: dict[int, float] = {}
+    for listing in history.events["versions"]:
+        for version in listing["versions"]:
+            if version["state"] in ("halted", "withdrawn"):
+                undone.setdefault(version["version"], listing["t1"])
+            if version["rollback_of"] and version["rollback_of"] < version["version"] - 1:
+                undone.setdefault(version["version"] - 1, listing["t1"])
+    processes = history.by_process("read")
+    for start in history.events["start"]:
+        for read in processes[start["node"], start["life"]][:1]:
+            if not read["node"].startswith("origin") and read.get("staleness_ms") is not None:
+                knew = min(start["t1"], read["t0"] - read["staleness_ms"] / 1000 - 1)
+                if undone.get(read["version"], math.inf) < knew:
+                    yield f"it started on a version that was halted or rolled back: {brief(read)}"
+
+
+def line_formed(history: History) -> Iterator[str]:
+    """A check of the audit itself: origins that can feed everyone need no stand-ins."""
+    lines = history.events["line"]
+    if lines and not any(line["waiting"] for line in lines):
+        yield f"nobody waited in line in any of {len(lines)} rounds"
+
+
+CHECKS: list[Check] = [line_formed, agreed_members, starts_without_origins, starts_on_sound_version]
+
+
+def plants(events: Events) -> Iterator[tuple[str, Check, Events]]:
+    """Copies of a passing record, each with one thing wrong, and the check that must find it."""
+
+    def add(like: Event, **fields: object) -> Events:
+        return events | {like["kind"]: [like | fields, *events[like["kind"]]]}
+
+    scenario = events["run"][0]["scenario"]
+    if not scenario.startswith(("members", "no-relays", "stand-ins", "no-origins")):
+        return
+    ack = next(answer for answer in reversed(events["answer"]) if answer["status"] == 200)
+    reads = [read for read in events["read"] if read["node"] == "sidecar-1" and "rows" in read]
+    end = events["end"][0]
+    old = reads[0] | {"t0": end["t1"]}
+    yield "a write saved twice", saved_once, add(ack, first=end["position"] + 1)
+    yield "a lost last write", saved_once, add(end, position=end["position"] - 2)
+    yield "a missing row", whole_states, add(reads[-1], rows={TOTAL: None})
+    yield "old rows called fresh", honest_staleness, add(old, staleness_ms=0)
+    yield "an old read at a removed origin", in_order, add(old, node="origin-6")
+    if events["members"]:
+        listing = events["members"][-1]
+        yield "a voter left behind", agreed_members, add(listing, voters=listing["voters"] | {"origin-0": "gone:7400"})
+        yield "a member that exits", recovers, add(listing | {"kind": "exit"}, code=0)
+    if events["started_alone"]:
+        listing = events["versions"][-1]
+        halted = [version | {"state": "halted"} for each in events["versions"] for version in each["versions"]]
+        unready = add(events["started_alone"][0], node="sidecar-1", ready=False)
+        yield "a host that waits for the origins", starts_without_origins, unready
+        yield "a start on a halted version", starts_on_sound_version, add(listing, versions=halted, t1=0)

@@ -254,9 +254,11 @@ final class Served {
     boolean wentBack = next != null && tick.atNanos() > next.reachedAtNanos();
     boolean beforeCommit = commit.hasIndex() && tick.catalog().index() < commit.index();
     wentBack |= beforeCommit && tick.atNanos() > switchedAtNanos;
+    // A checkpoint can lie past the origins' last tick, which is then not on the trail.
+    boolean passedIt = same != null || feed.parentEndsAt(table.position(), chain);
     if (wentBack || (same != null && same.chain() != tick.chain())) {
       block = Block.FORKED;
-    } else if (same != null && tick.atNanos() > freshness.logNanos()) {
+    } else if (passedIt && tick.atNanos() > freshness.logNanos()) {
       freshness.accept(tick);
       tickEpoch = tick.catalog().epoch();
       block = block == Block.FORKED && next == null ? Block.NONE : block;

@@ -24,6 +24,11 @@ public interface Feed {
   /** The highest position known to be saved. */
   long head();
 
+  /** Whether the log of the parent that gives the ticks ends at this position and chain. */
+  default boolean parentEndsAt(long position, long chain) {
+    return false;
+  }
+
   /**
    * Some consecutive batches, about a megabyte at most unless one is larger, starting exactly after
    * a position at which a batch ends. They come from memory (the future is then already complete),

@@ -64,6 +64,11 @@ public final class Follower extends LocalFeed {
   }
 
   @Override
+  public boolean parentEndsAt(long position, long chain) {
+    return uplink.parentEndsAt(position, chain);
+  }
+
+  @Override
   public boolean nothingFresherInReach() {
     return uplink.nothingFresherInReach();
   }

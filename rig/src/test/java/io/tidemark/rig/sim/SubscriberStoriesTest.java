@@ -4,6 +4,7 @@ import static io.tidemark.core.Health.State.CUT_OFF;
 import static io.tidemark.core.Health.State.DIVERGED;
 import static io.tidemark.core.Health.State.LIVE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One subscriber's life, with every read checked against the model throughout. */
 class SubscriberStoriesTest {
@@ -298,6 +300,42 @@ class SubscriberStoriesTest {
     sim.runUntil(() -> replica().ready(), ofSeconds(8));
     assertThat(canary.health().position()).isEqualTo(fleet.truth().head());
     assertThat(canary.health().stalenessMillis()).isGreaterThanOrEqualTo(10_000);
+  }
+
+  @Test
+  @ExpectedToFail("it stages the delta, and waits for a digest that only the origins can give")
+  void withEveryOriginDownItTakesTheVersionThatItMissed() {
+    sim.runFor(ofSeconds(20));
+    canary.host.kill();
+    refresh();
+    killOriginsPastTheirLastTick();
+    sim.runFor(ofSeconds(10));
+    canary.start();
+
+    sim.runUntil(() -> replica().ready(), ofSeconds(8));
+    assertThat(canary.health().version()).isEqualTo(2);
+  }
+
+  @Test
+  void withEveryOriginDownItServesACheckpointThatIsPastTheirLastTick() {
+    sim.runFor(ofSeconds(30));
+    fleet.refresh(0.1);
+    until(health -> health.version() == 2);
+    killOriginsPastTheirLastTick();
+    sim.runFor(ofSeconds(40));
+    canary.start();
+
+    sim.runUntil(() -> replica().ready(), ofSeconds(8));
+    assertThat(canary.health().stalenessMillis()).isGreaterThanOrEqualTo(40_000);
+  }
+
+  /** As under any steady load, neither a tick nor a digest covers the last changes. */
+  private void killOriginsPastTheirLastTick() {
+    sim.runFor(ofMillis(1400));
+    SimSubscriber other = fleet.subscribers().getLast();
+    long position = other.health().position();
+    sim.runUntil(() -> other.health().position() > position, ofSeconds(5));
+    fleet.origins().forEach(origin -> origin.host.kill());
   }
 
   @Test

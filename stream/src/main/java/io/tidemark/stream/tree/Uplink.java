@@ -114,6 +114,15 @@ public final class Uplink {
     return nothingFresher;
   }
 
+  /** As {@link io.tidemark.stream.Feed#parentEndsAt}. One with another chain has been dropped. */
+  public boolean parentEndsAt(long position, long chain) {
+    Parent primary = roster.primary();
+    return primary != null
+        && primary.head() == position
+        && live.head() == position
+        && live.window().chain() == chain;
+  }
+
   /** What is wrong with the disk, the directory or the credentials. Safe on any thread. */
   public List<Problem> problems() {
     return Stream.of(

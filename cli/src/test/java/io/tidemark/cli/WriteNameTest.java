@@ -37,6 +37,7 @@ class WriteNameTest extends WriteStory {
   @Test
   void standardInputNeedsOneOnlyIfItIsTooLongForOneWrite() throws Exception {
     assertThat(pipe(line.repeat(100_001))).contains("nothing was saved", "--name");
+    assertThat(pipe(line, "--name", "")).contains("nothing was saved", "--name");
     pipe(line);
     pipe(line);
     assertThat(saved()).isEqualTo(2);

@@ -63,7 +63,8 @@ public final class FollowCommand extends Action {
 
   @Option(
       names = "--allow-doubled-lines",
-      description = "Go on although `write --follow` has saved a file's lines in both clusters.")
+      description =
+          "Go on although a followed file, named load or named writer has gone on in both clusters.")
   boolean allowDoubles;
 
   @Option(names = "--until-end", description = "Exit once the followed log's present end is saved.")

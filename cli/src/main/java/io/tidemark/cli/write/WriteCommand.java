@@ -168,8 +168,9 @@ public final class WriteCommand extends Action {
     try (var input = new Spool()) {
       input.fill(in);
       boolean named = !givenName().isEmpty();
-      // A script that pipes in an increment means it each time.
-      if (!named && input.hasIncrements() && (path != null || !input.fitsOneWrite())) {
+      // A script that pipes in an increment means it each time, unless it meant to name it.
+      boolean command = path == null && input.fitsOneWrite() && !isGiven("--name");
+      if (!named && input.hasIncrements() && !command) {
         throw new Failure(
             "nothing was saved: this input has increments, which would count twice if it were written again. Add --name with a name for this piece of work, such as --name clicks-2027-01-05. Use the same name to retry it, and a new one for new work");
       } else if (!named && resume && input.fitsOneWrite()) {

@@ -79,7 +79,7 @@ public record StatusAssembler(
         control, settings.logRetention(), wallMillis.getAsLong(), positions(control));
   }
 
-  /** By the last report of each counted node that holds data. Another log's data counts as 0. */
+  /** By the last report of each counted node that holds data. */
   private Map<String, Long> positions(Control control) {
     Catalog catalog = state.applied().catalog();
     if (catalog == null) {
@@ -90,10 +90,20 @@ public record StatusAssembler(
       String name = sighting.report().node().name();
       Health health = sighting.report().health();
       if (health.position() != Health.NONE && control.roster().nodes().containsKey(name)) {
-        positions.put(name, Audience.foreign(health, catalog.logId()) ? 0 : health.position());
+        positions.put(name, applied(health, catalog));
       }
     }
     return positions;
+  }
+
+  /** Another log's data counts as 0, and an abandoned history's as far as it is shared. */
+  private static long applied(Health health, Catalog catalog) {
+    if (Audience.foreign(health, catalog.logId())) {
+      return 0;
+    }
+    return catalog.history().forksFrom(health.history())
+        ? Math.min(health.position(), catalog.history().sharedPosition(health.history()).orElse(0))
+        : health.position();
   }
 
   private FleetStatus status(Query query, Control control, Catalog catalog) {

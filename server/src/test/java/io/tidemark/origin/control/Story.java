@@ -6,16 +6,19 @@ import io.tidemark.api.status.FleetStatus;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Health.State;
 import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
+import io.tidemark.core.Point;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.ledger.Gate;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import io.tidemark.server.status.StatusAssembler;
 import io.tidemark.stream.Report;
@@ -44,6 +47,7 @@ public final class Story implements Clock {
   public static final class Actor {
     public final Node node;
     public UUID logId = LOG;
+    public EpochHistory history = EpochHistory.NONE;
     public long version;
     public long place;
     public long incarnation = 1;
@@ -77,6 +81,7 @@ public final class Story implements Clock {
   public final ControlState state = new ControlState();
   public final Map<String, Actor> actors = new TreeMap<>();
   public FleetWatch watch = newWatch();
+  public EpochHistory epochs = EpochHistory.NONE;
   public long head;
   public long changesPerStep = 10;
   public final List<FleetStatus.Source> sources = new ArrayList<>();
@@ -139,7 +144,7 @@ public final class Story implements Clock {
   }
 
   public void apply(Command command) {
-    var context = new Context(LOG, 0, head, millis);
+    var context = new Context(LOG, 0, head, millis, Gate.OPEN, epochs);
     var other = new ControlState();
     other.restore(state.snapshot());
     commands++;
@@ -301,7 +306,12 @@ public final class Story implements Clock {
             control().history().next() - 1,
             actor.rejected,
             actor.rejected > actor.version ? "vetoed" : "",
-            actor.loadingAt);
+            actor.loadingAt,
+            actor.stalenessMillis,
+            false,
+            List.of(),
+            actor.history,
+            Point.NONE);
     return new Report(
         actor.node,
         actor.place,

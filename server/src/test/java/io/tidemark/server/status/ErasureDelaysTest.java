@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Epoch;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.node.Metrics;
@@ -90,6 +92,17 @@ class ErasureDelaysTest {
     eraseAndDrop();
     story.add("unadopted", Role.SUBSCRIBER).logId = new UUID(7, 7);
     assertThat(overdueAfter(24)).singleElement().asString().endsWith(": unadopted");
+  }
+
+  @Test
+  void anAbandonedHistoryShowsOnlyTheErasuresFromBeforeItParted() {
+    EpochHistory shared = EpochHistory.NONE.begin(new Epoch(1, 1, 0));
+    story.run(Duration.ofSeconds(5));
+    long erased = eraseAndDrop();
+    story.epochs = shared.begin(new Epoch(2, 50, erased));
+    story.add("lacks-it", Role.SUBSCRIBER).history = shared.begin(new Epoch(3, 49, erased - 1));
+    story.add("has-it", Role.SUBSCRIBER).history = shared.begin(new Epoch(4, 50, erased));
+    assertThat(overdueAfter(24)).singleElement().asString().endsWith(": lacks-it");
   }
 
   @Test

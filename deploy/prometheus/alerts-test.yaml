@@ -140,3 +140,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidemarkNoRelays", cluster="c", severity="critical"}', value: 1}
           - {labels: '{alertname="TidemarkFleetStale", cluster="c", severity="critical"}', value: 1}
+  - name: a large healthy table hides nothing of a small one
+    interval: 30s
+    input_series:
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="a", state="live"}', values: 5000x10}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="a", state="live", table="ids"}', values: 1x10}
+      - {series: 'tidemark_fleet_subscribers{cluster="c", instance="a", state="behind", table="ids"}', values: 3x10}
+      - {series: 'tidemark_version_age_seconds{cluster="c", instance="a"}', values: 60x10}
+      - {series: 'tidemark_version_age_seconds{cluster="c", instance="a", table="ids"}', values: 200000x10}
+    promql_expr_test:
+      - expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TidemarkFleetStale", table="ids"}', value: 1}
+          - {labels: '{alertname="TidemarkTableOld", table="ids"}', value: 1}

@@ -2,6 +2,7 @@
 # They expect one scrape job named "tidemark" for each cluster, with a "cluster" label on its targets.
 # Every origin reports on the whole fleet, so fleet rules listen to the best-informed one.
 # One that is cut off knows nothing new, so a rule that takes the least leaves it out.
+# An alert about a named table has its "table" label. One about the default table has none.
 groups:
   - name: tidemark-origins
     rules:
@@ -22,7 +23,7 @@ groups:
           summary: Only {{ $value }} origins are ready. Losing another stops writes.
           runbook: docs/runbook.md#tidemarkoriginmissing
       - alert: TidemarkOriginProblem
-        expr: tidemark_origin_problem == 1 and tidemark_ready == 1
+        expr: max without (table) (tidemark_origin_problem) == 1 and tidemark_ready == 1
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -32,9 +33,9 @@ groups:
     rules:
       - alert: TidemarkFleetStale
         expr: |
-          max by (cluster) (
-            sum by (cluster, instance) (tidemark_fleet_subscribers{state="live"})
-              / (sum by (cluster, instance) (tidemark_fleet_subscribers{state!="loading"}) > 0)
+          max by (cluster, table) (
+            sum by (cluster, table, instance) (tidemark_fleet_subscribers{state="live"})
+              / (sum by (cluster, table, instance) (tidemark_fleet_subscribers{state!="loading"}) > 0)
           ) < 0.99
         for: 1m
         labels: {severity: critical}
@@ -43,7 +44,7 @@ groups:
           runbook: docs/runbook.md#tidemarkfleetstale
       - alert: TidemarkSubscribersNotLive
         expr: >-
-          min by (cluster, state) (tidemark_fleet_subscribers{state!~"live|diverged"}
+          min by (cluster, table, state) (tidemark_fleet_subscribers{state!~"live|diverged"}
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
         for: 30m
         labels: {severity: warning}
@@ -51,7 +52,7 @@ groups:
           summary: "{{ $value }} subscribers are {{ $labels.state }}."
           runbook: docs/runbook.md#tidemarksubscribersnotlive
       - alert: TidemarkDiverged
-        expr: max by (cluster) (tidemark_fleet_subscribers{state="diverged"}) > 0
+        expr: max by (cluster, table) (tidemark_fleet_subscribers{state="diverged"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -59,7 +60,7 @@ groups:
           runbook: docs/runbook.md#tidemarkdiverged
       - alert: TidemarkRelaysDown
         expr: >-
-          min by (cluster) (sum by (cluster, instance) (tidemark_fleet_relays{state!="live"})
+          min by (cluster) (max by (cluster, instance) (sum by (cluster, instance, table) (tidemark_fleet_relays{state!="live"}))
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
         for: 5m
         labels: {severity: warning}
@@ -68,9 +69,9 @@ groups:
           runbook: docs/runbook.md#tidemarkrelaysdown
       - alert: TidemarkNoRelays
         expr: >-
-          max by (cluster) (tidemark_fleet_relays{state="live"}
+          max by (cluster, table) (tidemark_fleet_relays{state="live"}
           and on (cluster, instance) tidemark_origin_in_touch == 1) == 0
-          and on (cluster) max by (cluster) (tidemark_fleet_relays) > 0
+          and on (cluster, table) max by (cluster, table) (tidemark_fleet_relays) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -80,7 +81,7 @@ groups:
     rules:
       - alert: TidemarkFeedLate
         expr: >-
-          min by (cluster, feed) (tidemark_feed_lag_seconds
+          min by (cluster, table, feed) (tidemark_feed_lag_seconds
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 5
         for: 1m
         labels: {severity: critical}
@@ -88,27 +89,27 @@ groups:
           summary: The feed {{ $labels.feed }} is up to {{ $value | humanizeDuration }} behind, and so is every read.
           runbook: docs/runbook.md#tidemarkfeedlate
       - alert: TidemarkSourceSilent
-        expr: min by (cluster) (max by (cluster, instance) (tidemark_source_silence_seconds)) > 300
+        expr: min by (cluster, table) (max by (cluster, table, instance) (tidemark_source_silence_seconds)) > 300
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: A source has not written for {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#tidemarksourcesilent
       - alert: TidemarkRecordsSetAside
-        expr: max by (cluster) (tidemark_set_aside_records) > 0
+        expr: max by (cluster, table) (tidemark_set_aside_records) > 0
         labels: {severity: warning}
         annotations:
           summary: Feeds could not use {{ $value }} records, which wait to be replayed or dismissed.
           runbook: docs/runbook.md#tidemarkrecordssetaside
       - alert: TidemarkTableOld
-        expr: min by (cluster) (tidemark_version_age_seconds) > 36 * 3600
+        expr: min by (cluster, table) (tidemark_version_age_seconds) > 36 * 3600
         labels: {severity: warning}
         annotations:
           summary: The live table was built {{ $value | humanizeDuration }} ago.
           runbook: docs/runbook.md#tidemarktableold
       - alert: TidemarkBuildStopped
         expr: >-
-          min by (cluster) (tidemark_last_build_stopped
+          min by (cluster, table) (tidemark_last_build_stopped
           and on (cluster, instance) tidemark_origin_in_touch == 1) == 1
         labels: {severity: warning}
         annotations:
@@ -116,7 +117,7 @@ groups:
           runbook: docs/runbook.md#tidemarkbuildstopped
       - alert: TidemarkRolloutStuck
         expr: >-
-          min by (cluster) (tidemark_rollout_age_seconds
+          min by (cluster, table) (tidemark_rollout_age_seconds
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 3600
         labels: {severity: warning}
         annotations:
@@ -124,7 +125,7 @@ groups:
           runbook: docs/runbook.md#tidemarkrolloutstuck
       - alert: TidemarkOutdated
         expr: >-
-          min by (cluster) (tidemark_fleet_outdated_subscribers
+          min by (cluster, table) (tidemark_fleet_outdated_subscribers
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
         for: 30m
         labels: {severity: warning}
@@ -165,10 +166,11 @@ groups:
       # The verdict does not say why, so what has no rule of its own is named too: no other alert may hide it.
       - alert: TidemarkCheckFails
         expr: >-
-          (min by (cluster) (tidemark_fleet_verdict
+          (min by (cluster, table) (tidemark_fleet_verdict
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
-          unless on (cluster) ALERTS{alertname=~"Tidemark.+", alertname!="TidemarkCheckFails", alertstate="firing"})
-          or (min by (cluster) (tidemark_erasure_delays
+          unless on (cluster, table) ALERTS{alertname=~"Tidemark.+", alertname!="TidemarkCheckFails", alertstate="firing"}
+          unless on (cluster) ALERTS{alertname=~"Tidemark(NoLeader|Origin.+|RelaysDown|NodeProblem|CertificateExpiring)", alertstate="firing"})
+          or (min by (cluster, table) (tidemark_erasure_delays
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 0)
           or (max by (cluster) (tidemark_fleet_problem_nodes{role="origin"}
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 0

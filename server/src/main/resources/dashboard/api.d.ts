@@ -47,6 +47,7 @@ export interface Fleet {
   origins: { name: string; state: string; leader: boolean }[];
   relays: Member[];
   subscribers: Member[];
+  tables: { name: string; verdict: string; unused: boolean; totals: Fleet["totals"] }[];
 }
 
 export interface Sample {

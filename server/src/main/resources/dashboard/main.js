@@ -6,6 +6,35 @@ import { drawTree } from "./tree.js";
 const REFRESH_MS = 2000;
 const WORST = 8;
 
+/** The query that names the table on show. */
+let shown = location.search;
+
+/** @param {Fleet} cluster @param {string} current @returns {void} */
+function drawTables(cluster, current) {
+  const links = cluster.tables
+    .filter((each) => !each.unused)
+    .map(({ name, verdict, totals }) => {
+      const link = make("a", verdict, `${name}: ${count(totals.states.live)} of ${count(totals.subscribers)} live`);
+      return Object.assign(link, { href: `/?table=${name}`, ariaCurrent: name === current ? "page" : null });
+    });
+  part("tables").replaceChildren(...(cluster.tables.length > 1 ? links : []));
+}
+
+/** The status of all tables, and of the one on show. @returns {Promise<[Fleet, Fleet]>} */
+async function askFleet() {
+  const named = new URLSearchParams(location.search).get("table");
+  /** @type {Fleet | null} */
+  const cluster = await ask(named ? "/v1/fleet?worst=0" : "/v1/fleet").catch((error) => {
+    // Credentials may reach only the table that is named.
+    if (named) return null;
+    throw error;
+  });
+  const name = named ?? cluster?.tables.find((each) => !each.unused)?.name ?? "default";
+  shown = `?${new URLSearchParams({ table: name })}`;
+  const fleet = cluster && !named && name === "default" ? cluster : await ask(`/v1/fleet${shown}`);
+  return [cluster ?? fleet, fleet];
+}
+
 /** @param {string} label @param {string} figure @param {string} note @returns {HTMLElement} */
 function tile(label, figure, note) {
   return make("div", "tile", make("span", "quiet", label), make("b", "", figure), make("span", "quiet", note));
@@ -20,13 +49,14 @@ function drawTiles(fleet) {
   const leader = fleet.origins.find((origin) => origin.leader);
   const relays = fleet.relays.filter((relay) => relay.state === "live").length;
   const releases = Object.entries(fleet.releases).sort((a, b) => b[1] - a[1]);
+  const age = fleet.version_age_ms;
   const expiry = fleet.first_expiry;
   part("tiles").replaceChildren(
     tile(`Within ${time(fleet.limit_ms)}`, share, `${count(states.live)} of ${count(subscribers)} subscribers`),
     tile("Log staleness, 99%", time(reported_ms?.p99 ?? null), `worst ${time(reported_ms?.max ?? null)}`),
     ...fleet.feeds.map((feed) => tile(`Feed ${feed.name}`, time(feed.lag_ms), "behind at most, in every read")),
     tile("Head", count(fleet.head), "changes saved"),
-    tile("Version", String(fleet.version || "none"), fleet.version ? `built ${time(fleet.version_age_ms)} ago` : ""),
+    tile("Version", String(fleet.version || "none"), age === null ? "" : `built ${time(age)} ago`),
     tile("Origins ready", `${ready} of ${fleet.origins.length}`, leader ? `${leader.name} leads` : "no leader"),
     tile("Relays live", `${relays} of ${fleet.relays.length}`, ""),
     tile("Release", releases[0]?.[0] ?? "unknown", releases.map(([name, n]) => `${count(n)} on ${name}`).join(", ")),
@@ -95,18 +125,18 @@ function judge(verdict, problems) {
 /** @returns {Promise<void>} */
 async function refresh() {
   try {
-    /** @type {Fleet} */
-    const fleet = await ask("/v1/fleet");
+    const [cluster, fleet] = await askFleet();
     judge(
-      fleet.verdict,
-      fleet.problems.map((problem) => problem.text),
+      cluster.verdict,
+      cluster.problems.map((problem) => problem.text),
     );
+    drawTables(cluster, fleet.tables[0].name);
     part("source").textContent = `as ${fleet.origin} saw it at ${new Date().toLocaleTimeString()}`;
     drawTiles(fleet);
     drawTree(fleet);
     part("rollout").replaceChildren(...rolloutParts(fleet.rollout));
     part("worst").replaceChildren(worstNodes(fleet));
-    drawChart((await ask("/v1/fleet/timeline")).samples);
+    drawChart((await ask(`/v1/fleet/timeline${shown}`)).samples);
   } catch (error) {
     judge("unknown", [`This origin gives no status, so what is below is old. Try another. ${error}`]);
   }
@@ -121,7 +151,7 @@ async function lookUp(key) {
       version,
       position,
       rows: [tags],
-    } = await ask("/v1/read", { keys: [key] });
+    } = await ask(`/v1/read${shown}`, { keys: [key] });
     const state = make(
       "p",
       "quiet",

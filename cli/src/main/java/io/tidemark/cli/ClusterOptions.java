@@ -1,14 +1,20 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Grant;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +47,37 @@ public final class ClusterOptions {
       description = "Talk only to origins that hold this log, as `status` names it.")
   @Nullable UUID logId;
 
+  @Option(
+      names = "--table",
+      paramLabel = "NAME",
+      description = "The table. Repeatable where a command takes several. Default: default.")
+  @Nullable List<String> tables;
+
+  /** The tables that were named, if any. It is wrong usage to give a bad name. */
+  public List<TableName> tables() {
+    List<String> given =
+        Objects.requireNonNullElse(given("--table", options -> options.tables), List.of());
+    try {
+      return given.stream()
+          .flatMap(entry -> Arrays.stream(entry.split(",", -1)))
+          .map(TableName::new)
+          .distinct()
+          .toList();
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.ParameterException(spec.commandLine(), "--table: " + e.getMessage(), e);
+    }
+  }
+
+  /** For a command that acts on one. */
+  public TableName table() {
+    List<TableName> named = tables();
+    if (named.size() > 1) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "this command takes only one --table");
+    }
+    return named.isEmpty() ? TableName.DEFAULT : named.getFirst();
+  }
+
   public @Nullable UUID logId() {
     return given("--log-id", options -> options.logId);
   }
@@ -71,7 +108,30 @@ public final class ClusterOptions {
 
   /** Close it when done. */
   public Origins connect() throws IOException {
-    return new Origins(urls(), credentials()).onlyLog(logId()).choosingLog(true);
+    return connect(table());
+  }
+
+  public Origins connect(TableName table) throws IOException {
+    return new Origins(urls(), credentials()).table(table).onlyLog(logId()).choosingLog(true);
+  }
+
+  /** For calls about the cluster and its list of tables, whose log is the default table's. */
+  public Origins connectToCluster() throws IOException {
+    return connect(TableName.DEFAULT)
+        .onlyLog(tables().stream().allMatch(TableName::isDefault) ? logId() : null);
+  }
+
+  /** Calls one subscriber, and no origin. */
+  public Origins connectToSubscriber(String url, TableName table) throws IOException {
+    return new Origins(List.of(url), credentials(), Set.of(Grant.SUBSCRIBER)).table(table);
+  }
+
+  /** The cluster's tables, as far as these credentials reach. */
+  public List<TableList.Table> listTables() throws IOException {
+    try (Origins origins = connectToCluster()) {
+      return Replies.as(TableList.class, Replies.tree(origins.call(Call.get(TableList.PATH))))
+          .tables();
+    }
   }
 
   /**

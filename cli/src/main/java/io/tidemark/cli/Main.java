@@ -13,6 +13,7 @@ import io.tidemark.cli.fleet.OriginsCommand;
 import io.tidemark.cli.fleet.RollbackCommand;
 import io.tidemark.cli.fleet.RolloutCommand;
 import io.tidemark.cli.fleet.StatusCommand;
+import io.tidemark.cli.fleet.TableCommand;
 import io.tidemark.cli.fleet.VersionsCommand;
 import io.tidemark.cli.follow.FollowCommand;
 import io.tidemark.cli.ingest.IngestCommand;
@@ -33,6 +34,7 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.core.Failures;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.NodeInfo;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.net.Address;
 import io.tidemark.transfer.Failure;
@@ -54,7 +56,7 @@ import picocli.CommandLine.ScopeType;
 /** Parses a command line, runs its command, and turns failures into one line and an exit code. */
 @Command(
     name = "tidemark",
-    description = "Keeps one large keyed table in the memory of thousands of servers.",
+    description = "Keeps large keyed tables in the memory of thousands of servers.",
     footer = {
       "",
       "Try `tidemark demo` first. `tidemark COMMAND --help` has examples.",
@@ -78,6 +80,7 @@ public final class Main {
     commands.put("credentials", CredentialsCommand.class);
 
     // Changes and rows.
+    commands.put("table", TableCommand.class);
     commands.put("write", WriteCommand.class);
     commands.put("ingest", IngestCommand.class);
     commands.put("follow", FollowCommand.class);
@@ -158,6 +161,7 @@ public final class Main {
             .registerConverter(Duration.class, Quantities.converter(Quantities::duration))
             .registerConverter(Path.class, Quantities.converter(LocalPaths::parse))
             .registerConverter(Address.class, Quantities.converter(Address::parse))
+            .registerConverter(TableName.class, Quantities.converter(TableName::new))
             .setExecutionStrategy(parsed -> {
               headStart.await();
               return new CommandLine.RunLast().execute(parsed);

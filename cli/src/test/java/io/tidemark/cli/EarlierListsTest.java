@@ -6,6 +6,7 @@ import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
 import io.tidemark.core.Change;
+import io.tidemark.core.TableName;
 import io.tidemark.transfer.backup.BackupFolder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +35,7 @@ class EarlierListsTest extends ForkedOrigins {
   }
 
   private Path stored(ErasureList list) throws IOException {
-    new BackupFolder(dir.resolve("list")).writeErasures(list);
+    new BackupFolder(dir.resolve("list")).writeErasures(TableName.DEFAULT, list);
     return dir.resolve("list");
   }
 

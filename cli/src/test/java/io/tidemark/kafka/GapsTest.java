@@ -3,6 +3,7 @@ package io.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.TableName;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -65,6 +66,8 @@ class GapsTest {
     Path config = Files.writeString(dir.resolve("config"), "client.rack=b\nclient.id=own");
     var setup = new ClientSetup("127.0.0.1:1", null, config, List.of());
 
-    assertThat(setup.prepare("tags")).containsKey("client.id").doesNotContainKey("client.rack");
+    assertThat(setup.prepare("tags", TableName.DEFAULT))
+        .containsKey("client.id")
+        .doesNotContainKey("client.rack");
   }
 }

@@ -8,6 +8,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.TableName;
 import io.tidemark.core.Tags;
 import io.tidemark.core.io.Clock;
 import io.tidemark.replica.ReplicaSettings;
@@ -17,6 +18,7 @@ import io.tidemark.store.TableSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -51,8 +53,25 @@ public final class FakeSubscriber extends TableSubscriber {
 
   private final Table table = new Table(TableSettings.defaults(), STILL);
   private Duration staleness = Duration.ZERO;
+  private volatile TableName name = TableName.DEFAULT;
   private volatile boolean closed;
+  private volatile boolean dropped;
   private volatile Status status = describe();
+
+  /** A subscriber with these tables, by name. Closing it closes them. */
+  public static Subscriber holding(Map<String, FakeSubscriber> tables) {
+    var set = new TableSet<FakeSubscriber>();
+    set.held.putAll(new TreeMap<>(tables));
+    set.held.forEach((name, table) -> table.name = new TableName(name));
+    return set;
+  }
+
+  /** Does what {@code tidemark table drop} does to a host. */
+  public synchronized void drop() {
+    dropped = true;
+    table.close();
+    status = describe();
+  }
 
   /** Switches to a new version that has exactly these rows. */
   public synchronized void publish(Map<String, Map<String, String>> rows) {
@@ -125,8 +144,18 @@ public final class FakeSubscriber extends TableSubscriber {
   }
 
   @Override
-  Table table() {
+  TableName name() {
+    return name;
+  }
+
+  @Override
+  Table store() {
     return table;
+  }
+
+  @Override
+  public boolean isDropped() {
+    return dropped;
   }
 
   @Override

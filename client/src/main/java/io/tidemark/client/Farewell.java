@@ -3,11 +3,14 @@ package io.tidemark.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.bulk.Bulk;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.TableScope;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
-import io.tidemark.stream.Directory;
 import io.tidemark.stream.Follower;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,28 +22,23 @@ final class Farewell {
 
   private Farewell() {}
 
-  /** Joins the tree with no table, port or disk. Gives up after {@link Supervisor#LEAVE_TIME}. */
-  static void say(FleetSubscriber.Options options, Directory directory, Status last) {
+  /** Joins each tree with no table, port or disk. Gives up after {@link Supervisor#LEAVE_TIME}. */
+  static void say(FleetSubscriber.Options options, List<Supervisor> tables) {
+    if (tables.isEmpty()) {
+      return;
+    }
     long deadline = System.nanoTime() + Supervisor.LEAVE_TIME.toNanos();
     var failed = new CompletableFuture<Throwable>();
     var disk = new WithheldDisk(new FileDisk(options.directory()), () -> false);
     try (var transport = new Transport(null, options.credentials(), failed::complete)) {
-      var settings = options.settings();
-      var bulk = new Bulk(transport.bulkEnv(), disk.folder("chunks"), last.node(), settings.bulk());
-      var follower =
-          new Follower(
-              transport.streamEnv(),
-              disk.folder("log"),
-              last.node(),
-              directory,
-              bulk,
-              settings.stream());
-      follower.report(last::health);
-      while (follower.upstream() == null && !failed.isDone() && System.nanoTime() - deadline < 0) {
+      var joining = new ArrayList<Follower>();
+      tables.forEach(table -> joining.add(join(transport, disk, table)));
+      var leaving = new ArrayList<CompletableFuture<Void>>();
+      while (!joining.isEmpty() && !failed.isDone() && System.nanoTime() - deadline < 0) {
         Thread.sleep(LOOK_MILLIS);
+        joining.removeIf(each -> each.upstream() != null && leaving.add(each.announceLeaving()));
       }
-      follower
-          .announceLeaving()
+      CompletableFuture.allOf(leaving.toArray(CompletableFuture<?>[]::new))
           .completeOnTimeout(null, deadline - System.nanoTime(), NANOSECONDS)
           .join();
     } catch (InterruptedException _) {
@@ -48,5 +46,24 @@ final class Farewell {
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       log.warn("could not leave the fleet's count: {}", e.toString());
     }
+  }
+
+  private static Follower join(Transport transport, Disk disk, Supervisor table) {
+    Status last = table.status();
+    var settings = table.options().settings();
+    TableScope scope = transport.tables().open(table.options().name());
+    var bulk =
+        new Bulk(
+            scope.env(transport.bulkEnv()), disk.folder("chunks"), last.node(), settings.bulk());
+    var follower =
+        new Follower(
+            scope.env(transport.streamEnv()),
+            disk.folder("log"),
+            last.node(),
+            table.directory(),
+            bulk,
+            settings.stream());
+    follower.report(last::health);
+    return follower;
   }
 }

@@ -1,50 +1,33 @@
 package io.tidemark.client;
 
-import static io.tidemark.client.Supervisor.LEAVE_TIME;
-
-import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Health;
-import io.tidemark.core.io.Clock;
 import io.tidemark.net.Address;
+import io.tidemark.net.FileDisk;
 import io.tidemark.net.FolderLock;
 import io.tidemark.net.Shutdown;
-import io.tidemark.net.SystemClock;
 import io.tidemark.net.tls.Credentials;
-import io.tidemark.replica.ExactState;
-import io.tidemark.replica.Observer;
-import io.tidemark.replica.Subscription;
-import io.tidemark.store.NotReadyException;
-import io.tidemark.store.Scan;
-import io.tidemark.store.Table;
-import io.tidemark.store.TableView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The host's side of a subscriber: its folder, listeners and review, around its {@link Supervisor}.
- */
-final class FleetSubscriber extends TableSubscriber {
+/** What a host's tables share: its folder, its transport, and one thread for their supervisors. */
+final class FleetSubscriber extends TableSet<HeldTable> {
   private static final Logger log = LoggerFactory.getLogger(FleetSubscriber.class);
 
-  /** No other origins can have taken over, and saved a write, this soon after a tick. */
-  private static final Duration SAME_ORIGINS = Duration.ofMillis(500);
+  private static final Duration LOOK_WHILE_WELL = Duration.ofMillis(250);
+  private static final Duration LOOK_WHILE_FAILED = Duration.ofMillis(25);
 
   record Options(
       List<String> origins,
@@ -56,32 +39,42 @@ final class FleetSubscriber extends TableSubscriber {
       Address listen,
       @Nullable String advertise,
       String statusUrl,
-      @Nullable Credentials credentials,
-      Subscription.Settings settings) {}
+      @Nullable Credentials credentials) {}
 
+  private interface Chore {
+    void run(TableFolders folders) throws IOException;
+  }
+
+  private final Options options;
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
-  private final List<ListenerThread> listeners = new ArrayList<>();
-  private final @Nullable ReviewThreads reviews;
-  private final Supervisor supervisor;
-  private volatile boolean closed;
+  private final List<Supervisor> supervisors = new ArrayList<>();
+  private final SharedTransport transports;
 
-  FleetSubscriber(Options options, List<Listener> hearers, @Nullable Review review)
-      throws IOException {
-    reviews = review == null ? null : new ReviewThreads(review, SystemClock.INSTANCE);
+  /** Started beforehand, as a failure may leave no threads to be had. */
+  private final Thread thread =
+      Thread.ofPlatform().name("tidemark-supervisor").daemon().unstarted(this::supervise);
+
+  private volatile boolean closed;
+  private boolean tidied;
+
+  FleetSubscriber(Options options, List<HeldTable.Options> tables) throws IOException {
+    this.options = options;
+    transports = new SharedTransport(options, () -> LockSupport.unpark(thread));
     // An interrupt would close the lock's file, which passes for a broken disk.
     boolean interrupted = Thread.interrupted();
     try {
-      if (reviews != null) {
-        opened.push(reviews);
-      }
       lock(options.directory());
-      for (Listener hearer : hearers) {
-        listeners.add(new ListenerThread(hearer));
-        opened.push(listeners.getLast()::close);
+      try {
+        for (HeldTable.Options each : tables) {
+          var table = new HeldTable(options, each, transports, opened);
+          held.put(each.name().value(), table);
+          supervisors.add(table.supervisor());
+        }
+      } finally {
+        opened.push(this::leave);
       }
-      supervisor = new Supervisor(options, new Events());
-      opened.push(supervisor);
-      supervisor.start();
+      thread.start();
+      tidy(TableFolders::deleteDropped);
       var hook = new Thread(this::leaveTheCountIfSignalled, "tidemark-leave");
       Runtime.getRuntime().addShutdownHook(hook);
       opened.push(() -> unhook(hook));
@@ -93,11 +86,80 @@ final class FleetSubscriber extends TableSubscriber {
     }
   }
 
+  /** Outside its guarded steps it takes no heap, as there may be none. */
+  private void supervise() {
+    for (boolean well = true; !closed; ) {
+      Thread.interrupted();
+      LockSupport.parkNanos((well ? LOOK_WHILE_WELL : LOOK_WHILE_FAILED).toNanos());
+      well = true;
+      for (int i = 0; i < supervisors.size(); i++) {
+        well &= supervisors.get(i).look();
+      }
+      try {
+        tidyOnceLive();
+      } catch (Throwable _) {
+        // It is tried on the next look.
+      }
+    }
+  }
+
+  /** Not sooner, so that a start with a mistyped name deletes nothing. */
+  private void tidyOnceLive() {
+    if (!tidied
+        && supervisors.stream()
+            .allMatch(each -> each.status().health().state() == Health.State.LIVE)) {
+      tidy(folders -> folders.deleteAllBut(tables()));
+      tidied = true;
+    }
+  }
+
+  /** On a thread of its own, as the disk may hang. It ends before the folder's lock does. */
+  private synchronized void tidy(Chore chore) {
+    Runnable task =
+        () -> {
+          try {
+            chore.run(new TableFolders(new FileDisk(options.directory())));
+          } catch (IOException e) {
+            log.warn(
+                "could not delete the tables that this host no longer holds: {}", e.toString());
+          }
+        };
+    if (!closed) {
+      Thread tidying = Thread.ofPlatform().name("tidemark-tidy").daemon().start(task);
+      opened.push(() -> tidying.join(Supervisor.LEAVE_TIME));
+    }
+  }
+
   /** It goes on serving, as the host's own hooks may still be finishing their bids. */
   private synchronized void leaveTheCountIfSignalled() {
     if (!closed && Shutdown.isBySignal()) {
-      supervisor.announceLeaving();
+      onAll(Supervisor::announceLeaving)
+          .completeOnTimeout(null, Supervisor.LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+      Farewell.say(options, unheard());
     }
+  }
+
+  /** Leaves the fleet if it can, and frees every table. */
+  private void leave() throws Exception {
+    supervisors.forEach(Supervisor::stop);
+    List<Supervisor> unheard = unheard();
+    try {
+      onAll(Supervisor::leave).get(Supervisor.LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS);
+    } finally {
+      transports.close();
+      supervisors.forEach(Supervisor::free);
+      Farewell.say(options, unheard);
+    }
+  }
+
+  private CompletableFuture<Void> onAll(Function<Supervisor, CompletableFuture<Void>> step) {
+    return CompletableFuture.allOf(
+        supervisors.stream().map(step).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private List<Supervisor> unheard() {
+    return supervisors.stream().filter(Supervisor::isUnheard).toList();
   }
 
   private static void unhook(Thread hook) {
@@ -119,75 +181,15 @@ final class FleetSubscriber extends TableSubscriber {
     }
   }
 
-  @Override
-  Table table() {
-    return supervisor.shown().table;
-  }
-
   Supervisor supervisor() {
-    return supervisor;
-  }
-
-  @Override
-  Clock clock() {
-    return SystemClock.INSTANCE;
-  }
-
-  @Override
-  public boolean isReady() {
-    return !closed && supervisor.isReady();
-  }
-
-  @Override
-  boolean followedOriginsAt(long nanos) {
-    return supervisor.shown().replica.provenAsOfNanos() >= nanos - SAME_ORIGINS.toNanos();
-  }
-
-  @Override
-  public Scan scan() {
-    return pinned().scan();
-  }
-
-  @Override
-  public Capture capture() {
-    ExactState state = pinned();
-    Cursors cursors = state.cursors();
-    boolean level = cursors != null && cursors.position() == state.scan().position();
-    return new Capture(state.scan(), state.logId(), level ? cursors : null);
-  }
-
-  private ExactState pinned() {
-    requireReady();
-    Incarnation life = supervisor.shown();
-    if (life.fuse.isBlown()) {
-      if (life.transport.loopsHaveEnded()) {
-        return life.captureStopped();
-      }
-      throw new NotReadyException("the table cannot be scanned: " + status().health().reason());
-    }
-    try {
-      return life.replica.capture().orTimeout(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS).join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause
-          ? cause
-          : new NotReadyException("the table's writer does not answer");
-    }
-  }
-
-  @Override
-  public Status status() {
-    return supervisor.status();
-  }
-
-  @Override
-  boolean isClosed() {
-    return closed;
+    return defaultTable().supervisor();
   }
 
   @Override
   public synchronized void close() {
     closed = true;
-    // On an interrupted thread it would neither leave the fleet nor free its table.
+    LockSupport.unpark(thread);
+    // On an interrupted thread it would neither leave the fleet nor free its tables.
     boolean interrupted = Thread.interrupted();
     Failures.closeAll(opened);
     restore(interrupted);
@@ -196,76 +198,6 @@ final class FleetSubscriber extends TableSubscriber {
   private static void restore(boolean interrupted) {
     if (interrupted) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  /** Takes the shown life's events off its loop. */
-  private final class Events implements Supervisor.Audience {
-    @Override
-    public Observer observer(BooleanSupplier shown) {
-      return new LifeEvents(shown);
-    }
-
-    @Override
-    public void onStopped(Health health) {
-      onHealth(health);
-      listeners.forEach(ListenerThread::gap);
-    }
-
-    @Override
-    public void onHealth(Health health) {
-      tell(listener -> listener.onHealth(health), List.of());
-    }
-
-    @Override
-    public void onResumed(Health health) {
-      tell(listener -> listener.onSwitch(health.version(), health.position()), List.of());
-      onHealth(health);
-    }
-  }
-
-  private void tell(Consumer<Listener> call, List<Change> changes) {
-    signal();
-    listeners.forEach(listener -> listener.offer(call, changes));
-  }
-
-  private final class LifeEvents implements Observer {
-    private final BooleanSupplier shown;
-
-    LifeEvents(BooleanSupplier shown) {
-      this.shown = shown;
-    }
-
-    @Override
-    public void onApplied(long version, long position, List<Change> changes) {
-      List<Change> shared = Collections.unmodifiableList(changes);
-      tellIfShown(listener -> listener.onChanges(version, position, shared), changes);
-    }
-
-    @Override
-    public void onSwitched(long version, long position) {
-      tellIfShown(listener -> listener.onSwitch(version, position), List.of());
-    }
-
-    @Override
-    public void onHealth(Health health) {
-      tellIfShown(listener -> listener.onHealth(health), List.of());
-    }
-
-    private void tellIfShown(Consumer<Listener> call, List<Change> changes) {
-      if (shown.getAsBoolean()) {
-        tell(call, changes);
-      }
-    }
-
-    @Override
-    public boolean reviews() {
-      return reviews != null;
-    }
-
-    @Override
-    public CompletableFuture<Optional<String>> review(TableView staged) {
-      return reviews == null ? Observer.NONE.review(staged) : reviews.verdict(staged);
     }
   }
 }

@@ -6,6 +6,9 @@ import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
+import io.tidemark.core.io.TableScope;
 import io.tidemark.net.Address;
 import io.tidemark.net.Fuse;
 import io.tidemark.net.Transport;
@@ -29,6 +32,12 @@ final class Incarnation {
       new Health(
           Health.State.LOADING, null, NONE, NONE, NONE, NONE, false, NONE, NONE, "closed", NONE);
 
+  final SharedTransport.Generation generation;
+  final TableScope scope;
+
+  /** The table's writer. */
+  final Loop loop;
+
   final Fuse fuse;
   final Transport transport;
   final Subscription subscription;
@@ -45,17 +54,22 @@ final class Incarnation {
    */
   Incarnation(
       FleetSubscriber.Options options,
+      HeldTable.Options held,
       Directory directory,
       Disk disk,
-      Fuse fuse,
+      SharedTransport.Generation generation,
       Observer observer,
       @Nullable Status before,
       @Nullable Predecessor former)
       throws IOException {
-    this.fuse = fuse;
+    this.generation = generation;
+    this.fuse = generation.fuse;
     this.before = before;
-    transport = new Transport(options.listen(), options.credentials(), fuse);
+    transport = generation.transport;
     try {
+      scope = transport.tables().open(held.name());
+      Env stream = scope.env(transport.streamEnv());
+      loop = stream.loop();
       self =
           new Node(
               options.name(),
@@ -66,17 +80,17 @@ final class Incarnation {
               options.statusUrl());
       subscription =
           new Subscription(
-              transport.streamEnv(),
-              transport.bulkEnv(),
-              disk,
+              stream,
+              scope.env(transport.bulkEnv()),
+              held.name().folderIn(disk),
               self,
               directory,
-              options.settings(),
+              held.settings(),
               observer,
               former);
-    } catch (RuntimeException | Error e) {
+    } catch (IOException | RuntimeException | Error e) {
       fuse.blow(e);
-      transport.close();
+      generation.close();
       throw e;
     }
     replica = subscription.replica();

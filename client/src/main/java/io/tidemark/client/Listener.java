@@ -5,7 +5,7 @@ import io.tidemark.core.Health;
 import java.util.List;
 
 /**
- * Hears what happens to a subscriber, in order, on a thread of its own.
+ * Hears what happens to one table of a subscriber, in order, on a thread of its own.
  *
  * <p>A listener that throws or blocks delays only itself. If it falls 200,000 changes or 64 MB
  * behind, events are dropped until it has caught up, and {@link #onGap} says so.
@@ -28,4 +28,7 @@ public interface Listener {
    * subscriber has to reload after a failure. Any row may have changed.
    */
   default void onGap() {}
+
+  /** The table was dropped. Forget whatever was copied from it. */
+  default void onDropped() {}
 }

@@ -63,6 +63,12 @@ final class ListenerThread {
     LockSupport.unpark(thread);
   }
 
+  /** For a rare event, which no gap stands for. */
+  void insist(Consumer<Listener> call) {
+    queue.add(new Event(call, 0));
+    LockSupport.unpark(thread);
+  }
+
   /** Drops events until the listener has had those before, and then its gap. Takes no memory. */
   void gap() {
     dropping = true;

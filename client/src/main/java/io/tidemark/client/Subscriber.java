@@ -2,10 +2,11 @@ package io.tidemark.client;
 
 import io.tidemark.store.Scan;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeoutException;
 
 /**
- * A copy of the table in this process's memory, kept current by background threads.
+ * A copy of one or more tables in this process's memory, kept current by background threads.
  *
  * {@snippet :
  * try (var table = Subscriber.builder().origins(origins).directory(dir).zone("east-1a").start()) {
@@ -16,14 +17,29 @@ import java.util.concurrent.TimeoutException;
  * }
  * }
  *
+ * <p>It holds the table {@code default} unless it is given {@linkplain SubscriberBuilder#tables
+ * others}, which {@link #table} reaches. Its own readiness covers them all. Its own views, scans
+ * and positions are those of {@code default}, and throw {@link NotHeldException} if it lacks that.
+ *
  * <p>Every method is safe on any thread. Keep one subscriber for the life of the process: it moves
  * from version to version by itself. It never exits or stalls its host. When it is cut off it goes
  * on serving its last state, and {@link View#staleness()} says how old that is.
  */
-public sealed interface Subscriber extends AutoCloseable permits TableSubscriber {
+public sealed interface Subscriber extends AutoCloseable permits TableSubscriber, TableSet {
   static SubscriberBuilder builder() {
     return new SubscriberBuilder();
   }
+
+  /** The names of its tables, in the order in which they were given. */
+  List<String> tables();
+
+  /**
+   * One of its tables, as a subscriber of that alone. Keep it or look it up for each read. It lives
+   * as long as this one, and closing it does nothing.
+   *
+   * @throws NotHeldException if it is not among {@link #tables}
+   */
+  Subscriber table(String name);
 
   /**
    * Pins the current state, for any number of reads on one thread. Takes no lock, and allocates two
@@ -31,6 +47,7 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
    *
    * @throws io.tidemark.store.NotReadyException before it is {@linkplain #isReady ready} and after
    *     it is closed
+   * @throws NotHeldException while the table is {@linkplain #isDropped dropped}
    */
   View view();
 
@@ -40,6 +57,13 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
    * ready, however stale.
    */
   boolean isReady();
+
+  /**
+   * Whether an operator has dropped the table, or all of its tables. The rows are then gone from
+   * this host, which stays ready by its other tables. If the name is used again, it loads that
+   * table, and this holds until it is ready.
+   */
+  boolean isDropped();
 
   /**
    * Waits until it is ready.
@@ -71,9 +95,10 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
   /** As {@link #scan}, with where the sources and named writers stand in that state. */
   Capture capture();
 
+  /** That of {@code default}, or of its only table. */
   Status status();
 
-  /** Leaves the fleet and frees the table's memory. Open views expire. */
+  /** Leaves the fleet and frees its tables' memory. Open views expire. */
   @Override
   void close();
 }

@@ -5,10 +5,12 @@ import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.replica.Subscription;
+import io.tidemark.store.SharedCap;
 import io.tidemark.store.TableSettings;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
@@ -18,15 +20,22 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link Subscriber}. Only the origins and the directory are required. */
 public final class SubscriberBuilder {
   private static final Address EVERY_INTERFACE = new Address("0.0.0.0", 0);
 
-  private final List<Listener> listeners = new ArrayList<>();
+  private final Map<TableName, List<Listener>> listeners = new HashMap<>();
+  private final Map<TableName, Review> reviews = new HashMap<>();
+  private final Map<TableName, Long> caps = new HashMap<>();
+  private List<TableName> tables = List.of(TableName.DEFAULT);
   private List<String> origins = List.of();
   private List<String> relays = List.of();
   private @Nullable Path directory;
@@ -39,7 +48,6 @@ public final class SubscriberBuilder {
   private @Nullable Path credentials;
   private @Nullable Credentials shared;
   private boolean insecure;
-  private @Nullable Review review;
   private TableSettings table = TableSettings.defaults();
   private BulkSettings bulk = BulkSettings.defaults();
   private ReplicaSettings replica = ReplicaSettings.defaults();
@@ -67,6 +75,24 @@ public final class SubscriberBuilder {
 
   public SubscriberBuilder relays(String... urls) {
     return relays(List.of(urls));
+  }
+
+  /**
+   * The tables to hold, in place of {@code default}. It waits for any that does not exist yet. Once
+   * all are live, it deletes any other table that its directory holds.
+   */
+  public SubscriberBuilder tables(List<String> names) {
+    List<TableName> distinct = names.stream().map(TableName::new).distinct().toList();
+    if (distinct.isEmpty() || distinct.size() > TableName.MAX_TABLES) {
+      throw new IllegalArgumentException(
+          "a subscriber holds 1 to " + TableName.MAX_TABLES + " tables");
+    }
+    tables = distinct;
+    return this;
+  }
+
+  public SubscriberBuilder tables(String... names) {
+    return tables(List.of(names));
   }
 
   /** A folder for its checkpoint and log, locked while it runs. All of it can be lost. */
@@ -135,9 +161,15 @@ public final class SubscriberBuilder {
     return this;
   }
 
-  /** The most memory outside the heap for the table. By default from the container's limit. */
+  /** The most memory outside the heap for all its tables. By default from the container's limit. */
   public SubscriberBuilder memoryCapBytes(long bytes) {
     table = table.withMemoryCapBytes(bytes);
+    return this;
+  }
+
+  /** Sets this much of that aside for one table, as its own cap. The others share the rest. */
+  public SubscriberBuilder memoryCapBytes(String name, long bytes) {
+    caps.put(new TableName(name), table.withMemoryCapBytes(bytes).memoryCapBytes());
     return this;
   }
 
@@ -159,7 +191,7 @@ public final class SubscriberBuilder {
     return this;
   }
 
-  /** How fast it re-hashes its table to find rotted memory: 1 KiB to 64 MiB, by default 4 MiB. */
+  /** How fast it re-hashes each table to find rotted memory: 1 KiB to 64 MiB, by default 4 MiB. */
   public SubscriberBuilder scrubBytesPerSecond(long bytes) {
     replica = replica.withScrubBytesPerSecond(bytes);
     return this;
@@ -171,15 +203,25 @@ public final class SubscriberBuilder {
     return this;
   }
 
-  /** Adds a listener. */
+  /** Adds a listener to the table {@code default}. */
   public SubscriberBuilder listener(Listener listener) {
-    listeners.add(Objects.requireNonNull(listener));
+    return listener(TableName.DEFAULT.value(), listener);
+  }
+
+  public SubscriberBuilder listener(String table, Listener listener) {
+    listeners
+        .computeIfAbsent(new TableName(table), _ -> new ArrayList<>())
+        .add(Objects.requireNonNull(listener));
     return this;
   }
 
-  /** Has each new version reviewed before the switch. */
+  /** Has each new version of the table {@code default} reviewed before the switch. */
   public SubscriberBuilder review(Review value) {
-    review = value;
+    return review(TableName.DEFAULT.value(), value);
+  }
+
+  public SubscriberBuilder review(String table, Review value) {
+    reviews.put(new TableName(table), value);
     return this;
   }
 
@@ -204,6 +246,9 @@ public final class SubscriberBuilder {
       if (loaded != null) {
         loaded.requireRole(Role.SUBSCRIBER);
         loaded.requireName(ownName);
+        for (TableName each : tables) {
+          loaded.requireTable(Role.SUBSCRIBER, each);
+        }
       }
       return new FleetSubscriber(
           new FleetSubscriber.Options(
@@ -216,13 +261,56 @@ public final class SubscriberBuilder {
               address,
               advertise,
               statusUrl,
-              loaded,
-              new Subscription.Settings(table, bulk, StreamSettings.defaults(), replica)),
-          List.copyOf(listeners),
-          review);
+              loaded),
+          eachTable());
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
+  }
+
+  private List<HeldTable.Options> eachTable() {
+    for (Map<TableName, ?> byTable : List.of(listeners, reviews, caps)) {
+      for (TableName named : byTable.keySet()) {
+        if (!tables.contains(named)) {
+          throw new IllegalArgumentException(
+              "a listener, review or memory cap is for the table %s, which is not among %s"
+                  .formatted(named, tables));
+        }
+      }
+    }
+    Function<TableName, TableSettings> memory = divideMemory();
+    BulkSettings transfers = bulk.sharing();
+    var staging = new AtomicLong();
+    return tables.stream()
+        .map(each ->
+            new HeldTable.Options(
+                each,
+                new Subscription.Settings(
+                    memory.apply(each), transfers, StreamSettings.defaults(), replica, staging),
+                List.copyOf(listeners.getOrDefault(each, List.of())),
+                reviews.get(each)))
+        .toList();
+  }
+
+  private Function<TableName, TableSettings> divideMemory() {
+    long rest = table.memoryCapBytes();
+    for (long cap : caps.values()) {
+      rest = Math.max(rest - cap, -1);
+    }
+    int sharing = tables.size() - caps.size();
+    if (rest < sharing) {
+      throw new IllegalArgumentException(
+          "the tables' own memory caps leave no room under the host's, of %d bytes"
+              .formatted(table.memoryCapBytes()));
+    }
+    long restBytes = rest;
+    SharedCap common = sharing > 1 ? new SharedCap(restBytes, sharing) : null;
+    return each -> {
+      TableSettings capped = table.withMemoryCapBytes(caps.getOrDefault(each, restBytes));
+      return common == null || caps.containsKey(each)
+          ? capped
+          : capped.withShare(common.newShare());
+    };
   }
 
   /** Goes by the first origin whose name resolves: that of one which is down may be gone. */

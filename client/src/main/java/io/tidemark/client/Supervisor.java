@@ -1,10 +1,11 @@
 package io.tidemark.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Health;
 import io.tidemark.core.io.Disk;
 import io.tidemark.net.FileDisk;
-import io.tidemark.net.Fuse;
 import io.tidemark.net.Transport;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.Predecessor;
@@ -15,10 +16,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,17 +30,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Does for a subscriber what a process supervisor does for a server. After any failure it mends
- * nothing, and starts a new {@link Incarnation} from the disk. The host is shown the failed one's
- * last whole state until the new one has passed it, or needs its memory.
+ * Does for one table of a subscriber what a process supervisor does for a server. After any failure
+ * it mends nothing, and starts a new {@link Incarnation} from the disk. The host is shown the
+ * failed one's last whole state until the new one has passed it, or needs its memory.
  *
- * <p>Its thread is started beforehand, and each of its steps can be tried again, as they may meet
- * the same lack of heap or of threads.
+ * <p>Each of its steps can be tried again, as they may meet the same lack of heap or of threads.
  */
-final class Supervisor implements AutoCloseable {
+final class Supervisor {
   private static final Logger log = LoggerFactory.getLogger(Supervisor.class);
-  private static final Duration LOOK_WHILE_WELL = Duration.ofMillis(250);
-  private static final Duration LOOK_WHILE_FAILED = Duration.ofMillis(25);
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
@@ -66,13 +66,18 @@ final class Supervisor implements AutoCloseable {
 
     /** Views show another life's table. */
     void onResumed(Health health);
+
+    void onDropped();
   }
 
-  private final FleetSubscriber.Options options;
-  private final Directory directory;
+  private final FleetSubscriber.Options host;
+  private final HeldTable.Options options;
+  private final SharedTransport transports;
   private final Audience audience;
-  private final Thread thread =
-      Thread.ofPlatform().name("tidemark-supervisor").daemon().unstarted(this::run);
+  private volatile DropWatch directory;
+
+  /** From a drop until the next table of that name is ready. */
+  private volatile boolean dropped;
 
   private volatile Incarnation shown;
   private volatile @Nullable Incarnation running;
@@ -100,15 +105,41 @@ final class Supervisor implements AutoCloseable {
   private long nextStartNanos;
   private long pauseNanos;
 
-  Supervisor(FleetSubscriber.Options options, Audience audience) throws IOException {
+  // The steps of a drop.
+  private @Nullable CompletableFuture<Void> halted;
+  private @Nullable Future<?> deleted;
+
+  Supervisor(
+      FleetSubscriber.Options host,
+      HeldTable.Options options,
+      SharedTransport transports,
+      Audience audience)
+      throws IOException {
+    this.host = host;
     this.options = options;
+    this.transports = transports;
     this.audience = audience;
-    directory = new HttpDirectory(options.origins(), options.relays(), options.credentials());
+    var origins =
+        new HttpDirectory(host.origins(), host.relays(), host.credentials(), options.name());
+    directory = new DropWatch(origins, !options.name().isDefault());
+    folder = new FileDisk(host.directory());
+    shown = firstLife(folder, null);
     stall = new Stall(directory::lookup);
-    folder = new FileDisk(options.directory());
-    Observer observer = audience.observer(() -> true);
-    shown = new Incarnation(options, directory, folder, new Fuse(this::wake), observer, null, null);
     running = shown;
+  }
+
+  private Incarnation firstLife(Disk disk, @Nullable Status before) throws IOException {
+    Observer observer = audience.observer(() -> true);
+    return new Incarnation(
+        host, options, directory, disk, transports.current(), observer, before, null);
+  }
+
+  HeldTable.Options options() {
+    return options;
+  }
+
+  Directory directory() {
+    return directory;
   }
 
   private Disk disk() {
@@ -123,12 +154,12 @@ final class Supervisor implements AutoCloseable {
     folder = disk;
   }
 
-  void start() {
-    thread.start();
+  boolean isClosed() {
+    return closed;
   }
 
-  private void wake() {
-    LockSupport.unpark(thread);
+  boolean isDropped() {
+    return dropped && !isReady();
   }
 
   /** The one that reads go to. */
@@ -148,7 +179,9 @@ final class Supervisor implements AutoCloseable {
       return status();
     }
     Throwable failure = life.fuse.cause();
-    if (failure == null || closed) {
+    if (isDropped() && !closed) {
+      return life.status(health -> health.failed("the table " + options.name() + " was dropped"));
+    } else if (failure == null || closed) {
       return status;
     }
     Incarnation next = running;
@@ -179,22 +212,19 @@ final class Supervisor implements AutoCloseable {
         .collect(Collectors.joining("; "));
   }
 
-  private void run() {
-    while (!closed) {
-      Thread.interrupted();
-      boolean well = !shown.fuse.isBlown();
-      LockSupport.parkNanos((well ? LOOK_WHILE_WELL : LOOK_WHILE_FAILED).toNanos());
-      try {
-        tend(System.nanoTime());
-      } catch (Throwable e) {
-        obstacle = e;
-      }
-      try {
-        tellOfStopped();
-      } catch (Throwable _) {
-        // It is told on the next look.
-      }
+  /** Takes whatever step is due, and says whether all is well. Never throws. */
+  boolean look() {
+    try {
+      tend(System.nanoTime());
+    } catch (Throwable e) {
+      obstacle = e;
     }
+    try {
+      tellOfStopped();
+    } catch (Throwable _) {
+      // It is told on the next look.
+    }
+    return !shown.fuse.isBlown();
   }
 
   /** A life that has stopped tells of nothing itself, though its table ages. */
@@ -214,12 +244,19 @@ final class Supervisor implements AutoCloseable {
 
   private synchronized void tend(long nowNanos) throws IOException {
     Incarnation life = running;
+    if (directory.wantsLog()) {
+      directory.watch(shown.status().health().logId());
+    }
     if (closed) {
       return;
+    } else if (life != null && life.fuse.isBlown()) {
+      bury(life, nowNanos);
+    } else if (directory.isDropped()) {
+      drop(life);
     } else if (life == null) {
       startIfDue(nowNanos);
-    } else if (life.fuse.isBlown()) {
-      bury(life, nowNanos);
+    } else if (dropped && isReady()) {
+      dropped = false;
     } else if (stall.isStalled(nowNanos, life::status)) {
       life.fuse.blow(new OutOfMemoryError("the heap ran out, and the subscriber then stood still"));
     } else if (!life.equals(shown) && waitsForHungDisk(nowNanos)) {
@@ -229,9 +266,60 @@ final class Supervisor implements AutoCloseable {
       dyingNanos = nowNanos - DISK_PATIENCE.toNanos();
     } else if (!life.equals(shown)) {
       replacedNanos = nowNanos;
-      life.transport.streamEnv().loop().execute(() -> showIfDue(life));
+      life.loop.execute(() -> showIfDue(life));
     } else if (stopped != null) {
       retire(stopped, life, nowNanos);
+    }
+  }
+
+  /** Halts the table, frees it, deletes its folder, and then waits for another of that name. */
+  private void drop(@Nullable Incarnation life) throws IOException {
+    if (halted == null) {
+      dropped = true;
+      shown.hide();
+      if (life != null) {
+        life.hide();
+      }
+      halted = life == null ? completedFuture(null) : life.scope.close();
+      log.warn("the table {} was dropped: deleting this host's copy", options.name());
+    }
+    if (life != null && !halted.isDone()) {
+      return;
+    } else if (deleted == null) {
+      Stream.of(life, shown, stopped).filter(Objects::nonNull).forEach(Incarnation::free);
+      Optional.ofNullable(options.settings().table().share()).ifPresent(share -> share.take(0));
+      audience.onDropped();
+    }
+    if (deleted == null || deleted.state() == Future.State.FAILED) {
+      var folders = new TableFolders(disk());
+      var deletion =
+          new FutureTask<>(() -> {
+            folders.delete(options.name());
+            return true;
+          });
+      Thread.ofPlatform().name("tidemark-tidy").daemon().start(deletion);
+      deleted = deletion;
+    } else if (deleted.isDone()) {
+      startEmpty();
+    }
+  }
+
+  private void startEmpty() throws IOException {
+    DropWatch former = directory;
+    directory = former.next();
+    try {
+      shown = firstLife(disk(), shown.status());
+    } catch (IOException | RuntimeException | Error e) {
+      directory = former;
+      throw e;
+    }
+    running = shown;
+    stopped = null;
+    predecessor = null;
+    halted = null;
+    deleted = null;
+    if (leaving) {
+      var _ = shown.subscription.announceLeaving();
     }
   }
 
@@ -245,7 +333,7 @@ final class Supervisor implements AutoCloseable {
       dying = life;
       dyingNanos = nowNanos;
     }
-    life.transport.close();
+    life.generation.close();
     if (!life.transport.loopsHaveEnded()) {
       return;
     }
@@ -258,6 +346,7 @@ final class Supervisor implements AutoCloseable {
       callPatience = DISK_PATIENCE;
       predecessor = life.replica.asPredecessor();
       Health health = status().health();
+      directory.watch(health.logId());
       audience.onStopped(health);
       told = health;
       // A failure that comes from the host says nothing of how the next life will do.
@@ -292,13 +381,15 @@ final class Supervisor implements AutoCloseable {
     }
     stall = new Stall(directory::lookup);
     startedNanos = nowNanos;
-    var fuse = new Fuse(this::wake);
-    Observer observer = audience.observer(() -> shown.fuse.equals(fuse));
     Runnable makeRoom = former::free;
     Status before = former.status();
     long formerBytes = former.table.memoryBytes();
     try {
-      var life = new Incarnation(options, directory, disk(), fuse, observer, before, predecessor);
+      SharedTransport.Generation generation = transports.current();
+      Observer observer = audience.observer(() -> shown.generation.equals(generation));
+      var life =
+          new Incarnation(
+              host, options, directory, disk(), generation, observer, before, predecessor);
       running = life;
       life.table.shareCap(formerBytes, makeRoom);
       life.subscription.report(() -> status().health());
@@ -359,51 +450,42 @@ final class Supervisor implements AutoCloseable {
   }
 
   /** Leaves the fleet's count for good, but goes on serving. */
-  synchronized void announceLeaving() {
+  synchronized CompletableFuture<Void> announceLeaving() {
     leaving = true;
+    Incarnation life = working();
+    return life == null ? completedFuture(null) : life.subscription.announceLeaving();
+  }
+
+  private @Nullable Incarnation working() {
     Incarnation life = running;
-    if (life != null && !life.fuse.isBlown()) {
-      life.subscription
-          .announceLeaving()
-          .completeOnTimeout(null, LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS)
-          .join();
-    }
-    if (isUnheard()) {
-      Farewell.say(options, directory, status());
-    }
+    return life == null || life.fuse.isBlown() || halted != null ? null : life;
   }
 
   /** Whether a reload has left it with no parent to report to. */
-  private boolean isUnheard() {
-    Incarnation life = running;
-    return life == null
-        || life.fuse.isBlown()
-        || (!life.equals(shown) && life.replica.upstream() == null);
+  synchronized boolean isUnheard() {
+    Incarnation life = working();
+    return !isDropped()
+        && (life == null || (!life.equals(shown) && life.replica.upstream() == null));
   }
 
-  /** Leaves the fleet if it can, and frees every table. */
-  @Override
-  public synchronized void close() throws Exception {
+  /** The first step of closing: it is no longer ready, and starts no other life. */
+  synchronized void stop() {
+    dropped = isDropped();
     closed = true;
-    wake();
-    Incarnation life = running;
-    boolean unheard = isUnheard();
     shown.hide();
-    try {
-      if (life != null && !life.fuse.isBlown()) {
-        life.subscription.leave().get(LEAVE_TIME.toMillis(), TimeUnit.MILLISECONDS);
-      }
-    } finally {
-      if (life != null) {
-        life.transport.close();
-      }
-      for (Incarnation each : new Incarnation[] {life, stopped}) {
-        if (each != null && each.fuse.isBlown() && each.transport.loopsHaveEnded()) {
-          each.free();
-        }
-      }
-      if (unheard) {
-        Farewell.say(options, directory, status());
+  }
+
+  /** The second: it leaves the fleet if it can. */
+  synchronized CompletableFuture<Void> leave() {
+    Incarnation life = working();
+    return life == null ? completedFuture(null) : life.subscription.leave();
+  }
+
+  /** The last, once the transport is closed: frees the tables that could not free themselves. */
+  synchronized void free() {
+    for (Incarnation each : new Incarnation[] {running, stopped}) {
+      if (each != null && !each.equals(working()) && each.transport.loopsHaveEnded()) {
+        each.free();
       }
     }
   }

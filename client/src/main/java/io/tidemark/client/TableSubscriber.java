@@ -1,11 +1,13 @@
 package io.tidemark.client;
 
 import io.tidemark.core.Health;
+import io.tidemark.core.TableName;
 import io.tidemark.core.io.Clock;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Condition;
@@ -14,8 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /** Views and waits over a table, whoever writes it. */
-abstract sealed class TableSubscriber implements Subscriber
-    permits FleetSubscriber, FakeSubscriber {
+abstract sealed class TableSubscriber implements Subscriber permits HeldTable, FakeSubscriber {
   /** Ticks signal nobody, so a wait looks again this often. */
   private static final long LOOK_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -23,7 +24,9 @@ abstract sealed class TableSubscriber implements Subscriber
   private final Condition changed = lock.newCondition();
   private final UnaryOperator<TableView> reopening = this::reopen;
 
-  abstract Table table();
+  abstract TableName name();
+
+  abstract Table store();
 
   abstract Clock clock();
 
@@ -35,34 +38,62 @@ abstract sealed class TableSubscriber implements Subscriber
   }
 
   @Override
+  public List<String> tables() {
+    return List.of(name().value());
+  }
+
+  @Override
+  public Subscriber table(String name) {
+    if (!name.equals(name().value())) {
+      throw NotHeldException.ofTable(name, tables());
+    }
+    return this;
+  }
+
+  /** Whether it lets its host be ready. Dropping a table must not take a fleet out of service. */
+  final boolean isSettled() {
+    return (isDropped() && !isClosed()) || isReady();
+  }
+
+  @Override
   public View view() {
     requireReady();
-    return new View(reopen(table().newView()), reopening, clock());
+    return new View(reopen(store().newView()), reopening, clock());
   }
 
   /** Opens the view, or a new one if another table has taken the place of its own. */
   private TableView reopen(TableView view) {
     view.close();
-    Table table = table();
+    requireHeld();
+    Table table = store();
     try {
       return (table.owns(view) ? view : table.newView()).open();
     } catch (NotReadyException e) {
-      if (table.equals(table())) {
+      requireHeld();
+      if (table.equals(store())) {
         throw e;
       }
       return reopen(view);
     }
   }
 
+  private void requireHeld() {
+    if (isDropped()) {
+      throw NotHeldException.dropped(name().value());
+    }
+  }
+
   final void requireReady() {
     if (!isReady()) {
-      throw new NotReadyException("the subscriber is not ready: " + status().health().reason());
+      requireHeld();
+      String subject = name().isDefault() ? "the subscriber" : "the table " + name();
+      throw new NotReadyException(subject + " is not ready: " + status().health().reason());
     }
   }
 
   @Override
   public void awaitReady(Duration timeout) throws InterruptedException, TimeoutException {
-    await(this::isReady, timeout, "ready");
+    await(this::isReady, timeout, 0, "ready");
   }
 
   @Override
@@ -72,12 +103,14 @@ abstract sealed class TableSubscriber implements Subscriber
     await(
         () -> isReady() && followedOriginsAt(asked) && status().health().position() >= position,
         timeout,
+        0,
         "at position " + position + " of the origins' log");
   }
 
-  private void await(BooleanSupplier done, Duration timeout, String goal)
+  final void await(BooleanSupplier done, Duration timeout, long spentNanos, String goal)
       throws InterruptedException, TimeoutException {
     long leftNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    leftNanos -= Math.min(Math.max(leftNanos, 0), spentNanos);
     lock.lock();
     try {
       while (!done.getAsBoolean()) {
@@ -87,8 +120,9 @@ abstract sealed class TableSubscriber implements Subscriber
         if (leftNanos <= 0) {
           Health health = status().health();
           throw new TimeoutException(
-              "not %s after %d ms: %s at position %d. %s"
+              "%snot %s after %d ms: %s at position %d. %s"
                   .formatted(
+                      name().isDefault() ? "" : "the table " + name() + " is ",
                       goal,
                       timeout.toMillis(),
                       health.state().word(),

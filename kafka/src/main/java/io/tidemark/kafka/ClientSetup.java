@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.core.TableName;
 import io.tidemark.transfer.Failure;
 import java.io.File;
 import java.io.IOException;
@@ -40,8 +41,8 @@ public final class ClientSetup {
   }
 
   /** Makes this thread, and those that it starts, ready to make clients with the result. */
-  public Properties prepare(String topic) throws IOException {
-    Properties properties = properties(topic);
+  public Properties prepare(String topic, TableName table) throws IOException {
+    Properties properties = properties(topic, table);
     allow(
         "urls",
         properties,
@@ -62,14 +63,17 @@ public final class ClientSetup {
     return properties;
   }
 
-  private Properties properties(String topic) throws IOException {
+  private Properties properties(String topic, TableName table) throws IOException {
     var properties = new Properties();
     if (config != null) {
       try (var in = Files.newBufferedReader(config)) {
         properties.load(in);
       }
     }
-    properties.putIfAbsent(ConsumerConfig.GROUP_ID_CONFIG, "tidemark-" + topic);
+    // Each table needs all of a topic's partitions. No topic's name has a colon.
+    properties.putIfAbsent(
+        ConsumerConfig.GROUP_ID_CONFIG,
+        "tidemark-" + topic + (table.isDefault() ? "" : ":" + table));
     properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
     // A killed connector's partitions wait this long, and Kafka's default is 45 s. Under the
     // consumer protocol the broker decides, and the client refuses these.

@@ -38,6 +38,7 @@ public final class FolderLock implements Closeable {
           "member",
           "raft",
           "journal",
+          "tables",
           "scratch");
 
   private static final Logger log = LoggerFactory.getLogger(FolderLock.class);

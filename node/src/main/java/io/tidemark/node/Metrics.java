@@ -1,43 +1,77 @@
 package io.tidemark.node;
 
-import io.prometheus.metrics.core.metrics.CounterWithCallback;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
+import io.tidemark.core.TableName;
 import io.tidemark.node.http.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's Prometheus metrics. Names are given without the prefix {@code tidemark_}. Values are
- * read on a request's thread when scraped.
+ * read on a request's thread when scraped. The series of a named table have the label {@code
+ * table}, and those of the default one have none, like the node's own.
  */
 public final class Metrics {
   private static final String PREFIX = "tidemark_";
 
-  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private record Family(String name, String help, boolean counts) {}
+
+  /** Its table is null if it is the whole node's. */
+  private record Source(
+      Family family, @Nullable TableName table, Supplier<Map<Labels, Double>> values) {}
+
+  private final List<Source> sources;
+  private final @Nullable TableName table;
+
+  public Metrics() {
+    this(new CopyOnWriteArrayList<>(), null);
+  }
+
+  private Metrics(List<Source> sources, @Nullable TableName table) {
+    this.sources = sources;
+    this.table = table;
+  }
+
+  /** Where a table's metrics are added, in the place of any that its name had. */
+  public Metrics table(TableName name) {
+    remove(name);
+    return new Metrics(sources, name);
+  }
+
+  public void remove(TableName name) {
+    sources.removeIf(source -> name.equals(source.table));
+  }
 
   /** NaN means unknown. */
   public void gauge(String name, String help, DoubleSupplier value) {
-    GaugeWithCallback.builder()
-        .name(PREFIX + name)
-        .help(help)
-        .callback(to -> to.call(value.getAsDouble()))
-        .register(registry);
+    add(new Family(name, help, false), () -> Map.of(Labels.EMPTY, value.getAsDouble()));
   }
 
   /** A count since the process started. The name ends in {@code _total}. */
   public void counter(String name, String help, DoubleSupplier value) {
-    CounterWithCallback.builder()
-        .name(PREFIX + name)
-        .help(help)
-        .callback(to -> to.call(value.getAsDouble()))
-        .register(registry);
+    add(new Family(name, help, true), () -> Map.of(Labels.EMPTY, value.getAsDouble()));
+  }
+
+  private void add(Family family, Supplier<Map<Labels, Double>> values) {
+    sources.add(new Source(family, table, values));
   }
 
   /** What a relay or a sidecar finds wrong with itself. */
@@ -58,18 +92,56 @@ public final class Metrics {
   /** One series for each entry, whose key is the label's value and may be any text. */
   public void gauge(
       String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
-    GaugeWithCallback.builder()
-        .name(PREFIX + name)
-        .help(help)
-        .labelNames(label)
-        .callback(to -> values.get().forEach((key, value) -> to.call(value.doubleValue(), key)))
-        .register(registry);
+    add(
+        new Family(name, help, false),
+        () ->
+            values.get().entrySet().stream()
+                .collect(
+                    Collectors.toMap(
+                        each -> Labels.of(label, each.getKey()),
+                        each -> each.getValue().doubleValue())));
   }
 
-  /** The answer to {@code GET /metrics}. */
   public Response scrape() throws IOException {
+    return scrape(_ -> true);
+  }
+
+  /** The answer to {@code GET /metrics}, for a caller who may see these tables. */
+  Response scrape(Predicate<TableName> visible) throws IOException {
+    var families = new HashMap<Family, Map<Labels, Double>>();
+    for (Source source : sources) {
+      TableName of = source.table;
+      if (of == null || visible.test(of)) {
+        Map<Labels, Double> series = families.computeIfAbsent(source.family, _ -> new HashMap<>());
+        source
+            .values
+            .get()
+            .forEach((labels, value) ->
+                series.put(
+                    of == null || of.isDefault() ? labels : labels.add("table", of.value()),
+                    value));
+      }
+    }
+    var snapshots = MetricSnapshots.builder();
+    families.forEach((family, series) -> snapshots.metricSnapshot(snapshot(family, series)));
     var text = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    PrometheusTextFormatWriter.create().write(text, snapshots.build());
     return Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  private static MetricSnapshot snapshot(Family family, Map<Labels, Double> series) {
+    String name = PREFIX + family.name;
+    if (family.counts) {
+      var counter =
+          CounterSnapshot.builder().name(name.replaceFirst("_total$", "")).help(family.help);
+      series.forEach((labels, value) ->
+          counter.dataPoint(
+              CounterDataPointSnapshot.builder().labels(labels).value(value).build()));
+      return counter.build();
+    }
+    var gauge = GaugeSnapshot.builder().name(name).help(family.help);
+    series.forEach((labels, value) ->
+        gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
+    return gauge.build();
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
@@ -9,10 +10,13 @@ import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpLimits;
 import io.tidemark.node.http.HttpServer;
+import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.Callable;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,30 +88,41 @@ public final class NodeHttp implements AutoCloseable {
 
   /**
    * Adds {@code /healthz}, {@code /readyz}, {@code /metrics} and {@code /v1/status}, and begins to
-   * answer. Both arguments are called on requests' threads.
+   * answer. The arguments are called on requests' threads.
    *
    * @param whyNotReady null once the node is ready
-   * @param status the fields beside those that every node has
+   * @param whyTableNotReady the same for one table. It throws if the node has no such table
+   * @param status each table's fields
+   * @param fixed the node's own, beside those that every node has
    */
   public void start(
-      Supplier<@Nullable String> whyNotReady, Callable<Map<String, @Nullable Object>> status) {
-    server.get("/healthz", Permission.OPEN, _ -> Response.json(Map.of("alive", true)));
-    server.get(
+      Supplier<@Nullable String> whyNotReady,
+      Function<TableName, @Nullable String> whyTableNotReady,
+      Supplier<Map<TableName, Map<String, @Nullable Object>>> status,
+      Map<String, @Nullable Object> fixed) {
+    Function<Request, @Nullable String> readiness =
+        request ->
+            request.query("table") == null
+                ? whyNotReady.get()
+                : whyTableNotReady.apply(request.table());
+    HttpServer routes = server.wholeNode();
+    routes.get("/healthz", Permission.OPEN, _ -> Response.json(Map.of("alive", true)));
+    routes.get(
         "/readyz",
         Permission.OPEN,
-        _ -> {
-          String reason = whyNotReady.get();
+        request -> {
+          String reason = readiness.apply(request);
           if (reason != null) {
             throw new ApiException(503, "not_ready", reason);
           }
           return Response.json(Map.of("ready", true));
         });
     metrics.gauge("ready", "1 while /readyz answers 200.", () -> whyNotReady.get() == null ? 1 : 0);
-    server.get("/metrics", Permission.OBSERVE, _ -> metrics.scrape());
-    server.get(
+    routes.get("/metrics", Permission.OBSERVE, request -> metrics.scrape(request::mayUse));
+    routes.get(
         "/v1/status",
         Permission.OBSERVE,
-        _ -> {
+        request -> {
           Credentials credentials = options.credentials();
           var fields =
               Json.object(
@@ -123,10 +138,59 @@ public final class NodeHttp implements AutoCloseable {
                   NodeInfo.RELEASE,
                   "certificate_expiry",
                   credentials == null ? null : credentials.validity().expiry().toString());
-          fields.putAll(status.call());
+          if (request.query("table") != null && !request.mayUse(request.table())) {
+            throw ApiException.notGranted(request.table());
+          }
+          fields.putAll(fixed);
+          // Asked first, so that a node which is ready never shows the fields of before.
+          boolean ready = readiness.apply(request) == null;
+          fields.putAll(byTable(status.get(), request));
+          fields.put("ready", ready);
           return Response.json(fields);
         });
     server.start();
+  }
+
+  private static @Nullable Object sum(@Nullable Object one, @Nullable Object other) {
+    if (one instanceof Map<?, ?> parts && other instanceof Map<?, ?> others) {
+      var sums = new LinkedHashMap<Object, @Nullable Object>();
+      parts.forEach((key, part) -> sums.put(key, sum(part, others.get(key))));
+      return sums;
+    }
+    return one instanceof Long count && other instanceof Long more
+        ? (Object) (count + more)
+        : other;
+  }
+
+  /**
+   * The field {@code tables}, and beside it the fields of the table that the request names. If it
+   * names none, they are those of the default or only table, but the counts of bytes cover all.
+   */
+  private static Map<String, @Nullable Object> byTable(
+      Map<TableName, Map<String, @Nullable Object>> each, Request request) {
+    boolean named = request.query("table") != null;
+    Map<String, @Nullable Object> fields = Json.object();
+    Map<String, @Nullable Object> totals =
+        Json.object("bulk_bytes_sent", 0L, "bulk_bytes_received", 0L);
+    var tables = new TreeMap<String, Map<String, @Nullable Object>>();
+    each.forEach((name, status) -> {
+      if (request.mayUse(name)) {
+        tables.put(name.value(), status);
+        if (name.equals(request.table()) || (!named && each.size() == 1)) {
+          fields.putAll(status);
+        }
+      }
+      status.forEach((key, value) -> {
+        if (key.startsWith("bulk_bytes") || key.equals("memory_bytes")) {
+          totals.put(key, sum(totals.get(key), value));
+        }
+      });
+    });
+    if (!named) {
+      fields.putAll(totals);
+    }
+    fields.put("tables", tables);
+    return fields;
   }
 
   @Override

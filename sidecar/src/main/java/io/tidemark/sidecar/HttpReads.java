@@ -3,6 +3,7 @@ package io.tidemark.sidecar;
 import static io.tidemark.node.Figures.known;
 
 import io.tidemark.client.Capture;
+import io.tidemark.client.NotHeldException;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.core.Failures;
@@ -10,8 +11,10 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowJson;
+import io.tidemark.net.tls.Permission;
 import io.tidemark.node.ReadJson;
 import io.tidemark.node.http.ApiException;
+import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.store.DivergedException;
@@ -31,7 +34,12 @@ final class HttpReads {
     this.subscriber = subscriber;
   }
 
-  Response read(Request request) throws IOException {
+  void addTo(HttpServer server) {
+    server.post("/v1/read", Permission.READ, this::read);
+    server.get("/v1/dump", Permission.READ, this::dump);
+  }
+
+  private Response read(Request request) throws IOException {
     List<byte[]> keys = ReadJson.keys(request);
     return served(() -> answer(request, keys));
   }
@@ -44,7 +52,7 @@ final class HttpReads {
   }
 
   /** With {@code ?cursors}, the first line has all that a backup needs. */
-  Response dump(Request request) {
+  private Response dump(Request request) {
     boolean withCursors = request.queryFlag("cursors");
     Capture capture;
     Long staleness;
@@ -87,9 +95,11 @@ final class HttpReads {
         });
   }
 
-  private static <T> T served(Supplier<T> read) {
+  static <T> T served(Supplier<T> read) {
     try {
       return read.get();
+    } catch (NotHeldException e) {
+      throw new ApiException(421, "not_held", Failures.describe(e));
     } catch (NotReadyException e) {
       throw new ApiException(503, "not_ready", Failures.describe(e));
     } catch (DivergedException e) {

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToLongFunction;
 
-/** A subscriber's status as Prometheus metrics. */
+/** One table's status as Prometheus metrics. */
 final class SidecarMetrics {
   private final Subscriber subscriber;
 
@@ -57,7 +57,7 @@ final class SidecarMetrics {
         "change_anomalies_total",
         "Changes that met a non-number, saturated, or passed the row limit.",
         from.read(Status::anomalies));
-    metrics.bulkBytes(from.read(Status::bulkBytesSent), from.read(Status::bulkBytesReceived));
+    metrics.problems(() -> subscriber.status().health());
   }
 
   private DoubleSupplier read(ToLongFunction<Status> field) {

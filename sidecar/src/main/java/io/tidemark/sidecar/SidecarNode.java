@@ -9,8 +9,8 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
-import io.tidemark.net.tls.Permission;
 import io.tidemark.node.NodeHttp;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.node.RunningNode;
@@ -18,7 +18,10 @@ import io.tidemark.sidecar.redis.RedisServer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a subscriber and puts its HTTP interface in front of it. */
@@ -51,13 +54,18 @@ public final class SidecarNode implements RunningNode {
         opened.push(redis);
         respAddress = redis.address();
       }
-      var reads = new HttpReads(subscriber);
-      http.server().post("/v1/read", Permission.READ, reads::read);
-      http.server().get("/v1/dump", Permission.READ, reads::dump);
-      SidecarMetrics.register(http.metrics(), subscriber);
-      http.metrics().problems(() -> subscriber.status().health());
+      subscriber.tables().forEach(name -> serve(http, new TableName(name)));
+      http.server().onUnknownTable(this::held);
+      if (!subscriber.tables().contains(TableName.DEFAULT.value())) {
+        new HttpReads(subscriber).addTo(http.server());
+      }
+      http.metrics()
+          .bulkBytes(() -> sum(Status::bulkBytesSent), () -> sum(Status::bulkBytesReceived));
       http.start(
-          () -> subscriber.isReady() ? null : subscriber.status().health().reason(), this::status);
+          this::whyNotReady,
+          table -> whyNotReady(held(table)),
+          this::status,
+          Json.object("resp", respAddress));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -78,8 +86,51 @@ public final class SidecarNode implements RunningNode {
     return new SidecarNode(options, tuned, resp);
   }
 
-  private Map<String, @Nullable Object> status() {
-    Status status = subscriber.status();
+  private void serve(NodeHttp http, TableName name) {
+    Subscriber table = held(name);
+    new HttpReads(table).addTo(http.server().table(name));
+    SidecarMetrics.register(http.metrics().table(name), table);
+  }
+
+  private Subscriber held(TableName name) {
+    return HttpReads.served(() -> subscriber.table(name.value()));
+  }
+
+  private @Nullable String whyNotReady() {
+    if (subscriber.isReady()) {
+      return null;
+    }
+    var reasons = new StringJoiner("; ");
+    for (String name : subscriber.tables()) {
+      String reason = whyNotReady(subscriber.table(name));
+      if (reason != null) {
+        reasons.add(new TableName(name).isDefault() ? reason : name + ": " + reason);
+      }
+    }
+    return reasons.toString();
+  }
+
+  private static @Nullable String whyNotReady(Subscriber table) {
+    return table.isReady() ? null : table.status().health().reason();
+  }
+
+  private long sum(ToLongFunction<Status> count) {
+    return subscriber.tables().stream()
+        .map(name -> subscriber.table(name).status())
+        .mapToLong(count)
+        .sum();
+  }
+
+  private Map<TableName, Map<String, @Nullable Object>> status() {
+    var each = new HashMap<TableName, Map<String, @Nullable Object>>();
+    subscriber
+        .tables()
+        .forEach(name -> each.put(new TableName(name), statusOf(subscriber.table(name))));
+    return each;
+  }
+
+  private static Map<String, @Nullable Object> statusOf(Subscriber table) {
+    Status status = table.status();
     Health health = status.health();
     return Json.object(
         "state",
@@ -106,8 +157,8 @@ public final class SidecarNode implements RunningNode {
         known(health.verifiedPosition()),
         "reason",
         health.reason().isEmpty() ? null : health.reason(),
-        "resp",
-        respAddress,
+        "dropped",
+        table.isDropped(),
         "repairs",
         status.repairs(),
         "rows",
@@ -130,7 +181,7 @@ public final class SidecarNode implements RunningNode {
 
   @Override
   public Node node() {
-    return subscriber.status().node();
+    return subscriber.table(subscriber.tables().getFirst()).status().node();
   }
 
   @Override

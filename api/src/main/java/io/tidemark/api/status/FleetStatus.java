@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origin the one that answered
  * @param version the live one; 0 before the first publish
- * @param versionAgeMs since its table was built, which a rollback does not make younger
+ * @param versionAgeMs since its table was built, which a rollback does not make younger; null if it
+ *     has no build
  * @param limitMs the staleness up to which a subscriber is live
  * @param adoptShare the share of a former log's subscribers that may load this one
  * @param releases how many nodes of any role run each, by their last word
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstExpiry of all nodes' certificates; null without TLS
  * @param expiringCertificates how many nodes have one that should have been renewed
  * @param subscribers the worst first
+ * @param tables those that the verdict and the problems cover. All else describes the first
  */
 public record FleetStatus(
     Level verdict,
@@ -48,13 +50,50 @@ public record FleetStatus(
     List<Feed> feeds,
     List<Origin> origins,
     List<Member> relays,
-    List<Member> subscribers) {
+    List<Member> subscribers,
+    List<Table> tables) {
   /** The state of a node that is not heard from. */
   public static final String SILENT = "silent";
 
   public FleetStatus {
     // The origins of release 0.3.0, which is watched during a move from it, state none.
     features = Objects.requireNonNullElse(features, List.of());
+    tables = Objects.requireNonNullElse(tables, List.of());
+  }
+
+  /**
+   * One table, summed up.
+   *
+   * @param unused whether it is the default table of a cluster that uses only others
+   */
+  public record Table(
+      String name, Level verdict, boolean unused, long head, long version, Totals totals) {}
+
+  /** The same, with the problems of all these tables, the worst first. */
+  public FleetStatus covering(List<Table> all, List<Problem> found) {
+    return new FleetStatus(
+        found.isEmpty() ? Level.OK : found.getFirst().level(),
+        found,
+        origin,
+        logId,
+        head,
+        logAfter,
+        version,
+        versionAgeMs,
+        limitMs,
+        adoptShare,
+        totals,
+        releases,
+        features,
+        firstExpiry,
+        expiringCertificates,
+        rollout,
+        sources,
+        feeds,
+        origins,
+        relays,
+        subscribers,
+        all);
   }
 
   /** The sources of no continuous feed, for which silence is the only sign of trouble. */

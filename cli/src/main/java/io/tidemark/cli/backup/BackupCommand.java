@@ -2,25 +2,29 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.seed.CapturedState;
-import io.tidemark.cli.Action;
-import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
+import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Failures;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
-import io.tidemark.net.tls.Grant;
+import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.TableSpec;
 import io.tidemark.transfer.backup.Backup;
 import io.tidemark.transfer.backup.BackupFolder;
+import io.tidemark.transfer.backup.BackupSet;
 import io.tidemark.transfer.backup.ErasureTransfer;
 import io.tidemark.transfer.backup.StateExport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Writes one exact state to a folder, from the origins or from a subscriber. */
@@ -30,12 +34,11 @@ import picocli.CommandLine.Option;
       "",
       "Examples:",
       "  tidemark backup --to /backups/2027-01-05",
+      "  tidemark backup --to /backups/2027-01-05 --all-tables",
       "  tidemark backup --to /backups/rescue --subscriber http://bidder-17:7422"
     })
-public final class BackupCommand extends Action {
+public final class BackupCommand extends TablesAction {
   private static final int ATTEMPTS = 3;
-
-  @Mixin ClusterOptions cluster;
 
   @Option(
       names = "--to",
@@ -55,15 +58,93 @@ public final class BackupCommand extends Action {
       description = "Take only the list of erased keys, for `restore --erasures`.")
   boolean onlyErasures;
 
-  private Integer takeErasures() throws IOException {
-    if (subscriber != null) {
+  /** What the origins say of each table. A subscriber knows only their names. */
+  private final Map<TableName, TableSpec> specs = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    if (onlyErasures && subscriber != null) {
       throw usage("only the origins have the list of erased keys: leave out --subscriber");
     }
-    try (Origins origins = cluster.connect()) {
-      var folder = new BackupFolder(to);
-      ErasureList list = ErasureTransfer.forBackup(origins, StateExport.head(origins));
-      folder.writeErasures(list);
-      return result(
+    boolean several = isForSeveral();
+    findTables();
+    if (several) {
+      return takeSet(knownTables());
+    } else if (cluster.tables().isEmpty() && specs.size() > 1) {
+      progress("this takes the table default alone; --all-tables would take " + specs.keySet());
+    }
+    return forChosenTables(table -> take(table, to));
+  }
+
+  private void findTables() throws IOException {
+    if (subscriber == null) {
+      cluster
+          .listTables()
+          .forEach(table -> specs.put(new TableName(table.name()), TableSpec.of(table)));
+      return;
+    }
+    try (Origins node = connect(TableName.DEFAULT)) {
+      Replies.tree(node.call(Call.get("/v1/status"))).path("tables").propertyNames().stream()
+          .map(TableName::new)
+          .forEach(table -> specs.put(table, TableSpec.of(table)));
+    }
+  }
+
+  @Override
+  protected List<TableName> everyTable() {
+    return List.copyOf(specs.keySet());
+  }
+
+  private TableSpec specOf(TableName table) {
+    return specs.getOrDefault(table, TableSpec.of(table));
+  }
+
+  private Origins connect(TableName table) throws IOException {
+    return subscriber == null
+        ? cluster.connect(table)
+        : cluster.connectToSubscriber(subscriber, table);
+  }
+
+  private int takeSet(List<TableName> tables) throws IOException {
+    var folder = new BackupFolder(to);
+    var entries = new ArrayList<BackupSet.Entry>();
+    return forEach(
+        tables,
+        table -> {
+          boolean unused = isUnused(table);
+          Result result =
+              unused
+                  ? new Result(Map.of("unused", true), "It is unused, so only its name is noted.")
+                  : take(table, to.resolve(table.value()));
+          entries.add(new BackupSet.Entry(specOf(table), unused));
+          if (entries.size() == tables.size()) {
+            folder.finish(new BackupSet(entries));
+          }
+          return result;
+        });
+  }
+
+  private boolean isUnused(TableName table) throws IOException {
+    if (subscriber != null) {
+      return false;
+    }
+    try (Origins origins = connect(table)) {
+      CapturedState head = StateExport.head(origins);
+      return head.version() == CapturedState.NO_VERSION && head.position() == 0;
+    }
+  }
+
+  private Result take(TableName table, Path dir) throws IOException {
+    String wrote = "Wrote " + Text.printable(dir.toString());
+    try (Origins node = connect(table)) {
+      var folder = new BackupFolder(dir);
+      if (!onlyErasures) {
+        Backup backup = take(node, specOf(table), folder);
+        return new Result(backup.fields(), wrote + ", " + backup.summary() + ".");
+      }
+      ErasureList list = ErasureTransfer.forBackup(node, StateExport.head(node));
+      folder.writeErasures(table, list);
+      return new Result(
           Json.object(
               "log_id",
               list.logId().toString(),
@@ -71,31 +152,15 @@ public final class BackupCommand extends Action {
               list.position(),
               "erasures",
               list.size()),
-          "Wrote %s, %d erased keys at position %d."
-              .formatted(Text.printable(to.toString()), list.size(), list.position()));
+          "%s, %d erased keys at position %d.".formatted(wrote, list.size(), list.position()));
     }
   }
 
-  @Override
-  public Integer call() throws IOException {
-    if (onlyErasures) {
-      return takeErasures();
-    }
-    try (Origins node =
-        subscriber == null
-            ? cluster.connect()
-            : new Origins(List.of(subscriber), cluster.credentials(), Set.of(Grant.SUBSCRIBER))) {
-      Backup backup = take(node, new BackupFolder(to));
-      return result(
-          backup.fields(),
-          "Wrote " + Text.printable(to.toString()) + ", " + backup.summary() + ".");
-    }
-  }
-
-  private Backup take(Origins node, BackupFolder folder) throws IOException {
+  private Backup take(Origins node, TableSpec table, BackupFolder folder) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        Backup backup = subscriber == null ? fromOrigins(node, folder) : fromDump(node, folder);
+        Backup backup =
+            subscriber == null ? fromOrigins(node, table, folder) : fromDump(node, table, folder);
         folder.finish(backup);
         return backup;
       } catch (IOException | RuntimeException e) {
@@ -108,31 +173,36 @@ public final class BackupCommand extends Action {
     }
   }
 
-  private static Backup fromOrigins(Origins origins, BackupFolder folder) throws IOException {
+  private static Backup fromOrigins(Origins origins, TableSpec table, BackupFolder folder)
+      throws IOException {
     CapturedState state = StateExport.head(origins);
     Instant taken = Instant.now();
     Integer erased = null;
     if (state.cursors().lastErasure() != null) {
       ErasureList list = ErasureTransfer.forBackup(origins, state);
-      folder.writeErasures(list);
+      folder.writeErasures(origins.table(), list);
       erased = list.size();
     }
     try (StateExport export = StateExport.open(origins, state)) {
       if (export == null) {
         throw new IOException("the origins took a new version or snapshot as the backup began");
       }
-      return write(export, taken, erased, folder);
+      return write(export, table, taken, erased, folder);
     }
   }
 
-  private Backup fromDump(Origins node, BackupFolder folder) throws IOException {
+  private Backup fromDump(Origins node, TableSpec table, BackupFolder folder) throws IOException {
     try (StateExport export = StateExport.ofSubscriber(node, this::progress)) {
-      return write(export, Instant.now(), null, folder);
+      return write(export, table, Instant.now(), null, folder);
     }
   }
 
   private static Backup write(
-      StateExport export, Instant taken, @Nullable Integer erased, BackupFolder folder)
+      StateExport export,
+      TableSpec table,
+      Instant taken,
+      @Nullable Integer erased,
+      BackupFolder folder)
       throws IOException {
     CapturedState state = export.state();
     return new Backup(
@@ -145,6 +215,7 @@ public final class BackupCommand extends Action {
         export.reply().server().toString(),
         state.cursors(),
         erased,
-        state.ageMs());
+        state.ageMs(),
+        table);
   }
 }

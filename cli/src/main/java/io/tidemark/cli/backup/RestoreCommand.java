@@ -1,34 +1,37 @@
 package io.tidemark.cli.backup;
 
 import io.tidemark.api.erasure.ErasureList;
-import io.tidemark.cli.Action;
-import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.TablesAction;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.table.TableFile;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.TableSpec;
 import io.tidemark.transfer.backup.Backup;
 import io.tidemark.transfer.backup.BackupFolder;
+import io.tidemark.transfer.backup.BackupSet;
 import io.tidemark.transfer.backup.Restoration;
 import io.tidemark.transfer.backup.Seeding;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Checks a backup, and seeds an empty cluster with it. */
 @Command(
-    description = "Put a backup into an empty cluster. If it is interrupted, run it again.",
+    description =
+        "Put a backup into empty tables, which it creates if need be. If it is interrupted, run it again.",
     footer = {
       "",
       "After starting the origins on empty folders, with --await-restore:",
       "  tidemark restore --from /backups/2027-01-05",
       "  tidemark adopt"
     })
-public final class RestoreCommand extends Action {
-  @Mixin ClusterOptions cluster;
-
+public final class RestoreCommand extends TablesAction {
   @Option(names = "--from", required = true, paramLabel = "DIR", description = "The backup.")
   Path from;
 
@@ -49,45 +52,124 @@ public final class RestoreCommand extends Action {
       description = "Restore although no list is known to have all of the backup's erased keys.")
   boolean forgetErasures;
 
-  private Restoration plan(BackupFolder.Checked checked) throws IOException {
-    return Restoration.of(
-        checked, erasures == null ? null : BackupFolder.readErasures(erasures), forgetErasures);
-  }
+  @Option(
+      names = "--as",
+      paramLabel = "NAME",
+      description = "Restore one table under another name.")
+  @Nullable TableName as;
+
+  /** One table's backup, which has passed every check. */
+  private record Source(BackupFolder.Checked checked, Restoration plan) {}
 
   @Override
   public Integer call() throws IOException {
-    try (Origins origins = dryRun ? null : cluster.connect()) {
-      BackupFolder.Checked checked = BackupFolder.check(from);
-      Restoration plan = plan(checked);
-      ErasureList list = plan.erasures();
-      Backup backup = list == null ? checked.backup() : checked.backup().withErasures(list.size());
-      var fields = backup.fields();
-      fields.put("erasures", list == null ? 0 : list.size());
-      fields.put("erased_since", plan.erasedSince());
-      fields.put("erasures_complete", plan.caveat().isEmpty());
-      long dropped = plan.copiesDropped(backup);
-      fields.put("copies_dropped", dropped);
-      String summary =
-          backup.summary()
-              + (plan.erasedSince() == 0
-                  ? "."
-                  : ". Any rows of %d keys that were erased since are left out."
-                      .formatted(plan.erasedSince()))
-              + (dropped == 0
-                  ? ""
-                  : " %d set-aside records lose their copies, as they may name an erased key."
-                      .formatted(dropped));
-      if (origins == null) {
-        return result(fields, "The backup is whole, " + summary + plan.caveat());
+    if (!dryRun) {
+      cluster.urls(); // Wrong usage is told before any file is read.
+    }
+    BackupSet set = BackupSet.in(from).orElse(null);
+    if (set != null) {
+      return restoreSet(set);
+    }
+    Result done = restore(check(from, cluster.tables().isEmpty() ? null : cluster.table()));
+    return result(done.forPrograms(), done.forPeople());
+  }
+
+  @Override
+  protected List<TableName> everyTable() throws IOException {
+    return BackupSet.in(from).orElseThrow().names();
+  }
+
+  /** Checks every table before it restores any. */
+  private int restoreSet(BackupSet set) throws IOException {
+    List<TableName> tables = cluster.tables().isEmpty() ? set.names() : chosenTables();
+    if (as != null && tables.size() != 1) {
+      throw usage("--as needs one --table");
+    }
+    var sources = new HashMap<TableName, Source>();
+    for (TableName table : tables) {
+      if (!set.get(table).unused()) {
+        sources.put(table, check(from.resolve(table.value()), table));
       }
+    }
+    return forEach(
+        tables,
+        table -> {
+          Source source = sources.get(table);
+          if (source != null) {
+            return restore(source);
+          } else if (!dryRun) {
+            createIfMissing(set.get(table).table(), /* awaitRestore= */ false);
+          }
+          return new Result(Map.of("unused", true), "It was unused, and has nothing to restore.");
+        });
+  }
+
+  private Source check(Path dir, @Nullable TableName wanted) throws IOException {
+    BackupFolder.Checked checked = BackupFolder.check(dir);
+    String table = checked.backup().spec().name();
+    if (wanted != null && !wanted.value().equals(table)) {
+      throw new Failure(
+          "%s is a backup of the table %s, not of %s. To restore it under that name, give --as %s in place of --table"
+              .formatted(dir, table, wanted, wanted));
+    }
+    ErasureList given = null;
+    if (erasures != null) {
+      given =
+          BackupFolder.readErasures(
+              BackupSet.in(erasures).isPresent() ? erasures.resolve(table) : erasures, table);
+    }
+    return new Source(checked, Restoration.of(checked, given, forgetErasures));
+  }
+
+  private TableName target(TableSpec table) {
+    return as == null ? new TableName(table.name()) : as;
+  }
+
+  private void createIfMissing(TableSpec table, boolean awaitRestore) throws IOException {
+    TableName name = target(table);
+    if (!name.isDefault() && !super.everyTable().contains(name)) {
+      try (Origins origins = cluster.connectToCluster()) {
+        table.named(name).create(origins, awaitRestore);
+      }
+    }
+  }
+
+  private Result restore(Source source) throws IOException {
+    BackupFolder.Checked checked = source.checked;
+    Restoration plan = source.plan;
+    ErasureList list = plan.erasures();
+    Backup backup = list == null ? checked.backup() : checked.backup().withErasures(list.size());
+    var fields = backup.fields();
+    fields.put("erasures", list == null ? 0 : list.size());
+    fields.put("erased_since", plan.erasedSince());
+    fields.put("erasures_complete", plan.caveat().isEmpty());
+    long dropped = plan.copiesDropped(backup);
+    fields.put("copies_dropped", dropped);
+    String summary =
+        backup.summary()
+            + (plan.erasedSince() == 0
+                ? "."
+                : ". Any rows of %d keys that were erased since are left out."
+                    .formatted(plan.erasedSince()))
+            + (dropped == 0
+                ? ""
+                : " %d set-aside records lose their copies, as they may name an erased key."
+                    .formatted(dropped));
+    if (dryRun) {
+      return new Result(fields, "The backup is whole, " + summary + plan.caveat());
+    }
+    createIfMissing(backup.spec(), /* awaitRestore= */ true);
+    TableName name = target(backup.spec());
+    try (Origins origins = cluster.connect(name)) {
       List<TableFile> table = TableFile.find(List.of(checked.rows()), null);
       boolean now = Seeding.run(origins, plan, backup, table, this::progress);
       fields.put("already_restored", !now);
-      return result(
+      return new Result(
           fields,
           (now ? "Restored " : "This cluster was already restored from ")
               + summary
-              + " It takes writes. `tidemark adopt` moves the former log's subscribers to it."
+              + " It takes writes. `tidemark adopt%s` moves the former log's subscribers to it."
+                  .formatted(name.isDefault() ? "" : " --table " + name)
               + plan.caveat());
     }
   }

@@ -8,6 +8,7 @@ import io.tidemark.cli.local.LocalCommand;
 import io.tidemark.cli.local.LocalNode;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.net.FileTrees;
 import io.tidemark.transfer.Failure;
@@ -67,7 +68,17 @@ public final class DemoCommand extends Action {
       Runtime.getRuntime().addShutdownHook(onInterrupt);
       try {
         tell("Starting 3 origins, 2 relays and 4 subscribers in %s", folder);
-        cluster.up(new Layout(3, 2, 4, 1, null, secure, /* brief= */ true), portBase);
+        cluster.up(
+            new Layout(
+                3,
+                2,
+                4,
+                1,
+                null,
+                secure,
+                /* brief= */ true,
+                List.of(TableName.DEFAULT, DemoTraffic.SPEND)),
+            portBase);
         run(cluster, folder);
       } finally {
         if (!keep) {
@@ -99,14 +110,17 @@ public final class DemoCommand extends Action {
     environment.put("TIDEMARK_ORIGIN", description.origin());
     environment.put(
         "TIDEMARK_CREDENTIALS", Objects.requireNonNullElse(description.credentials(), ""));
-    try (Origins origins = cluster.connect()) {
+    try (Origins origins = cluster.connect();
+        Origins spend = cluster.connect().table(DemoTraffic.SPEND)) {
+      command("table", "create", DemoTraffic.SPEND.value(), "--no-builds");
+      tell("Created the table spend, for money. Users go in the table default, which has builds");
       var fleet = new Fleet(origins, cluster.nodes(Role.SUBSCRIBER));
       var model = new DemoTable(new long[ROWS]);
       publish(model.save(folder.resolve("monday.jsonl"), 1), 0);
       long loaded = fleet.total("bulk_bytes_received");
       tell("Published %,d rows as version 1; each subscriber fetched %,d KB", ROWS, loaded / 4000);
 
-      var traffic = new DemoTraffic(origins, model);
+      var traffic = new DemoTraffic(origins, spend, model);
       try (traffic) {
         Thread.sleep(Duration.ofSeconds(1));
         tell(
@@ -133,6 +147,9 @@ public final class DemoCommand extends Action {
       tell(
           "Checked every row of every subscriber after %,d changes: none lost, none doubled",
           traffic.position());
+      new Fleet(spend, fleet.subscribers())
+          .checkCounter(DemoTraffic.CAMPAIGN, "cents", traffic.cents());
+      tell("The new build left spend alone: every subscriber shows all %,d cents", traffic.cents());
       figures.putAll(
           Json.object("ok", true, "rows", ROWS, "version", 2, "position", traffic.position()));
     }

@@ -52,6 +52,19 @@ record Fleet(Origins caller, List<LocalNode> subscribers) {
     return (System.nanoTime() - start) / 1_000_000;
   }
 
+  /** For a table whose every change has added one to this counter. */
+  void checkCounter(String key, String name, long expected) {
+    awaitVisible(expected);
+    Call read = Call.post("/v1/read").json(Json.bytes(Map.of("keys", List.of(key))));
+    for (LocalNode node : subscribers) {
+      JsonNode row =
+          Replies.tree(caller.callAt(URI.create(node.http()), read)).path("rows").path(0);
+      if (!row.path(name).asString("").equals(Long.toString(expected))) {
+        throw new Failure(node.name() + " has " + row + " for " + key + ", not " + expected);
+      }
+    }
+  }
+
   /** Compares every row of a subscriber with the model. */
   void check(LocalNode node, DemoTable model, int version, long position) throws IOException {
     var unseen = new HashMap<String, Integer>();

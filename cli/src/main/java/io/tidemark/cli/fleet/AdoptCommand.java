@@ -1,18 +1,20 @@
 package io.tidemark.cli.fleet;
 
 import io.tidemark.api.seed.AdoptionCost;
-import io.tidemark.cli.Action;
-import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.TableName;
 import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.Ticket;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -24,21 +26,28 @@ import picocli.CommandLine.Option;
       "  tidemark adopt --dry-run",
       "  tidemark adopt"
     })
-public final class AdoptCommand extends Action {
-  @Mixin ClusterOptions cluster;
-
+public final class AdoptCommand extends TablesAction {
   @Option(names = "--dry-run", description = "Only say what the fleet would give up.")
   boolean dryRun;
 
   @Override
   public Integer call() throws IOException {
-    AdoptionCost cost = Replies.as(AdoptionCost.class, cluster.ask(Call.get("/v1/adopt")));
-    if (dryRun) {
-      return result(
-          cost, words(cost).stream().map(Text::printable).collect(Collectors.joining("\n")));
+    return forChosenTables(this::adopt);
+  }
+
+  private Result adopt(TableName table) throws IOException {
+    try (Origins origins = cluster.connect(table)) {
+      var cost = Replies.as(AdoptionCost.class, Replies.tree(origins.call(Call.get("/v1/adopt"))));
+      if (dryRun) {
+        return new Result(
+            cost, words(cost).stream().map(Text::printable).collect(Collectors.joining("\n")));
+      } else if (isForSeveral() && !hasVersion(origins)) {
+        return new Result(Map.of("unused", true), "It has no version to adopt.");
+      }
+      words(cost).forEach(this::progress);
+      return new Result(
+          Ticket.once(origins, Call.post("/v1/adopt")), "Adoption is open, and closes by itself.");
     }
-    words(cost).forEach(this::progress);
-    return result(cluster.order(Call.post("/v1/adopt")), "Adoption is open, and closes by itself.");
   }
 
   private static List<String> words(AdoptionCost cost) {

@@ -14,7 +14,8 @@ import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
 
 @Command(
-    description = "Judge the fleet in one line. Exits 0 ok, 1 warning, 2 critical, 3 unknown.",
+    description =
+        "Judge every table, or the one named, in one line. Exits 0 ok, 1 warning, 2 critical, 3 unknown.",
     footer = {"", "Example:", "  tidemark check --max-version-age 26h"})
 public final class CheckCommand extends Action {
   private static final int UNKNOWN = 3;
@@ -24,9 +25,10 @@ public final class CheckCommand extends Action {
 
   @Override
   public Integer call() throws InterruptedException {
-    cluster.urls();
+    cluster.urls(); // Wrong usage is not an unknown verdict.
+    cluster.table();
     try (Origins origins = cluster.connect()) {
-      JsonNode answer = query.ask(origins, 5);
+      JsonNode answer = query.ask(cluster, origins, 5);
       FleetStatus fleet = Replies.as(FleetStatus.class, answer);
       result(answer, FleetText.line(fleet));
       return fleet.verdict().ordinal();

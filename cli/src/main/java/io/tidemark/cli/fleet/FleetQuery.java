@@ -1,8 +1,10 @@
 package io.tidemark.cli.fleet;
 
+import io.tidemark.cli.ClusterOptions;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.TableName;
 import io.tidemark.transfer.Replies;
 import java.time.Duration;
 import java.util.List;
@@ -30,9 +32,11 @@ final class FleetQuery {
   @Nullable Duration maxSourceSilence;
 
   /** Prefers an origin that is in touch with a majority, since one that is cut off sees little. */
-  JsonNode ask(Origins origins, int worst) throws InterruptedException {
+  JsonNode ask(ClusterOptions cluster, Origins origins, int worst) throws InterruptedException {
     Call call =
         Call.get("/v1/fleet")
+            // The origins judge every table unless one is named, which Origins omits for this one.
+            .query("table", cluster.tables().contains(TableName.DEFAULT) ? TableName.DEFAULT : null)
             .query("worst", worst)
             .query("max_version_age_ms", maxVersionAge == null ? null : maxVersionAge.toMillis())
             .query(

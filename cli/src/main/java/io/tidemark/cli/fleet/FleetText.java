@@ -47,7 +47,11 @@ final class FleetText {
 
   private static String verdict(FleetStatus fleet) {
     String word = fleet.verdict().name();
-    if (fleet.problems().isEmpty()) {
+    if (fleet.problems().isEmpty() && fleet.tables().size() > 1) {
+      long used = fleet.tables().stream().filter(table -> !table.unused()).count();
+      return "%s: all subscribers of %d %s live"
+          .formatted(word, used, used == 1 ? "table" : "tables");
+    } else if (fleet.problems().isEmpty()) {
       return "%s: %s subscribers live on version %d"
           .formatted(word, Words.count(fleet.totals().live()), fleet.version());
     }
@@ -66,11 +70,7 @@ final class FleetText {
       fleet.problems().forEach(problem -> lines.add("  " + problem.text()));
     }
     lines.add("");
-    lines.add("head         " + Words.count(fleet.head()));
-    Long age = fleet.versionAgeMs();
-    lines.add(
-        "version      "
-            + (age == null ? "none" : fleet.version() + ", built " + Words.time(age) + " ago"));
+    lines.addAll(log(fleet));
     RolloutStatus rollout = fleet.rollout();
     if (rollout != null && rollout.version() != fleet.version()) {
       lines.add("rollout      " + rollout(rollout));
@@ -128,7 +128,46 @@ final class FleetText {
                     .limit(worst),
                 fleet.subscribers().stream().limit(worst))
             .toList();
+    if (fleet.tables().size() > 1) {
+      text +=
+          "\n\n" + tables(fleet) + "\n`tidemark status --table NAME` shows one of them in full.";
+    }
     return nodes.isEmpty() ? text : text + "\n\n" + table(nodes);
+  }
+
+  private static Columns tables(FleetStatus fleet) {
+    var columns =
+        new Columns("TABLE", "VERDICT", "HEAD", "VERSION", "WORST STALENESS", "SUBSCRIBERS");
+    for (FleetStatus.Table table : fleet.tables()) {
+      FleetStatus.Spread spread = table.totals().reportedMs();
+      if (!table.unused()) {
+        columns.add(
+            table.name(),
+            table.verdict().word(),
+            Words.count(table.head()),
+            table.version() == 0 ? null : table.version(),
+            spread == null ? null : ranked(spread.max()),
+            counts(table.totals().states()));
+      }
+    }
+    return columns;
+  }
+
+  private static List<String> log(FleetStatus fleet) {
+    var lines = new ArrayList<String>();
+    if (fleet.tables().size() > 1) {
+      if (fleet.tables().getFirst().unused()) {
+        return lines;
+      }
+      lines.add("table        " + fleet.tables().getFirst().name());
+    }
+    lines.add("head         " + Words.count(fleet.head()));
+    Long age = fleet.versionAgeMs();
+    lines.add(
+        "version      "
+            + (fleet.version() == 0 ? "none" : String.valueOf(fleet.version()))
+            + (age == null ? "" : ", built " + Words.time(age) + " ago"));
+    return lines;
   }
 
   private static String ranked(@Nullable Long millis) {

@@ -3,21 +3,27 @@ package io.tidemark.cli.fleet;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Text;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.Ticket;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 @Command(
-    description = "Stop counting silent relays and subscribers. One counts again if it reports.",
+    description =
+        "Stop counting silent relays and subscribers, in every table unless some are named. One counts again if it reports.",
     footer = {
       "",
       "Examples:",
@@ -41,18 +47,44 @@ public final class ForgetCommand extends Action {
     if (names.isEmpty() == (silentFor == null)) {
       throw usage("give either names or --silent-for");
     }
-    Call call = Call.post("/v1/forget");
+    List<TableName> tables = cluster.tables();
+    if (tables.isEmpty()) {
+      tables =
+          cluster.logId() != null
+              ? List.of(TableName.DEFAULT)
+              : cluster.listTables().stream().map(table -> new TableName(table.name())).toList();
+    }
+    Set<String> forgotten = forgetIn(tables);
     if (names.size() == 1) {
       String name = names.getFirst();
-      return result(
-          cluster.order(call.query("name", name)), Text.printable(name) + " no longer counts.");
+      return result(Map.of("forgotten", name), Text.printable(name) + " no longer counts.");
     }
-    JsonNode answer =
-        cluster.order(
-            silentFor == null
-                ? call.json(Json.mapper().writeValueAsBytes(Map.of("names", names)))
-                : call.query("silent_for_ms", silentFor.toMillis()));
-    int count = answer.path("forgotten").size();
-    return result(answer, "Forgot %,d %s.".formatted(count, count == 1 ? "node" : "nodes"));
+    int count = forgotten.size();
+    return result(
+        Map.of("forgotten", forgotten),
+        "Forgot %,d %s.".formatted(count, count == 1 ? "node" : "nodes"));
+  }
+
+  /** A node counts only in the tables that it held. */
+  private Set<String> forgetIn(List<TableName> tables) throws IOException {
+    Call call = Call.post("/v1/forget");
+    call =
+        silentFor == null
+            ? call.json(Json.mapper().writeValueAsBytes(Map.of("names", names)))
+            : call.query("silent_for_ms", silentFor.toMillis());
+    var forgotten = new LinkedHashSet<String>();
+    int unknownIn = 0;
+    for (TableName table : tables) {
+      try (Origins origins = cluster.connect(table)) {
+        Ticket.once(origins, call)
+            .path("forgotten")
+            .forEach(name -> forgotten.add(name.asString()));
+      } catch (RefusedException e) {
+        if (!e.code().equals("no_such_node") || ++unknownIn == tables.size()) {
+          throw e;
+        }
+      }
+    }
+    return forgotten;
   }
 }

@@ -7,13 +7,11 @@ import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.Json;
-import io.tidemark.net.tls.Grant;
 import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,7 +50,7 @@ public final class GetCommand extends Action {
     try (Origins node =
         subscriber == null
             ? cluster.connect()
-            : new Origins(List.of(subscriber), cluster.credentials(), Set.of(Grant.SUBSCRIBER))) {
+            : cluster.connectToSubscriber(subscriber, cluster.table())) {
       answer = Replies.tree(node.call(subscriber == null ? call : call.retryFor(Duration.ZERO)));
     }
     JsonNode tags = answer.path("rows").path(0);

@@ -73,7 +73,7 @@ public final class StatusCommand extends Action {
 
   private int show(Origins origins, String before) throws InterruptedException {
     int listed = Objects.requireNonNullElse(worst, json() ? Integer.MAX_VALUE : 5);
-    JsonNode fleet = query.ask(origins, listed);
+    JsonNode fleet = query.ask(cluster, origins, listed);
     return result(
         fleet,
         json() ? "" : before + FleetText.whole(Replies.as(FleetStatus.class, fleet), listed));

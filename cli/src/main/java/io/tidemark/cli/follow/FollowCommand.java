@@ -1,11 +1,14 @@
 package io.tidemark.cli.follow;
 
+import io.tidemark.api.status.TableList;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.feed.Prover;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.TableName;
 import io.tidemark.follow.ClusterFollower;
 import io.tidemark.follow.DirectWritesSource;
 import io.tidemark.follow.ErasuresBack;
@@ -14,6 +17,7 @@ import io.tidemark.follow.Rewrites;
 import io.tidemark.follow.Upstream;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +48,12 @@ public final class FollowCommand extends Action {
       paramLabel = "URL[,URL...]",
       description = "The HTTP addresses of the followed cluster's origins.")
   List<String> from;
+
+  @Option(
+      names = "--from-table",
+      paramLabel = "NAME",
+      description = "The followed cluster's table. Default: that of --table.")
+  @Nullable TableName fromTable;
 
   @Option(
       names = "--from-credentials",
@@ -82,6 +92,8 @@ public final class FollowCommand extends Action {
         fromCredentials == null ? cluster.credentials() : Credentials.load(fromCredentials);
     try (Origins origins = cluster.connect();
         var followed = new Origins(from, theirs)) {
+      followed.table(fromTable == null ? origins.table() : fromTable);
+      requireTables(followed);
       if (untilEnd || erasuresBack) {
         // A follower waits out any failure, and at a wrong address a script would never go on.
         List.of(origins, followed).forEach(each -> each.call(Call.get("/v1/status")));
@@ -102,6 +114,19 @@ public final class FollowCommand extends Action {
         return result(
             Json.object("position", position),
             "Level with the followed cluster at its position %,d.".formatted(position));
+      }
+    }
+  }
+
+  /** Release 0.3.0 would pass over the name, and give its one table. */
+  private static void requireTables(Origins followed) {
+    if (!followed.table().isDefault()) {
+      try {
+        followed.call(Call.get(TableList.PATH));
+      } catch (RefusedException e) {
+        throw e.code().equals("not_found")
+            ? new Failure("the followed cluster has only one table: add --from-table default", e)
+            : e;
       }
     }
   }

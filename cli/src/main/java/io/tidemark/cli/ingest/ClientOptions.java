@@ -19,7 +19,8 @@ final class ClientOptions {
   @Option(
       names = "--group",
       paramLabel = "NAME",
-      description = "Connectors in one group share the partitions. Default: tidemark-TOPIC.")
+      description =
+          "Connectors in one group share the partitions. Default: tidemark-TOPIC, or with --table, tidemark-TOPIC:TABLE.")
   @Nullable String group;
 
   @Option(names = "--config", paramLabel = "FILE", description = "Properties for Kafka's consumer.")

@@ -102,7 +102,7 @@ public final class KafkaCommand extends Action {
     if (start.at != null && start.file != null) {
       throw usage("give --start-at or --start-after, not both");
     }
-    Properties properties = client.setup().prepare(topic);
+    Properties properties = client.setup().prepare(topic, cluster.table());
     String groupId = properties.getProperty(ConsumerConfig.GROUP_ID_CONFIG);
     var finished = new CompletableFuture<Void>();
     try (Origins origins = cluster.connect();

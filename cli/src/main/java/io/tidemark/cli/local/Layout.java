@@ -1,6 +1,7 @@
 package io.tidemark.cli.local;
 
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.transfer.Failure;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * ten ports, the first is for nodes, the third for HTTP and the fourth for Redis.
  *
  * @param brief whether its JVMs should favour a quick start over speed in the long run
+ * @param tables those that its subscribers hold; if there are none, the default one
  */
 public record Layout(
     int origins,
@@ -28,11 +30,28 @@ public record Layout(
     int zones,
     @Nullable Duration logRetention,
     boolean secure,
-    boolean brief) {
+    boolean brief,
+    List<TableName> tables) {
   private static final int PORTS_A_NODE = 10;
   private static final int PORTS_IN_USE = 4;
   private static final int FIRST_BASE = 7400;
   private static final int FIRST_EPHEMERAL_PORT = 32768;
+
+  public Layout(
+      int origins,
+      int relays,
+      int subscribers,
+      int zones,
+      @Nullable Duration logRetention,
+      boolean secure,
+      boolean brief) {
+    this(origins, relays, subscribers, zones, logRetention, secure, brief, List.of());
+  }
+
+  /** Whether the origins count the node before any table has been created. */
+  boolean countsAtOnce(LocalNode node) {
+    return !node.is(Role.SUBSCRIBER) || tables.isEmpty() || tables.contains(TableName.DEFAULT);
+  }
 
   int ports() {
     return PORTS_A_NODE * (origins + relays + subscribers);
@@ -115,6 +134,7 @@ public record Layout(
     String resp = role == Role.SUBSCRIBER ? address(port + 3) : null;
     if (resp != null) {
       args.addAll(List.of("--resp", resp));
+      tables.forEach(table -> args.addAll(List.of("--table", table.value())));
     }
     var jvm = new ArrayList<>(List.of(role.word()));
     if (role == Role.SUBSCRIBER

@@ -118,7 +118,7 @@ public final class LocalCluster implements Closeable {
       credentials = layout.secure() ? makeCredentials() : null;
       nodes.clear();
       nodes.addAll(layout.nodes(dir, ports.base()));
-      launchAll();
+      launchAll(layout);
     } catch (IOException | RuntimeException e) {
       nodes.forEach(LocalNode::kill);
       throw e;
@@ -126,7 +126,7 @@ public final class LocalCluster implements Closeable {
   }
 
   /** A few at a time: hundreds of JVMs that start at once would starve the origins. */
-  private void launchAll() throws IOException {
+  private void launchAll(Layout layout) throws IOException {
     int atOnce = Math.max(9, Runtime.getRuntime().availableProcessors());
     try (Origins caller = connect()) {
       var readiness = new LaunchWatch(caller);
@@ -141,7 +141,7 @@ public final class LocalCluster implements Closeable {
       for (LocalNode origin : nodes(Role.ORIGIN)) {
         readiness.awaitAnswer(origin, "/readyz");
       }
-      readiness.awaitFleet(nodes);
+      readiness.awaitFleet(nodes.stream().filter(layout::countsAtOnce).toList());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.cli.local;
 
 import io.tidemark.cli.Action;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,6 +76,14 @@ public final class LocalCommand extends Action {
     @Option(names = "--secure", description = "Make credentials in DIR/credentials, and use TLS.")
     boolean secure;
 
+    @Option(
+        names = "--table",
+        split = ",",
+        paramLabel = "NAME",
+        description =
+            "What its subscribers hold, in place of default. Repeatable. They wait for `table create`.")
+    List<TableName> tables = List.of();
+
     @Override
     public Integer call() throws IOException {
       if (origins != 1 && origins != 3 && origins != 5) {
@@ -84,7 +93,15 @@ public final class LocalCommand extends Action {
         throw usage("a local cluster has at least one zone, and 0 to 2,000 relays and subscribers");
       }
       var layout =
-          new Layout(origins, relays, subscribers, zones, logRetention, secure, /* brief= */ false);
+          new Layout(
+              origins,
+              relays,
+              subscribers,
+              zones,
+              logRetention,
+              secure,
+              /* brief= */ false,
+              tables);
       if (portBase != null && (portBase < 1 || portBase > 0x10000 - layout.ports())) {
         throw usage("--port-base must leave room for " + layout.ports() + " ports");
       }

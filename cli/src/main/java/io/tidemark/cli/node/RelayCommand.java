@@ -8,6 +8,7 @@ import io.tidemark.server.relay.RelayNode;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,7 +16,8 @@ import picocli.CommandLine.Option;
 /** Runs a relay. */
 @Command(
     name = "relay",
-    description = "Run a relay, which passes changes and tables on to subscribers.",
+    description =
+        "Run a relay, which passes changes and tables on to subscribers. Without --table it carries all that it is granted.",
     footer = {
       "",
       "Examples:",
@@ -51,6 +53,7 @@ public final class RelayCommand extends NodeCommand {
         options(Role.RELAY, cluster.urls(), cluster.credentials()),
         relays.urls(cluster),
         bulk.settings(),
-        DEFAULTS.withFrames(frameInterval, DEFAULTS.frameTimePerChild()));
+        DEFAULTS.withFrames(frameInterval, DEFAULTS.frameTimePerChild()),
+        Set.copyOf(cluster.tables()));
   }
 }

@@ -5,11 +5,13 @@ import io.tidemark.cli.Quantities;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.node.RunningNode;
 import io.tidemark.sidecar.SidecarNode;
 import io.tidemark.store.TableSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,11 +21,12 @@ import picocli.CommandLine.Option;
 /** Runs a sidecar. */
 @Command(
     name = "subscriber",
-    description = "Run a subscriber, which holds the table and answers reads over HTTP and Redis.",
+    description = "Run a subscriber, which holds tables and answers reads over HTTP and Redis.",
     footer = {
       "",
       "Examples:",
       "  tidemark subscriber --dir data/sub --origin http://127.0.0.1:7402 --resp 127.0.0.1:6379",
+      "  tidemark subscriber --dir data/sub --table users --table spend --memory-cap spend=1GB",
       "  tidemark subscriber --dir /var/lib/tidemark --zone east-1a --credentials pki/subscriber \\",
       "      --listen 0.0.0.0:7420 --resp /run/tidemark/redis.sock --origin https://o1:7402"
     })
@@ -40,10 +43,10 @@ public final class SubscriberCommand extends NodeCommand {
 
   @Option(
       names = "--memory-cap",
-      paramLabel = "SIZE",
-      converter = Quantities.Bytes.class,
-      description = "The most memory for the table. Default: the container's limit less 400 MB.")
-  @Nullable Long memoryCap;
+      paramLabel = "[TABLE=]SIZE",
+      description =
+          "The most memory for all tables, or with a name, the part that is set aside for that one. Repeatable. Default: the container's limit less 400 MB.")
+  List<String> memoryCaps = List.of();
 
   @Option(
       names = "--staging-cores",
@@ -62,7 +65,10 @@ public final class SubscriberCommand extends NodeCommand {
     SubscriberBuilder builder = Subscriber.builder().relays(relays.urls(cluster));
     try {
       Optional.ofNullable(bulk.budget).ifPresent(builder::bulkBytesPerSecond);
-      builder.memoryCapBytes(memoryCap == null ? TableSettings.sidecarCapBytes() : memoryCap);
+      if (!cluster.tables().isEmpty()) {
+        builder.tables(cluster.tables().stream().map(TableName::value).toList());
+      }
+      capMemory(builder);
       Optional.ofNullable(stagingCores).ifPresent(builder::stagingCores);
       Optional.ofNullable(behindAfter).ifPresent(builder::behindAfter);
     } catch (IllegalArgumentException e) {
@@ -70,5 +76,25 @@ public final class SubscriberCommand extends NodeCommand {
     }
     return SidecarNode.start(
         options(Role.SUBSCRIBER, cluster.urls(), cluster.credentials()), builder, resp);
+  }
+
+  private void capMemory(SubscriberBuilder builder) {
+    builder.memoryCapBytes(TableSettings.sidecarCapBytes());
+    for (String given : memoryCaps) {
+      // A comma inside a number parts nothing.
+      for (String cap : given.split(",(?=[a-z])", -1)) {
+        String[] parts = cap.split("=", 2);
+        try {
+          long bytes = Quantities.bytes(parts[parts.length - 1]);
+          if (parts.length == 1) {
+            builder.memoryCapBytes(bytes);
+          } else {
+            builder.memoryCapBytes(parts[0], bytes);
+          }
+        } catch (IllegalArgumentException e) {
+          throw usage("--memory-cap: " + e.getMessage());
+        }
+      }
+    }
   }
 }

@@ -1,16 +1,19 @@
 package io.tidemark.cli.write;
 
 import io.tidemark.api.seed.LogCursors;
+import io.tidemark.api.status.TableList;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
-import io.tidemark.cli.Action;
-import io.tidemark.cli.ClusterOptions;
+import io.tidemark.api.write.WriteSize;
+import io.tidemark.cli.TablesAction;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.WriteSender;
+import io.tidemark.core.Change;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.load.BookmarkClient;
 import io.tidemark.load.Bookmarks;
@@ -30,10 +33,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -53,9 +56,7 @@ import picocli.CommandLine.Parameters;
       "  echo '{\"op\": \"delete\", \"key\": \"user-17\"}' | tidemark write",
       "  tidemark write --follow feed.jsonl"
     })
-public final class WriteCommand extends Action {
-  @Mixin ClusterOptions cluster;
-
+public final class WriteCommand extends TablesAction {
   @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
   @Nullable Path file;
 
@@ -109,6 +110,9 @@ public final class WriteCommand extends Action {
     } else if (resume && again) {
       throw usage("--resume does not go with --again");
     }
+    if (isForSeveral() && (follow || resume || again || isGiven("--name"))) {
+      throw usage("several tables do not go with --follow, --name, --resume or --again");
+    }
     cluster.urls(); // Wrong usage is told before any input is read.
     Path path = file == null || file.toString().equals("-") ? null : file.toAbsolutePath();
     // A file that has just been rotated may be missing for a moment.
@@ -118,6 +122,8 @@ public final class WriteCommand extends Action {
     try (InputStream in = path == null ? System.in : Files.newInputStream(path)) {
       if (follow) {
         followPipe(in);
+      } else if (isForSeveral()) {
+        return eraseInSeveral(in);
       } else {
         load(in, path);
       }
@@ -158,7 +164,7 @@ public final class WriteCommand extends Action {
     } else {
       progress(
           "a pipe cannot be resumed without --name; `write --follow FILE` goes on where it stopped");
-      try (Writer writer = writer()) {
+      try (Writer writer = writer(cluster.table())) {
         report(PipeFollower.follow(in, writer), true);
       }
     }
@@ -176,7 +182,7 @@ public final class WriteCommand extends Action {
       } else if (!named && resume && input.fitsOneWrite()) {
         throw UnnamedLoad.nothingToResume();
       } else if (input.isEmpty() || (!named && input.fitsOneWrite())) {
-        saveInOneWrite(input);
+        report(saveInOneWrite(input, cluster.table()), true);
         return;
       }
       Path regular = path != null && Files.isRegularFile(path) ? path : null;
@@ -193,13 +199,45 @@ public final class WriteCommand extends Action {
     }
   }
 
-  private void saveInOneWrite(Spool input) throws IOException {
-    try (Writer writer = writer()) {
+  /** No write spans tables, so this takes only what is meant for a key wherever it is. */
+  private int eraseInSeveral(InputStream in) throws IOException {
+    try (var input = new Spool()) {
+      input.fill(in);
+      input.replay((line, change) -> {
+        if (change.op() != Change.Op.ERASE && change.op() != Change.Op.UNERASE) {
+          throw new Failure(
+              "line %d: only erase and unerase can go to several tables; nothing was saved"
+                  .formatted(line));
+        }
+      });
+      if (!input.fitsOneWrite()) {
+        throw new Failure("nothing was saved: split the input, as " + WriteSize.TOO_LARGE);
+      }
+      var tables = new ArrayList<>(knownTables());
+      if (!isGiven("--table") && tables.size() > 1 && isDefaultUnused()) {
+        tables.remove(TableName.DEFAULT);
+      }
+      return forEach(tables, table -> outcome(saveInOneWrite(input, table), true));
+    }
+  }
+
+  /** A change would make `check` wait for its first build. */
+  private boolean isDefaultUnused() throws IOException {
+    TableList.Table first = cluster.listTables().getFirst();
+    try (Origins origins = cluster.connect(TableName.DEFAULT)) {
+      return new TableName(first.name()).isDefault()
+          && first.position() == 0
+          && !hasVersion(origins);
+    }
+  }
+
+  private Sender saveInOneWrite(Spool input, TableName table) throws IOException {
+    try (Writer writer = writer(table)) {
       String advice = input.hasIncrements() ? "; only a write with --name is safe to repeat" : "";
       var sender = new Sender((changes, _) -> writer.write(changes).join(), true, advice);
       input.replay(sender::add);
       sender.flush();
-      report(sender, true);
+      return sender;
     }
   }
 
@@ -220,8 +258,8 @@ public final class WriteCommand extends Action {
                 .bookmarks());
   }
 
-  private Writer writer() {
-    var builder = Writer.builder().origins(cluster.urls()).erased(erased);
+  private Writer writer(TableName table) {
+    var builder = Writer.builder().origins(cluster.urls()).table(table.value()).erased(erased);
     Optional.ofNullable(timeout).ifPresent(builder::timeout);
     Optional.ofNullable(cluster.credentialsFolder()).ifPresent(builder::credentials);
     Optional.ofNullable(cluster.logId()).ifPresent(builder::logId);
@@ -229,19 +267,23 @@ public final class WriteCommand extends Action {
   }
 
   private void report(Sender sender, boolean fresh) {
+    Result saved = outcome(sender, fresh);
+    result(saved.forPrograms(), saved.forPeople());
+    out().flush();
+  }
+
+  private static Result outcome(Sender sender, boolean fresh) {
     Saved range = sender.range();
     if (range == null) {
-      result(
+      return new Result(
           Json.object("changes", 0, "first", null, "last", null),
           fresh ? "No changes to save" : "All of it was already saved");
-    } else {
-      result(
-          Json.object("changes", sender.count(), "first", range.first(), "last", range.last()),
-          sender.count() == 1
-              ? "Saved 1 change at position " + range.last()
-              : "Saved %,d changes at positions %d to %d"
-                  .formatted(sender.count(), range.first(), range.last()));
     }
-    out().flush();
+    return new Result(
+        Json.object("changes", sender.count(), "first", range.first(), "last", range.last()),
+        sender.count() == 1
+            ? "Saved 1 change at position " + range.last()
+            : "Saved %,d changes at positions %d to %d"
+                .formatted(sender.count(), range.first(), range.last()));
   }
 }

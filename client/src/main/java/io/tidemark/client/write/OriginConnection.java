@@ -202,7 +202,9 @@ final class OriginConnection {
   }
 
   private static Throwable explain(Throwable failure) {
-    if (failure instanceof RefusedException refusal && refusal.status() == 404) {
+    if (failure instanceof RefusedException refusal
+        && refusal.status() == 404
+        && !refusal.code().equals("no_such_table")) {
       return RefusedException.ofChange(
           404,
           "not_found",

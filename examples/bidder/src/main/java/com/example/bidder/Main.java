@@ -19,22 +19,25 @@ public final class Main {
     System.out.println("this program's own Netty has epoll: " + Epoll.isAvailable());
     List<String> origins = List.of(args[0].split(","));
     var reading = Subscriber.builder().origins(origins).directory(Path.of(args[1]));
-    var writing = Writer.builder().origins(origins);
+    reading.tables(Bidder.USERS, Bidder.SPEND);
+    var writing = Writer.builder().origins(origins).table(Bidder.SPEND);
     if (args.length > 2) {
       reading.credentials(Path.of(args[2]));
       writing.credentials(Path.of(args[2]));
     }
-    try (Subscriber table = reading.start();
+    try (Subscriber host = reading.start();
         Writer writer = writing.connect()) {
-      table.awaitReady(Duration.ofMinutes(10));
-      var bidder = new Bidder(table);
+      host.awaitReady(Duration.ofMinutes(10));
+      var bidder = new Bidder(host);
       var users = new BufferedReader(new InputStreamReader(System.in, UTF_8));
       for (String user = users.readLine(); user != null; user = users.readLine()) {
         int cents = bidder.bid(user);
         System.out.println(user + " bid " + cents);
         if (cents > 0) {
-          long position = writer.write(Change.increment(user, "shown", 1)).join().last();
-          table.awaitPosition(position, Duration.ofSeconds(10)); // The next bid sees this one.
+          Change charge = Change.increment(Bidder.CAMPAIGN, "cents", cents);
+          long position = writer.write(charge).join().last();
+          // The next bid sees this one.
+          host.table(Bidder.SPEND).awaitPosition(position, Duration.ofSeconds(10));
         }
       }
     }

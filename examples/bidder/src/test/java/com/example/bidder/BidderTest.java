@@ -9,17 +9,20 @@ import io.tidemark.client.FakeSubscriber;
 
 class BidderTest {
   @Test
-  void bidsLessWhenStaleAndNotAtAllPastTheCap() {
-    try (var table = new FakeSubscriber()) {
-      table.publish(Map.of("user-1", Map.of("segment", "travel")));
-      var bidder = new Bidder(table);
+  void bidsLessWhenStaleAndNotAtAllPastTheBudget() {
+    var users = new FakeSubscriber();
+    var spend = new FakeSubscriber();
+    try (var host = FakeSubscriber.holding(Map.of(Bidder.USERS, users, Bidder.SPEND, spend))) {
+      users.publish(Map.of("user-1", Map.of("segment", "travel")));
+      spend.publish(Map.of());
+      var bidder = new Bidder(host);
       assertEquals(40, bidder.bid("user-1"));
       assertEquals(0, bidder.bid("nobody"));
 
-      table.staleness(Duration.ofMinutes(1));
+      spend.staleness(Duration.ofMinutes(1));
       assertEquals(20, bidder.bid("user-1"));
 
-      table.apply(Change.increment("user-1", "shown", 3));
+      spend.apply(Change.increment(Bidder.CAMPAIGN, "cents", 100_000));
       assertEquals(0, bidder.bid("user-1"));
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.bulk.Bulk;
 import io.tidemark.consensus.journal.OtherMembersException;
 import io.tidemark.consensus.raft.RemovedException;
 import io.tidemark.core.Failures;
@@ -7,13 +8,13 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.TableScope;
+import io.tidemark.formats.Json;
 import io.tidemark.net.Transport;
-import io.tidemark.net.tls.Permission;
 import io.tidemark.node.NodeHost;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.node.RunningNode;
+import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
-import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
 import io.tidemark.origin.control.ControlSettings;
@@ -35,11 +36,16 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One origin process: an {@link Origin} on real threads and files, with HTTP and publishing. */
 public final class OriginNode implements RunningNode {
@@ -53,6 +59,7 @@ public final class OriginNode implements RunningNode {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Origin.Loops loops;
   private final Origin origin;
+  private final Map<TableName, ServedTable> tables = new ConcurrentHashMap<>();
 
   /** Returns once it listens. It is ready later, when it has caught up with the others. */
   public static OriginNode start(NodeOptions node, OriginOptions options) throws IOException {
@@ -120,14 +127,16 @@ public final class OriginNode implements RunningNode {
   private void run(NodeOptions node, OriginOptions options) throws IOException {
     HttpServer http = host.http().server();
     Consensus consensus = origin.consensus();
-    var first = new ServedTable(host, node, options, null, origin, threads, http);
+    var first = new ServedTable(host, node, options, null, origin, threads, http, tables.values());
     opened.push(first::close);
     var named = new NamedTables(origin, host.disk(), new TableHost(node, options));
     opened.push(() -> named.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     Dashboard.register(http.wholeNode());
     new OriginRoutes(origin.memberChanges(), origin.proposer()).register(http.wholeNode());
     new TableRoutes(origin, named).register(http);
-    first.register(host.http().metrics());
+    show(TableName.DEFAULT, first);
+    first.status().registerRaft(host.http().metrics());
+    host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
     CompletableFuture.anyOf(origin.failed(), named.failed())
         .whenComplete((_, failure) -> stop(Failures.cause(failure)));
     origin.start(first.rollbacks());
@@ -138,8 +147,33 @@ public final class OriginNode implements RunningNode {
     host.http()
         .start(
             () -> Optional.ofNullable(origin.member().whyNotReady()).orElseGet(named::whyNotReady),
-            first.status()::fields);
+            this::whyNotReady,
+            this::status,
+            Json.object());
     opened.push(host.http());
+  }
+
+  private void show(TableName name, ServedTable table) {
+    tables.put(name, table);
+    table.register(host.http().metrics().table(name));
+  }
+
+  private long sum(ToLongFunction<Bulk> count) {
+    return tables.values().stream().map(table -> table.status().bulk()).mapToLong(count).sum();
+  }
+
+  private @Nullable String whyNotReady(TableName name) {
+    ServedTable table = tables.get(name);
+    if (table == null && origin.member().whyNotReady() == null) {
+      throw ApiException.noSuchTable(name);
+    }
+    return table == null ? "this origin has not opened it" : table.status().member().whyNotReady();
+  }
+
+  private Map<TableName, Map<String, @Nullable Object>> status() {
+    var each = new HashMap<TableName, Map<String, @Nullable Object>>();
+    tables.forEach((name, table) -> each.put(name, table.status().fields()));
+    return each;
   }
 
   /** The operator's own doing needs no stack trace. */
@@ -187,13 +221,17 @@ public final class OriginNode implements RunningNode {
     @Override
     public NamedTables.Service serve(TableDefinition table, Origin of) throws IOException {
       HttpServer routes = host.http().server().newView();
-      var served = new ServedTable(host, node, options, table, of, threads, routes);
-      routes.get("/v1/status", Permission.OBSERVE, _ -> Response.json(served.status().fields()));
+      var served =
+          new ServedTable(host, node, options, table, of, threads, routes, tables.values());
+      show(table.name(), served);
       routes.serveAs(table.name());
       return new NamedTables.Service(
           served.rollbacks(),
           () -> {
             routes.close();
+            if (tables.remove(table.name(), served)) {
+              host.http().metrics().remove(table.name());
+            }
             served.close();
           });
     }

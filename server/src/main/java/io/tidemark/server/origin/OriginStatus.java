@@ -57,9 +57,13 @@ record OriginStatus(
     return sent;
   }
 
-  void register(Metrics metrics) {
+  /** Those that all tables have in common. */
+  void registerRaft(Metrics metrics) {
     metrics.gauge("origin_leader", "1 on the Raft leader.", () -> consensus.isLeader() ? 1 : 0);
     metrics.gauge("origin_term", "Raft's term, which rises with each election.", consensus::term);
+  }
+
+  void register(Metrics metrics) {
     metrics.gauge(
         "origin_problem", "1 while /v1/status gives a reason.", () -> reason().isEmpty() ? 0 : 1);
     metrics.gauge("head_position", "The position of the last saved change.", consensus::head);
@@ -69,7 +73,7 @@ record OriginStatus(
         "origin_waiting_children",
         "Subscribers that it has no room to feed.",
         feed::waitingChildren);
-    metrics.bulkBytes(bulk::bytesSent, bulk::bytesReceived);
+
     metrics.gauge(
         "origin_table_rows",
         "Rows in each table in service.",

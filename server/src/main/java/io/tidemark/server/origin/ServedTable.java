@@ -43,9 +43,11 @@ import io.tidemark.server.status.StatusAssembler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What an origin's process adds to one table's {@link Origin}: builds, status and routes. */
@@ -65,6 +67,7 @@ final class ServedTable {
    * Adds the table's routes and chores.
    *
    * @param table null for the default one
+   * @param all the origin's tables at any moment
    */
   ServedTable(
       NodeHost host,
@@ -73,7 +76,8 @@ final class ServedTable {
       @Nullable TableDefinition table,
       Origin origin,
       Executor threads,
-      HttpServer http)
+      HttpServer http,
+      Collection<ServedTable> all)
       throws IOException {
     this.origin = origin;
     Path dir =
@@ -116,7 +120,11 @@ final class ServedTable {
             this::sources,
             new FeedRoutes(consensus)::feeds,
             seeds::awaited,
-            ControlSettings.of(options.logRetention(), options.waveInterval()));
+            ControlSettings.of(options.logRetention(), options.waveInterval()),
+            new StatusAssembler.Subject(
+                table == null ? TableName.DEFAULT : table.name(),
+                takesBuilds,
+                () -> table == null && all.size() > 1));
     var timeline = new FreshnessHistory(observer);
     status =
         new OriginStatus(
@@ -145,7 +153,13 @@ final class ServedTable {
         "/v1/read",
         Permission.READ,
         new Lookups(versions, origin.tables(), consensus, SystemClock.INSTANCE)::read);
-    new StatusRoutes(observer, timeline, proposer).register(http);
+    Supplier<List<StatusAssembler>> others =
+        () ->
+            all.stream()
+                .filter(other -> table == null && !other.equals(this))
+                .map(other -> other.observer)
+                .toList();
+    new StatusRoutes(observer, timeline, proposer, others).register(http);
 
     new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed).register(http);
 

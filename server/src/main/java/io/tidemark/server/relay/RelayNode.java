@@ -1,7 +1,5 @@
 package io.tidemark.server.relay;
 
-import static io.tidemark.node.Figures.known;
-
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
@@ -23,7 +21,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -32,6 +29,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,14 +74,13 @@ public final class RelayNode implements RunningNode {
     take(TableName.DEFAULT);
     resume();
     var http = host.http();
-    Optional.ofNullable(tables.get(TableName.DEFAULT))
-        .ifPresent(table -> table.addMetrics(http.metrics()));
+
     http.metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
     http.server()
         .onUnknownTable(table -> {
           throw ApiException.unavailable("this relay does not carry the table " + table);
         });
-    http.start(this::whyNotReady, this::status);
+    http.start(this::whyNotReady, this::whyNotReady, this::status, Json.object());
     watch = new TableWatch(new Origins(options.origins(), credentials), this);
   }
 
@@ -136,8 +133,8 @@ public final class RelayNode implements RunningNode {
 
   /** Carries the table from now on, if it is to. */
   synchronized void take(TableName table) {
-    if (!closed && wanted.test(table)) {
-      tables.computeIfAbsent(table, opener);
+    if (!closed && wanted.test(table) && !tables.containsKey(table)) {
+      tables.computeIfAbsent(table, opener).addMetrics(host.http().metrics().table(table));
     }
   }
 
@@ -145,6 +142,7 @@ public final class RelayNode implements RunningNode {
     RelayedTable held = tables.remove(table);
     if (held != null) {
       LOG.info("table {}: carried -> dropped", table);
+      host.http().metrics().remove(table);
       held.close().join();
       host.disk().folder(TableName.FOLDER).deleteFolder(table.value());
     }
@@ -152,34 +150,30 @@ public final class RelayNode implements RunningNode {
 
   /** A table that is new to a relay which takes all does not make it unready. */
   private @Nullable String whyNotReady() {
-    Predicate<TableName> known =
-        name -> Optional.ofNullable(tables.get(name)).map(RelayedTable::logId).isPresent();
     if (named.isEmpty()) {
-      return tables.keySet().stream().anyMatch(known) ? null : "no origin has answered yet";
+      return tables.keySet().stream().anyMatch(name -> whyNotReady(name) == null)
+          ? null
+          : "no origin has answered yet";
     }
     return named.stream()
-        .filter(known.negate())
+        .flatMap(name -> Stream.ofNullable(whyNotReady(name)))
         .findFirst()
-        .map(name -> "no origin has given the table " + name)
         .orElse(null);
+  }
+
+  private @Nullable String whyNotReady(TableName name) {
+    RelayedTable table = tables.get(name);
+    return table == null || table.logId() == null ? "no origin has given the table " + name : null;
   }
 
   private long sum(ToLongFunction<Bulk> count) {
     return tables.values().stream().map(RelayedTable::bulk).mapToLong(count).sum();
   }
 
-  private Map<String, @Nullable Object> status() {
-    var each = new TreeMap<String, Map<String, @Nullable Object>>();
-    tables.forEach((name, table) -> each.put(name.value(), table.status()));
-    Map<String, @Nullable Object> fields = Json.object();
-    fields.putAll(
-        each.size() == 1
-            ? each.firstEntry().getValue()
-            : each.getOrDefault(TableName.DEFAULT.value(), fields));
-    fields.put("bulk_bytes_sent", sum(Bulk::bytesSent));
-    fields.put("bulk_bytes_received", sum(Bulk::bytesReceived));
-    fields.put("tables", each);
-    return fields;
+  private Map<TableName, Map<String, @Nullable Object>> status() {
+    var each = new TreeMap<TableName, Map<String, @Nullable Object>>();
+    tables.forEach((name, table) -> each.put(name, table.status()));
+    return each;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.VersionList;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -9,21 +10,32 @@ import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Published;
+import io.tidemark.server.status.ClusterStatus;
 import io.tidemark.server.status.FreshnessHistory;
 import io.tidemark.server.status.Rollouts;
 import io.tidemark.server.status.StatusAssembler;
 import io.tidemark.server.status.VersionLists;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 
-/** The routes that show the fleet and its versions. */
+/**
+ * The routes that show the fleet and its versions.
+ *
+ * @param others the other tables, which the verdict covers unless the request names this one
+ */
 public record StatusRoutes(
-    StatusAssembler observer, FreshnessHistory timeline, CommandSender proposer) {
+    StatusAssembler observer,
+    FreshnessHistory timeline,
+    CommandSender proposer,
+    Supplier<List<StatusAssembler>> others) {
   public void register(HttpServer http) {
     http.get("/v1/fleet", Permission.OBSERVE, this::fleet);
     http.get(
@@ -56,11 +68,19 @@ public record StatusRoutes(
             Duration.ofMillis(
                 request.queryLong(
                     "max_source_silence_ms", defaults.maxSourceSilence().toMillis())));
-    return Response.json(
+    var statuses = new ArrayList<FleetStatus>();
+    statuses.add(
         observer
             .status(query)
             .orElseThrow(
                 () -> ApiException.unavailable("this origin has not joined its cluster yet")));
+    if (request.query("table") == null) {
+      others.get().stream()
+          .filter(other -> request.mayUse(other.table().name()))
+          .sorted(Comparator.comparing(other -> other.table().name()))
+          .forEach(other -> other.status(query).ifPresent(statuses::add));
+    }
+    return Response.json(ClusterStatus.of(statuses));
   }
 
   private Response rollout(Request request) {

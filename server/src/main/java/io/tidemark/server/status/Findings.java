@@ -127,12 +127,12 @@ final class Findings {
     }
   }
 
-  void table(@Nullable Long ageMillis, Duration maxAge, FleetStatus.Totals totals) {
+  void table(@Nullable Long ageMillis, @Nullable Duration maxAge, FleetStatus.Totals totals) {
     if (ageMillis == null) {
       add(Level.WARNING, "no table has been published yet");
       return;
     }
-    if (ageMillis > maxAge.toMillis()) {
+    if (maxAge != null && ageMillis > maxAge.toMillis()) {
       add(Level.WARNING, "the live table was built %s ago".formatted(Words.time(ageMillis)));
     }
     int loaded = totals.subscribers() - totals.count("loading");

@@ -7,6 +7,7 @@ import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.origin.control.Audience;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlSettings;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -48,7 +50,15 @@ public record StatusAssembler(
     Supplier<List<FleetStatus.Source>> sources,
     Supplier<List<FleetStatus.Feed>> feeds,
     Supplier<@Nullable String> awaited,
-    ControlSettings settings) {
+    ControlSettings settings,
+    Subject table) {
+  /**
+   * The table that it describes.
+   *
+   * @param optional whether it is the default one, and the cluster has others
+   */
+  public record Subject(TableName name, boolean builds, BooleanSupplier optional) {}
+
   /**
    * What the asker wants to know.
    *
@@ -130,8 +140,12 @@ public record StatusAssembler(
 
     var verdict = new Findings();
     verdict.origins(self, watch.current(), origins);
-    verdict.closed(awaited.get());
-    verdict.table(age, query.maxVersionAge(), totals);
+    boolean unused =
+        age == null && census.head() == 0 && subscribers.isEmpty() && table.optional.getAsBoolean();
+    if (!unused) {
+      verdict.closed(awaited.get());
+      verdict.table(age, table.builds ? query.maxVersionAge() : null, totals);
+    }
     verdict.members("relay", relays, census::isStarting);
     verdict.members("subscriber", subscribers, census::isStarting);
     verdict.leftBehind(
@@ -153,7 +167,7 @@ public record StatusAssembler(
         census.head(),
         catalog.logAfter(),
         catalog.live(),
-        age,
+        table.builds ? age : null,
         Census.LIMIT.toMillis(),
         catalog.adoptShare(),
         totals,
@@ -169,7 +183,15 @@ public record StatusAssembler(
         continuous,
         origins,
         relays,
-        subscribers.subList(0, Math.min(query.worst(), subscribers.size())));
+        subscribers.subList(0, Math.min(query.worst(), subscribers.size())),
+        List.of(
+            new FleetStatus.Table(
+                table.name.value(),
+                verdict.level(),
+                unused,
+                census.head(),
+                catalog.live(),
+                totals)));
   }
 
   private List<FleetStatus.Feature> features(Catalog catalog) {

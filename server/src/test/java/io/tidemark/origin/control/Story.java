@@ -14,6 +14,7 @@ import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Point;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;
 import io.tidemark.origin.fleet.FleetWatch;
@@ -183,7 +184,8 @@ public final class Story implements Clock {
         () -> sources,
         List::of,
         () -> null,
-        settings);
+        settings,
+        new StatusAssembler.Subject(TableName.DEFAULT, true, () -> false));
   }
 
   public Control control() {

@@ -88,7 +88,8 @@ class DashboardTest {
     new StatusRoutes(
             story.observer(),
             timeline,
-            new CommandSender(_ -> new CompletableFuture<>(), Runnable::run))
+            new CommandSender(_ -> new CompletableFuture<>(), Runnable::run),
+            List::of)
         .register(http);
     http.post(
         "/v1/read",

@@ -1,7 +1,6 @@
 package io.tidemark.sidecar.redis;
 
 import io.tidemark.client.Status;
-import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.TagCursor;
@@ -26,11 +25,11 @@ final class Answers {
   private static final String ROLE = "master";
 
   /** All that a command can change about its connection. */
-  record Settings(long limitMillis, int protocol) {}
+  record Settings(long limitMillis, int protocol, TableChoice choice) {}
 
-  private final Subscriber subscriber;
   private final ReplyBuffer out;
   private final StalenessLimit limit = new StalenessLimit();
+  private TableChoice choice;
   private Row row = new Row();
   private TagCursor tags = new TagCursor();
   private final byte[] scratch = new byte[4096];
@@ -40,8 +39,8 @@ final class Answers {
   /** Set once INFO has said that there is no view, so that the same transaction gets none later. */
   private @Nullable Status notReady;
 
-  Answers(Subscriber subscriber, ReplyBuffer out) {
-    this.subscriber = subscriber;
+  Answers(TableChoice choice, ReplyBuffer out) {
+    this.choice = choice;
     this.out = out;
   }
 
@@ -77,8 +76,10 @@ final class Answers {
         }
       }
       case HELLO -> hello(words);
-      case SELECT ->
-          okIf(RedisCommand.text(words.get(1)).equals("0"), "ERR DB index is out of range");
+      case SELECT -> {
+        choose(choice.select(words.get(1)));
+        out.status("OK");
+      }
       case CLIENT -> {
         takeName(words, 1);
         okIf(RedisCommand.text(words.get(1)).matches("SETNAME|SETINFO"), "ERR unknown subcommand");
@@ -100,7 +101,7 @@ final class Answers {
       throw new NotReadyException("the subscriber is not ready: " + notReady.health().reason());
     }
     if (view == null) {
-      view = subscriber.view();
+      view = choice.table().view();
     }
     return view;
   }
@@ -142,6 +143,7 @@ final class Answers {
       String option = RedisCommand.text(words.get(at));
       if (option.equals("SETNAME")) {
         limit.setFromName(words.get(at + 1));
+        choice.inName(words.get(at + 1)).ifPresent(this::choose);
         withinLimit = false;
       } else if (option.equals("AUTH")) {
         at++;
@@ -149,11 +151,19 @@ final class Answers {
     }
   }
 
+  private void choose(TableChoice next) {
+    require(
+        next.equals(choice) || (view == null && notReady == null),
+        "ERR a transaction reads only one table");
+    choice = next;
+  }
+
   Settings settings() {
-    return new Settings(limit.millis(), out.protocol());
+    return new Settings(limit.millis(), out.protocol(), choice);
   }
 
   void restore(Settings before) {
+    choice = before.choice;
     limit.restore(before.limitMillis);
     out.protocol(before.protocol);
   }
@@ -249,13 +259,12 @@ final class Answers {
   }
 
   /** In a transaction, the version, position and staleness are those of its other reads. */
-  private String info() {
-    Status status = notReady != null ? notReady : subscriber.status();
+  private String tableInfo() {
+    Status status = notReady != null ? notReady : choice.table().status();
     boolean ready = view != null || status.ready();
     notReady = ready ? null : status;
     return String.join(
         "\r\n",
-        "# Tidemark",
         "state:" + status.health().state().word(),
         "version:" + (ready ? String.valueOf(view().version()) : "unknown"),
         "position:" + (ready ? String.valueOf(view().position()) : "unknown"),
@@ -263,10 +272,19 @@ final class Answers {
             + (ready && view().staleness().known()
                 ? String.valueOf(view().staleness().millis())
                 : "unknown"),
-        "outdated:" + (status.health().outdated() ? 1 : 0),
+        "outdated:" + (status.health().outdated() ? 1 : 0));
+  }
+
+  /** Clients ask before they choose a table, so it answers for one that cannot be read too. */
+  private String info() {
+    return String.join(
+        "\r\n",
+        "# Tidemark",
+        choice.isReadable() ? tableInfo() : "state:not_held",
+        "tables:" + String.join(",", choice.readable()),
         "",
         "# Persistence",
-        "loading:" + (ready ? 0 : 1),
+        "loading:" + (notReady == null ? 0 : 1),
         "",
         "# Server",
         "redis_version:" + REDIS_VERSION,

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
-import io.tidemark.client.Subscriber;
 import io.tidemark.core.MalformedException;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.Sockets;
@@ -42,10 +41,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean serving;
   private @Nullable Future<?> stuck;
 
-  Connection(Subscriber subscriber, MemoryBudget budget) {
+  Connection(TableChoice choice, MemoryBudget budget) {
     replies = new ReplyBuffer(Sockets.ALLOCATOR, budget);
     requests = budget.share();
-    session = new RedisSession(subscriber, replies);
+    session = new RedisSession(choice, replies);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.tidemark.client.Subscriber;
+import io.tidemark.core.TableName;
 import io.tidemark.net.Address;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.Sockets;
@@ -18,6 +19,7 @@ import io.tidemark.net.tls.Permission;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,11 +75,14 @@ public final class RedisServer implements AutoCloseable {
   }
 
   private void accept(Channel channel, @Nullable Credentials credentials) {
+    Predicate<String> granted = _ -> true;
     if (credentials != null) {
       SslHandler tls = credentials.accepting(channel.alloc(), ClientAuth.REQUIRE);
-      channel.pipeline().addLast(tls, new ReadersOnly(credentials, tls));
+      var readers = new ReadersOnly(credentials, tls);
+      channel.pipeline().addLast(tls, readers);
+      granted = readers::mayRead;
     }
-    channel.pipeline().addLast(new Connection(subscriber, memory));
+    channel.pipeline().addLast(new Connection(new TableChoice(subscriber, granted), memory));
   }
 
   /** Where it listens, with its real port. */
@@ -106,6 +111,10 @@ public final class RedisServer implements AutoCloseable {
     ReadersOnly(Credentials credentials, SslHandler tls) {
       this.credentials = credentials;
       this.tls = tls;
+    }
+
+    boolean mayRead(String table) {
+      return peer != null && peer.mayUse(new TableName(table), Permission.READ.holders());
     }
 
     /** Commands that were read ahead are answered when there is room for their replies. */

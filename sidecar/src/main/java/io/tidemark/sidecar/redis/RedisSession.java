@@ -1,6 +1,6 @@
 package io.tidemark.sidecar.redis;
 
-import io.tidemark.client.Subscriber;
+import io.tidemark.client.NotHeldException;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.ViewExpiredException;
@@ -21,9 +21,9 @@ final class RedisSession {
   private long queuedBytes;
   private boolean spoiled;
 
-  RedisSession(Subscriber subscriber, ReplyBuffer out) {
+  RedisSession(TableChoice choice, ReplyBuffer out) {
     this.out = out;
-    this.answers = new Answers(subscriber, out);
+    this.answers = new Answers(choice, out);
   }
 
   /** Replies to a command, and tells whether the connection stays open. */
@@ -36,6 +36,8 @@ final class RedisSession {
       return command != RedisCommand.QUIT;
     } catch (Refusal e) {
       refuse(start, before, "", e);
+    } catch (NotHeldException e) {
+      refuse(start, before, "NOTHELD ", e);
     } catch (NotReadyException e) {
       refuse(start, before, "LOADING ", e);
     } catch (DivergedException | ViewExpiredException e) {

@@ -21,7 +21,7 @@ class AnswersTest {
   private final FakeSubscriber table = new FakeSubscriber();
   private final ReplyBuffer replies =
       new ReplyBuffer(UnpooledByteBufAllocator.DEFAULT, new MemoryBudget(1 << 20));
-  private final Answers answers = new Answers(table, replies);
+  private final Answers answers = new Answers(new TableChoice(table, _ -> true), replies);
 
   @AfterEach
   void stop() {

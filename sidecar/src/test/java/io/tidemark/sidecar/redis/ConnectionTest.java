@@ -19,7 +19,7 @@ class ConnectionTest {
     var budget = new MemoryBudget(total);
     assertThat(budget.share().resize(othersHold)).isTrue();
     try (var table = new FakeSubscriber()) {
-      var channel = new EmbeddedChannel(new Connection(table, budget));
+      var channel = new EmbeddedChannel(new Connection(new TableChoice(table, _ -> true), budget));
       channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
       channel.writeInbound(Unpooled.wrappedBuffer("PING\r\n".repeat(100_000).getBytes(UTF_8)));
       channel.advanceTimeBy(1, TimeUnit.MINUTES);

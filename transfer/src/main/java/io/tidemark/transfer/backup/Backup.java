@@ -2,7 +2,9 @@ package io.tidemark.transfer.backup;
 
 import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.TableSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param from the URL of the origin or subscriber that gave the rows
  * @param erasures how many keys its list of erasures holds; null if it has no list
  * @param ageMs how old its table was when it was taken; null if that is unknown
+ * @param table null in those of earlier releases, which had only the default one
  */
 public record Backup(
     int format,
@@ -28,12 +31,18 @@ public record Backup(
     String from,
     Cursors cursors,
     @Nullable Integer erasures,
-    @Nullable Long ageMs) {
+    @Nullable Long ageMs,
+    @Nullable TableSpec table) {
   static final int OLDEST_FORMAT = 1;
   public static final int FORMAT = 3;
 
   public Backup withErasures(int keys) {
-    return new Backup(format, logId, version, position, rows, taken, from, cursors, keys, ageMs);
+    return new Backup(
+        format, logId, version, position, rows, taken, from, cursors, keys, ageMs, table);
+  }
+
+  public TableSpec spec() {
+    return Objects.requireNonNullElse(table, TableSpec.of(TableName.DEFAULT));
   }
 
   /** The point of its last change, with the epochs that led there. */

@@ -9,6 +9,7 @@ import com.github.luben.zstd.ZstdOutputStream;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.CountedLines;
 import io.tidemark.formats.Json;
 import io.tidemark.net.OwnerOnly;
@@ -44,6 +45,10 @@ public final class BackupFolder {
   private static final String ROWS = "rows.jsonl.zst";
   private static final String DESCRIPTION = "backup.json";
   private static final String ERASURES = "erasures.bin";
+
+  /** Names the table of the erased keys, unless that is the default one. */
+  private static final String ERASURES_TABLE = "erasures.table";
+
   private static final String SUMS = "SHA256SUMS";
   private static final Pattern SUMS_TEXT =
       Pattern.compile(
@@ -101,7 +106,11 @@ public final class BackupFolder {
   }
 
   /** Stores the list of erased keys. It has a checksum of its own, and so may stand alone. */
-  public void writeErasures(ErasureList list) throws IOException {
+  public void writeErasures(TableName table, ErasureList list) throws IOException {
+    if (!table.isDefault()) {
+      write(ERASURES_TABLE, out -> out.write(table.value().getBytes(ISO_8859_1)));
+      sync(dir);
+    }
     write(ERASURES, list::writeTo);
     sync(dir);
     sync(dir.resolve(".."));
@@ -117,6 +126,14 @@ public final class BackupFolder {
             .map(name -> written.get(name) + "  " + name + "\n")
             .collect(Collectors.joining());
     write(SUMS, out -> out.write(sums.getBytes(ISO_8859_1)));
+    sync(dir);
+    sync(dir.resolve(".."));
+  }
+
+  /** The same for a set, once each table's folder in this one is whole. */
+  public void finish(BackupSet set) throws IOException {
+    byte[] json = Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(set);
+    write(BackupSet.FILE, out -> out.write(json));
     sync(dir);
     sync(dir.resolve(".."));
   }
@@ -167,6 +184,22 @@ public final class BackupFolder {
       requireSum(dir.resolve(ERASURES), String.valueOf(sums.group(3)));
     }
     return new Checked(backup, dir.resolve(ROWS), erasures, sumOf(dir.resolve(SUMS)));
+  }
+
+  /** Refuses the list of another table, which would delete this one's rows of the same keys. */
+  public static ErasureList readErasures(Path dir, String table) throws IOException {
+    ErasureList list = readErasures(dir);
+    Path label = dir.resolve(ERASURES_TABLE);
+    String named =
+        Files.exists(label)
+            ? Files.readString(label, ISO_8859_1).strip()
+            : TableName.DEFAULT.value();
+    if (!named.equals(table)) {
+      throw new Failure(
+          "the erased keys in %s are those of the table %s, not of %s"
+              .formatted(dir, named, table));
+    }
+    return list;
   }
 
   public static ErasureList readErasures(Path dir) throws IOException {

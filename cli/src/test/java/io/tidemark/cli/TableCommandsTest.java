@@ -1,0 +1,266 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.Subscriber;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.node.NodeOptions;
+import io.tidemark.sidecar.SidecarNode;
+import io.tidemark.transfer.Replies;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class TableCommandsTest extends TableStory {
+  private Path lines(String text) throws IOException {
+    return Files.writeString(dir.resolve("lines.jsonl"), text.replace('\'', '"') + "\n");
+  }
+
+  private SidecarNode sidecar(String... tables) throws Exception {
+    var node =
+        SidecarNode.start(
+            NodeOptions.loopback(dir.resolve("sidecar"), "sidecar", List.of(origin.url())),
+            Subscriber.builder().tables(tables),
+            null);
+    node.subscriber().table(tables[0]).awaitPosition(1, LIMIT);
+    return node;
+  }
+
+  @Test
+  void aBadOrUnknownNameIsRefusedAndNothingIsSaved() throws IOException {
+    create("ids");
+    Path erase = lines("{'op': 'erase', 'key': 'k'}");
+    for (String bad : List.of("", "Ids", "../ids", "ids,")) {
+      assertThat(origin.run("write", erase, "--table", bad).code()).isEqualTo(2);
+      assertThat(origin.run("table", "create", bad).code()).isEqualTo(2);
+    }
+    assertThat(origin.run("write", erase, "--table", "isd").err()).contains("isd");
+    assertThat(origin.run("write", erase, "--table", "ids,isd").err()).contains("isd");
+    assertThat(origin.run("get", "k", "--table", "ids,default").code()).isEqualTo(2);
+    assertThat(origin.run("table", "create", "ids").code()).isOne();
+    assertThat(origin.run("table", "drop", "default", "--yes").code()).isOne();
+
+    JsonNode list = run("table", "list", "--json").json();
+    assertThat(list.findValuesAsString("name")).containsExactly("default", "ids");
+    assertThat(list.findValuesAsString("position")).containsExactly("0", "1");
+  }
+
+  @Test
+  void aDropAsksFirst() throws Exception {
+    create("ids");
+    for (String answer : List.of("", "y\n", "ids\n")) {
+      assertThat(value(origin, "ids")).isEqualTo("ids");
+      Process drop =
+          Launcher.launch(
+              List.of("table", "drop", "ids", "--origin", origin.url()), dir.resolve("said"));
+      try (var in = drop.getOutputStream()) {
+        in.write(answer.getBytes(UTF_8));
+      }
+      assertThat(drop.waitFor()).isEqualTo(answer.startsWith("ids") ? 0 : 1);
+    }
+    assertThat(run("table", "list").out()).doesNotContain("ids");
+  }
+
+  @Test
+  void aLoadsNameCountsOnceInEachTable() throws IOException {
+    create("a", "b");
+    Path file = lines("{'op': 'increment', 'key': 'n', 'name': 'v', 'by': 1}");
+    for (String table : List.of("a", "b")) {
+      assertThat(run("write", file, "--name", "monday", "--table", table).out())
+          .contains("position 2");
+      assertThat(run("write", file, "--name", "monday", "--table", table).out())
+          .contains("already");
+    }
+    assertThat(origin.head()).isZero();
+  }
+
+  @Test
+  void aStampOfOneTableIsRefusedByAnother() throws IOException {
+    for (String table : List.of("a", "b")) {
+      run("table", "create", table);
+      run("publish", build(table), "--at", 0, "--table", table);
+    }
+    Path folder = dir.resolve("nightly");
+    run("cut", "--table", "a", "--stamp", folder);
+    Files.move(build("c"), folder.resolve("part.jsonl"));
+
+    assertThat(origin.run("publish", folder, "--table", "b", "--force").code()).isOne();
+    assertThat(value(origin, "b")).isEqualTo("b");
+    run("publish", folder, "--table", "a", "--force");
+  }
+
+  @Test
+  void oneErasureCoversSeveralTablesAndNoOtherChangeDoes() throws IOException {
+    create("a", "b", "c");
+    assertThat(origin.run("write", lines("{'op': 'delete', 'key': 'k'}"), "--all-tables").err())
+        .contains("only erase");
+
+    Path erase = lines("{'op': 'erase', 'key': 'k'}");
+    JsonNode saved = run("write", erase, "--table", "a", "--table", "b", "--json").json();
+    assertThat(saved.path("tables").propertyNames()).containsExactly("a", "b");
+    assertThat(Stream.of("a", "b", "c").map(table -> value(origin, table)))
+        .containsExactly(null, null, "c");
+
+    run("write", erase, "--all-tables");
+    assertThat(value(origin, "c")).isNull();
+    assertThat(origin.head()).as("the unused default table").isZero();
+  }
+
+  @Test
+  void checkJudgesEveryTableButNotAnUnusedDefaultOrTheAgeOfOneWithNoBuilds() {
+    create("spend");
+    await().atMost(LIMIT).untilAsserted(() -> run("check", "--max-version-age", "1ms"));
+
+    run("table", "create", "users");
+    await()
+        .atMost(LIMIT)
+        .untilAsserted(() ->
+            assertThat(origin.run("check").out())
+                .startsWith("WARNING: in users: no table has been published"));
+    assertThat(run("status").out())
+        .containsPattern("spend +ok +1 ")
+        .containsPattern("users +warning");
+    run("check", "--table", "spend");
+    run("check", "--table", "default");
+    assertThat(new String(origin.http().call(Call.get("/metrics")), UTF_8))
+        .contains(
+            "tidemark_fleet_verdict 0",
+            "tidemark_fleet_verdict{table=\"users\"} 1",
+            "tidemark_head_position{table=\"spend\"} 1");
+
+    run("table", "drop", "users", "--yes");
+    await()
+        .atMost(LIMIT)
+        .until(
+            () -> !new String(origin.http().call(Call.get("/metrics")), UTF_8).contains("users"));
+  }
+
+  @Test
+  void aSidecarAnswersByTable() throws Exception {
+    create("spend");
+    try (SidecarNode node = sidecar("spend", "late");
+        var http = new Origins(List.of(node.node().http()), null)) {
+      String url = node.node().http();
+      assertThat(run("get", "k", "--subscriber", url, "--table", "spend").out()).contains("spend");
+      for (String query : List.of("", "?table=default", "?table=ids")) {
+        assertThatThrownBy(() -> http.call(Call.get("/v1/dump" + query)))
+            .isInstanceOfSatisfying(
+                RefusedException.class,
+                e -> assertThat(e.status() + e.code()).isEqualTo("421not_held"));
+      }
+      http.call(Call.get("/readyz?table=spend"));
+      for (String path : List.of("/readyz", "/readyz?table=late", "/v1/dump?table=late")) {
+        assertThatThrownBy(() -> http.call(Call.get(path).retryFor(Duration.ZERO)))
+            .cause()
+            .isInstanceOfSatisfying(
+                RefusedException.class, e -> assertThat(e.code()).isEqualTo("not_ready"));
+      }
+      JsonNode status = Replies.tree(http.call(Call.get("/v1/status")));
+      assertThat(status.at("/tables/spend/position").asLong()).isOne();
+      assertThat(status.at("/tables/late/state").asString()).isEqualTo("loading");
+      assertThat(new String(http.call(Call.get("/metrics")), UTF_8))
+          .contains("tidemark_rows{table=\"spend\"} 1");
+    }
+  }
+
+  @Test
+  void aStandbyFollowsOneTableIntoAnother() throws IOException {
+    create("a", "b");
+    try (var standby = new OneOrigin(dir.resolve("standby"))) {
+      for (String table : List.of("a", "copy")) {
+        done(standby.run("table", "create", table, "--no-builds", "--await-restore"));
+      }
+      done(standby.run("follow", "--from", origin.url(), "--table", "a", "--until-end"));
+      done(
+          standby.run(
+              "follow",
+              "--from",
+              origin.url(),
+              "--table",
+              "copy",
+              "--from-table",
+              "b",
+              "--until-end"));
+      put("a", "later");
+      done(standby.run("follow", "--from", origin.url(), "--table", "a", "--until-end"));
+      assertThat(
+              standby
+                  .run(
+                      "follow",
+                      "--from",
+                      origin.url(),
+                      "--table",
+                      "copy",
+                      "--from-table",
+                      "a",
+                      "--until-end")
+                  .code())
+          .isOne();
+
+      assertThat(value(standby, "a")).isEqualTo("later");
+      assertThat(value(standby, "copy")).isEqualTo("b");
+    }
+  }
+
+  @Test
+  void oneBackupCoversEveryTableAndItsRestoreCreatesThem() throws IOException {
+    create("spend");
+    run("table", "limit", "spend", "--max-rate", 500);
+    run("table", "create", "users");
+    run("table", "create", "unused");
+    run("publish", build("users"), "--at", 0, "--table", "users");
+    Path backup = dir.resolve("backup");
+    run("backup", "--all-tables", "--to", backup);
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      done(restored.run("restore", "--from", backup));
+      assertThat(done(restored.run("restore", "--from", backup)).out()).contains("already");
+      done(restored.run("restore", "--from", backup, "--table", "users", "--as", "copy"));
+
+      assertThat(Stream.of("spend", "users", "copy").map(table -> value(restored, table)))
+          .containsExactly("spend", "users", "users");
+      assertThat(restored.run("table", "list").out())
+          .containsPattern("spend +no +0 +500/s")
+          .contains("unused");
+      assertThat(restored.run("publish", build("x"), "--at", 0, "--table", "spend").code()).isOne();
+    }
+  }
+
+  @Test
+  void aBackupOrAListOfErasuresIsNeverTakenForAnotherTables() throws Exception {
+    create("a", "b");
+    run("write", lines("{'op': 'erase', 'key': 'k'}"), "--table", "b");
+    run("backup", "--table", "b", "--only-erasures", "--to", dir.resolve("erased"));
+    Path set = dir.resolve("set");
+    try (SidecarNode node = sidecar("a", "b")) {
+      node.subscriber().awaitReady(LIMIT);
+      run("backup", "--subscriber", node.node().http(), "--all-tables", "--to", set);
+    }
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      Path a = set.resolve("a");
+      assertThat(restored.run("restore", "--from", a, "--table", "b").err())
+          .contains("of the table a, not of b");
+      assertThat(restored.run("restore", "--from", a, "--erasures", dir.resolve("erased")).err())
+          .contains("of the table b, not of a");
+      assertThat(restored.run("restore", "--from", set).err()).contains("lacks the list");
+      Files.delete(set.resolve("tables.json"));
+      assertThat(restored.run("restore", "--from", set).err()).contains("partial");
+      assertThat(restored.run("table", "list", "--json").json().findValuesAsString("name"))
+          .containsExactly("default");
+
+      done(restored.run("restore", "--from", a));
+      assertThat(value(restored, "a")).isEqualTo("a");
+    }
+  }
+}

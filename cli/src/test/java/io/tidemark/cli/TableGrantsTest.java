@@ -1,0 +1,198 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.client.Subscriber;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.TableName;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
+import io.tidemark.net.Transport;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Grant;
+import io.tidemark.node.NodeOptions;
+import io.tidemark.node.RunningNode;
+import io.tidemark.server.origin.OriginNode;
+import io.tidemark.server.origin.OriginOptions;
+import io.tidemark.server.relay.RelayNode;
+import io.tidemark.sidecar.SidecarNode;
+import io.tidemark.stream.StreamSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster with TLS has the tables default, users and spend, and its sidecar holds them all. */
+@Timeout(120)
+class TableGrantsTest {
+  private static final Duration LIMIT = Duration.ofMinutes(1);
+
+  @TempDir static Path dir;
+  private static OriginNode origin;
+  private static RelayNode relay;
+  private static SidecarNode sidecar;
+
+  @BeforeAll
+  static void start() throws Exception {
+    issue(
+        "origin",
+        "relay",
+        "subscriber",
+        "admin",
+        "bidder=subscriber:users,spend+write:spend",
+        "owner=admin:users");
+    origin = OriginNode.start(node("origin", List.of()), OriginOptions.of(Map.of()));
+    TableStory.done(as("admin", "table", "create", "users", "--no-builds"));
+    TableStory.done(as("admin", "table", "create", "spend", "--no-builds"));
+    Path rows = Files.writeString(dir.resolve("rows.jsonl"), "{\"key\": \"k\", \"tags\": {}}\n");
+    TableStory.done(as("admin", "publish", rows.toString(), "--at", "0"));
+    List<String> origins = List.of(origin.node().http());
+    relay =
+        RelayNode.start(node("relay", origins), BulkSettings.defaults(), StreamSettings.defaults());
+    sidecar =
+        SidecarNode.start(
+            node("subscriber", origins),
+            Subscriber.builder().tables("default", "users", "spend"),
+            null);
+    sidecar.subscriber().awaitReady(LIMIT);
+  }
+
+  @AfterAll
+  static void stop() {
+    Stream.of(sidecar, relay, origin).forEach(RunningNode::close);
+  }
+
+  private static void issue(String... holders) {
+    TableStory.done(
+        Outcome.of(
+            Map.of(),
+            Stream.concat(Stream.of("credentials", "--out", pki("").toString()), Stream.of(holders))
+                .toArray(String[]::new)));
+  }
+
+  private static Path pki(String holder) {
+    return dir.resolve("pki").resolve(holder);
+  }
+
+  private static NodeOptions node(String role, List<String> origins) throws IOException {
+    return NodeOptions.loopback(dir.resolve(role), role, origins)
+        .withCredentials(Credentials.load(pki(role)));
+  }
+
+  private static Outcome as(String holder, String... args) {
+    return Outcome.of(
+        Map.of(
+            "TIDEMARK_ORIGIN",
+            origin.node().http(),
+            "TIDEMARK_CREDENTIALS",
+            pki(holder).toString()),
+        args);
+  }
+
+  private static void assertForbidden(String holder, String... args) {
+    Outcome outcome =
+        as(holder, Stream.concat(Stream.of(args), Stream.of("--json")).toArray(String[]::new));
+    assertThat(outcome.code()).isOne();
+    assertThat(outcome.err()).contains("credentials");
+  }
+
+  @Test
+  void aBidderReadsTwoTablesAndWritesOne() throws Exception {
+    String change =
+        Files.writeString(dir.resolve("change"), "{\"op\": \"delete\", \"key\": \"x\"}\n")
+            .toString();
+    TableStory.done(as("bidder", "write", change, "--table", "spend"));
+    assertForbidden("bidder", "write", change, "--table", "users");
+    assertForbidden("bidder", "write", change);
+    TableStory.done(as("bidder", "get", "k", "--table", "users"));
+    assertForbidden("bidder", "get", "k");
+    TableStory.done(
+        as("bidder", "get", "k", "--table", "users", "--subscriber", sidecar.node().http()));
+    assertForbidden("bidder", "get", "k", "--subscriber", sidecar.node().http());
+
+    var builder =
+        Subscriber.builder()
+            .origins(origin.node().http())
+            .directory(dir.resolve("host"))
+            .credentials(pki("bidder"));
+    assertThatThrownBy(builder::start).hasMessageContaining("the table default");
+    try (Subscriber host = builder.tables("users", "spend").start()) {
+      host.awaitReady(LIMIT);
+    }
+  }
+
+  @Test
+  void theAdminOfOneTableChangesNothingOfTheCluster() {
+    TableStory.done(as("owner", "cut", "--table", "users"));
+    TableStory.done(
+        as("owner", "backup", "--all-tables", "--to", dir.resolve("backup").toString()));
+    assertForbidden("owner", "cut", "--table", "spend");
+    assertForbidden("owner", "table", "create", "more");
+    assertForbidden("owner", "table", "drop", "users", "--yes");
+    assertForbidden("owner", "table", "limit", "users", "--max-rate", "0");
+    issue("first=admin:default");
+    assertForbidden("first", "origins", "remove", "origin");
+  }
+
+  @Test
+  void noNodeShowsATableThatIsNotGranted() throws IOException {
+    assertThat(as("owner", "table", "list", "--json").json().findValuesAsString("name"))
+        .containsExactly("users");
+    for (RunningNode node : List.of(origin, relay, sidecar)) {
+      try (var http =
+          new Origins(List.of(node.node().http()), Credentials.load(pki("owner")), Grant.NODES)) {
+        for (String path : List.of("/metrics", "/v1/status")) {
+          await()
+              .atMost(LIMIT)
+              .untilAsserted(() ->
+                  assertThat(new String(http.call(Call.get(path)), UTF_8))
+                      .contains("\"users\"")
+                      .doesNotContain("spend"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void noOriginRelayOrPeerOpensALinkOfATableThatIsNotGranted() throws Exception {
+    issue("narrow=subscriber:users");
+    try (var transport =
+        new Transport(null, Credentials.load(pki("narrow")), Throwable::printStackTrace)) {
+      var env = transport.tables().open(new TableName("spend")).env(transport.streamEnv());
+      for (RunningNode node : List.of(origin, relay, sidecar)) {
+        for (Plane plane : List.of(node == sidecar ? Plane.HISTORY : Plane.STREAM, Plane.BULK)) {
+          var first = new CompletableFuture<String>();
+          var receiver =
+              new Link.Receiver() {
+                @Override
+                public void onFrame(byte[] frame) {
+                  first.complete("a frame");
+                }
+
+                @Override
+                public void onClose(String reason) {
+                  first.complete(reason);
+                }
+              };
+          env.loop().execute(() -> env.network().connect(node.node().address(), plane, receiver));
+          assertThat(first.get(1, TimeUnit.MINUTES)).contains("do not cover the table spend");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.cli.TableStory;
+import io.tidemark.core.Change;
+import io.tidemark.store.NotReadyException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SubscriberTablesTest extends TableStory {
+  private final List<String> heard = new CopyOnWriteArrayList<>();
+  private final Listener listener =
+      new Listener() {
+        @Override
+        public void onDropped() {
+          heard.add("dropped");
+        }
+      };
+
+  private List<String> folders() throws IOException {
+    try (var entries = Files.list(dir.resolve("host/tables"))) {
+      return entries.map(path -> path.getFileName().toString()).toList();
+    }
+  }
+
+  private void assertFollows(Subscriber host, String table, String value) throws Exception {
+    host.table(table).awaitPosition(put(table, value), LIMIT);
+    assertThat(value(host.table(table))).isEqualTo(value);
+  }
+
+  @Test
+  void eachTableAnswersOnceItIsReadyAndABuildOfOneLeavesTheOthers() throws Exception {
+    create("spend");
+    try (Subscriber host = holding("spend", "users").start()) {
+      assertFollows(host, "spend", "5");
+      assertThat(host.isReady()).isFalse();
+      assertThatThrownBy(() -> host.awaitReady(Duration.ZERO))
+          .hasMessageContaining("the table users");
+      assertThatThrownBy(host.table("users")::view).isInstanceOf(NotReadyException.class);
+      assertThatThrownBy(host::view).isInstanceOf(NotHeldException.class);
+      assertThatThrownBy(() -> host.table("ids")).isInstanceOf(NotHeldException.class);
+
+      run("table", "create", "users");
+      run("publish", build("monday"), "--at", 0, "--table", "users");
+      host.awaitReady(LIMIT);
+      host.table("users").close();
+
+      assertThat(value(host.table("users"))).isEqualTo("monday");
+      assertThat(value(host.table("spend"))).isEqualTo("5");
+    }
+  }
+
+  @Test
+  void aDroppedTableLeavesMemoryAndDiskAndItsNameCanBeUsedAgain() throws Exception {
+    create("spend", "ids");
+    try (Subscriber host = ready(holding("spend", "ids").listener("ids", listener))) {
+      View kept = host.table("ids").view();
+      kept.close();
+      await().atMost(LIMIT).ignoreExceptions().until(() -> folders().size() == 2);
+      run("table", "drop", "ids", "--yes");
+
+      await()
+          .atMost(LIMIT)
+          .until(() -> heard.equals(List.of("dropped")) && folders().equals(List.of("spend")));
+      assertThat(host.table("ids").status().rows()).isZero();
+      assertThatThrownBy(host.table("ids")::view).isInstanceOf(NotHeldException.class);
+      assertThatThrownBy(kept::reopen).isInstanceOf(NotHeldException.class);
+      assertThat(host.isReady()).isTrue();
+      assertFollows(host, "spend", "6");
+
+      run("table", "create", "ids", "--no-builds");
+      host.table("ids").awaitReady(LIMIT);
+      assertThat(value(host.table("ids"))).isNull();
+      assertFollows(host, "ids", "new");
+    }
+  }
+
+  @Test
+  void aHostThatWasDownThroughADropTakesTheNewTableOfThatName() throws Exception {
+    create("ids");
+    try (Subscriber _ = ready(holding("ids"))) {
+      await().atMost(LIMIT).until(() -> Files.exists(dir.resolve("host/tables/ids/log")));
+    }
+    run("table", "drop", "ids", "--yes");
+    run("table", "create", "ids", "--no-builds");
+    put("ids", "new");
+
+    try (Subscriber host = holding("ids").start()) {
+      await().atMost(LIMIT).ignoreExceptions().until(() -> "new".equals(value(host.table("ids"))));
+    }
+  }
+
+  @Test
+  void originsThatHaveLostATableDoNotTakeItFromItsHosts() throws Exception {
+    create("ids");
+    try (Subscriber host = ready(holding("ids").listener("ids", listener))) {
+      assertFollows(host, "ids", "only copy");
+      origin.close();
+      origin = origin.replacedBy(dir.resolve("empty"));
+      create("ids");
+
+      await()
+          .atMost(LIMIT)
+          .until(() ->
+              run("adopt", "--table", "ids", "--dry-run", "--json")
+                      .json()
+                      .path("subscribers")
+                      .asInt()
+                  == 1);
+      assertThat(value(host.table("ids"))).isEqualTo("only copy");
+
+      run("adopt", "--all-tables");
+      await().atMost(LIMIT).ignoreExceptions().until(() -> "ids".equals(value(host.table("ids"))));
+      assertThat(heard).isEmpty();
+    }
+  }
+
+  @Test
+  void aTableThatFillsTheSharedCapStopsNoOther() throws Exception {
+    floodBesideAQuietTable(holding("big", "quiet").memoryCapBytes(48 << 20));
+  }
+
+  @Test
+  void norDoesOneThatFillsItsOwn() throws Exception {
+    floodBesideAQuietTable(holding("big", "quiet").memoryCapBytes("big", 48 << 20));
+  }
+
+  private void floodBesideAQuietTable(SubscriberBuilder capped) throws Exception {
+    create("big", "quiet");
+    try (Subscriber host = ready(capped)) {
+      long head = 0;
+      for (int round = 0; round < 8; round++) {
+        String prefix = round + "-";
+        head =
+            write(
+                "big",
+                IntStream.range(0, 800)
+                    .mapToObj(i -> Change.put(prefix + i, Map.of("v", "x".repeat(10_000))))
+                    .toList());
+      }
+      await()
+          .atMost(LIMIT)
+          .until(() -> host.table("big").status().health().reason().contains("memory cap"));
+
+      assertFollows(host, "quiet", "x".repeat(1 << 20));
+      assertThat(host.table("big").status().health().position()).isLessThan(head);
+    }
+  }
+
+  @Test
+  void afterAFailureEveryTableServesOnAndReloads() throws Exception {
+    create("spend", "ids");
+    try (var host = (FleetSubscriber) ready(holding("spend", "ids"))) {
+      assertFollows(host, "spend", "before");
+      host.table("ids")
+          .supervisor()
+          .shown()
+          .loop
+          .execute(() -> {
+            throw new OutOfMemoryError("injected");
+          });
+      assertThat(value(host.table("spend"))).isEqualTo("before");
+
+      assertFollows(host, "ids", "after");
+      assertFollows(host, "spend", "after");
+    }
+  }
+
+  @Test
+  void aTableThatIsNoLongerNamedIsDeletedButNotForAMistypedName() throws Exception {
+    create("spend", "ids");
+    try (Subscriber _ = ready(holding("spend", "ids"))) {
+      await().atMost(LIMIT).ignoreExceptions().until(() -> folders().size() == 2);
+    }
+    try (Subscriber host = holding("spend", "isd").start()) {
+      assertFollows(host, "spend", "1");
+      await()
+          .atMost(LIMIT)
+          .until(() -> host.table("isd").status().health().reason().contains("no table"));
+      await().during(Duration.ofSeconds(1)).atMost(LIMIT).until(() -> folders().contains("ids"));
+    }
+    try (Subscriber _ = ready(holding("spend"))) {
+      await().atMost(LIMIT).until(() -> folders().equals(List.of("spend")));
+    }
+  }
+
+  @Test
+  void settingsForTablesAreCheckedAtTheStart() {
+    assertThatThrownBy(() -> holding("../ids")).hasMessageContaining("not a table's name");
+    assertThatThrownBy(holding("ids").listener(listener)::start).hasMessageContaining("default");
+    assertThatThrownBy(
+            holding("ids", "spend").memoryCapBytes(100).memoryCapBytes("ids", 100)::start)
+        .hasMessageContaining("no room");
+  }
+}

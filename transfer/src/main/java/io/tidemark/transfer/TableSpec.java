@@ -1,0 +1,44 @@
+package io.tidemark.transfer;
+
+import io.tidemark.api.status.TableList;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.TableName;
+import java.time.Duration;
+import java.util.UUID;
+import tools.jackson.databind.JsonNode;
+
+/** What a table is created with. A rate of 0 is no cap. */
+public record TableSpec(String name, boolean builds, long maxRate, long maxWriterRate) {
+  /** Origins that have just started change no table until they have heard from the fleet. */
+  public static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  public TableSpec {
+    var _ = new TableName(name);
+  }
+
+  /** With the defaults. */
+  public static TableSpec of(TableName name) {
+    return new TableSpec(name.value(), true, 0, 0);
+  }
+
+  public static TableSpec of(TableList.Table table) {
+    return new TableSpec(table.name(), table.builds(), table.maxRate(), table.maxWriterRate());
+  }
+
+  public TableSpec named(TableName other) {
+    return new TableSpec(other.value(), builds, maxRate, maxWriterRate);
+  }
+
+  /** Refused with {@code table_exists} if the name is taken, but not by a retry of this call. */
+  public JsonNode create(Origins cluster, boolean awaitRestore) {
+    Call call =
+        Call.post(TableList.PATH + "/" + name)
+            .query("id", UUID.randomUUID())
+            .query("builds", builds)
+            .query("await_restore", awaitRestore)
+            .query("max_rate", maxRate)
+            .query("max_writer_rate", maxWriterRate);
+    return Replies.tree(cluster.call(call.patience(PATIENCE).retryFor(PATIENCE)));
+  }
+}

@@ -197,6 +197,6 @@ final class Needs {
 
   private @Nullable Step route(RoutePlanner routes, long version) {
     return routes.from(
-        table.version(), table.position(), version, parts.settings().reloadSavesBytes());
+        table.version(), parts.previous().version(), table.position(), version, parts.settings().reloadSavesBytes());
   }
 }

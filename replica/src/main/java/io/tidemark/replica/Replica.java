@@ -75,9 +75,10 @@ public final class Replica {
       Function<ReplicaParts, Keeper> keeper) {
     var served = new Served(env, feed, table, target instanceof Target.ByRollout, this::wake);
     var integrity = new Integrity(env, feed, table, served, this::wake);
-    this.parts =
+    var previous = new PreviousVersion(env.clock(), feed, table, served);
+this.parts =
         new ReplicaParts(
-            env, feed, chunks, table, settings, observer, served, integrity, budget, this::wake);
+            env, feed, chunks, table, settings, observer, served, integrity, previous, budget, this::wake);
     this.table = table;
     table.helpedBy(env.computers());
     this.target = target;
@@ -237,10 +238,8 @@ public final class Replica {
 
   /** The host hears of a whole slice at once, as waking its threads costs more than a batch. */
   private void follow() {
-    Staging staging = planner.staging();
-    long through = planner.followThrough();
     List<Change> changes =
-        parts.served().follow(through, staging == null ? () -> {} : staging::onApplied);
+        parts.served().follow(planner.followThrough(), planner::onApplied);
     if (!changes.isEmpty() && ready()) {
       parts.observer().onApplied(table.version(), table.position(), changes);
     }
@@ -278,7 +277,8 @@ public final class Replica {
         long bytes = parts.settings().scrubBytesPerSecond() * HOUSEKEEPING.toMillis() / 1000;
         parts.integrity().scrub(bytes, planner::scrubStaged);
       }
-      keeper.housekeep();
+      parts.previous().review();
+keeper.housekeep();
       Staging staging = planner.staging();
       if (parts.served().block() == Served.Block.MEMORY_FULL
           && (staging == null || !staging.begun())) {
@@ -339,8 +339,7 @@ public final class Replica {
             parts.integrity().verifiedPosition(),
             planner.downloaded(),
             catalog == null ? ReplicaHealth.NO_VERSION : lastRejected(catalog),
-            staging == null || staging.step().kind() == Step.Kind.CHECKPOINT
-                ? Health.NONE
+            staging == null || !staging.step().needsOriginsLog() ? Health.NONE
                 : staging.step().transfer().position(),
             broken.isEmpty() ? Reasons.activity(parts, planner) : "",
             broken.isEmpty()

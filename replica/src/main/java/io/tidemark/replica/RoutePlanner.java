@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.stream.Stream;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.EpochHistory;
@@ -31,7 +32,7 @@ record RoutePlanner(
     BiPredicate<Version, Transfer> link,
     ToLongFunction<Transfer> bytes,
     LongBinaryOperator logBytes) {
-  private record Way(@Nullable Step first, long bytes) {}
+  private record Way(@Nullable Step first, long bytes) { boolean isSwitch() { return bytes == 0 && first != null && first.kind() == Step.Kind.ROLLBACK; } }
 
   /** The version's chain, or null if none is on offer. */
   @Nullable Step snapshot(long version) {
@@ -50,12 +51,13 @@ record RoutePlanner(
    * The first step from a sound state that can follow the log; null if following is all it takes,
    * or if there is no way.
    *
+   * @param kept the version that is kept beside it; 0 if none is
    * @param reloadSavesBytes the least that loading the served version afresh must save
    */
-  @Nullable Step from(long version, long position, long wanted, long reloadSavesBytes) {
-    Way byLog = throughDeltas(version, position, wanted).get(wanted);
+  @Nullable Step from(long version, long kept, long position, long wanted, long reloadSavesBytes) {
+    Way byLog = throughDeltas(version, kept, position, wanted).get(wanted);
     Step snapshot = snapshot(wanted);
-    if (snapshot == null || byLog == null) {
+    if (snapshot == null || byLog == null || byLog.isSwitch()) {
       return byLog == null ? snapshot : byLog.first();
     }
     // Both ways need the log past the later of the two positions, so that does not count.
@@ -67,25 +69,26 @@ record RoutePlanner(
     return bySnapshotBytes + margin < byLogBytes ? snapshot : byLog.first();
   }
 
-  private Map<Long, Way> throughDeltas(long version, long position, long wanted) {
+  private static List<Step> stepsTo(Version target) {
+  return Stream.concat(Stream.ofNullable(Step.rollback(target)), target.deltas().stream().map(delta -> Step.delta(target.number(), delta))).toList();
+}
+
+private Map<Long, Way> throughDeltas(long version, long kept, long position, long wanted) {
     var ways = new HashMap<Long, Way>();
     ways.put(version, new Way(null, 0));
     for (Version target : versions) {
-      for (Transfer delta : target.deltas()) {
-        Way toBase = ways.get(delta.base());
-        boolean replayable = delta.position() >= Math.min(position, logAfter);
-        boolean open =
-            usable.test(List.of(delta)) && (target.number() == wanted || link.test(target, delta));
-        if (toBase != null && target.number() > version && replayable && open) {
-          Step first =
-              toBase.first() == null
-                  ? Step.delta(target.number(), delta).committedIn(history.upTo(target.commit()))
-                  : toBase.first();
-          long replay = logBytes.applyAsLong(delta.position(), position);
-          var way = new Way(first, toBase.bytes() + bytes.applyAsLong(delta) + replay);
-          ways.merge(target.number(), way, (a, b) -> a.bytes() <= b.bytes() ? a : b);
-        }
-      }
+      for (Step step : stepsTo(target)) {
+Transfer delta = step.transfer();
+boolean rollback = step.kind() == Step.Kind.ROLLBACK;
+Way toBase = ways.get(rollback && delta.base() == kept ? version : delta.base());
+boolean replayable = rollback || delta.position() >= Math.min(position, logAfter);
+boolean open = usable.test(step.links()) && (target.number() == wanted || link.test(target, delta));
+if (toBase != null && target.number() > version && replayable && open) {
+  Step first = toBase.first() == null ? step.committedIn(history.upTo(target.commit())) : toBase.first();
+  long replay = rollback ? 0 : logBytes.applyAsLong(delta.position(), position);
+  var way = new Way(first, toBase.bytes() + bytes.applyAsLong(delta) + replay);
+  ways.merge(target.number(), way, (a, b) -> a.bytes() <= b.bytes() ? a : b);
+} }
     }
     return ways;
   }

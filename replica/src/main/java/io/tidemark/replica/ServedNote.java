@@ -140,12 +140,13 @@ record ServedNote(
 
   private static void writeStep(Step step, FieldWriter out) {
     out.uint(1, step.version()).message(2, step.commit()::write).message(3, step.transfer()::write);
-    out.messages(4, step.deltas(), Transfer::write);
+    out.messages(4, step.deltas(), Transfer::write).bool(5, step.kind() == Step.Kind.ROLLBACK);
   }
 
   private static Step readStep(FieldReader in) {
     var chain = new VersionChain(in.message(3, Transfer::read), in.messages(4, Transfer::read));
-    return step(in.uint(1), in.message(2, EpochHistory::read), chain);
+    EpochHistory commit = in.message(2, EpochHistory::read);
+return in.bool(5) ? Step.rollback(in.uint(1), chain.snapshot()).committedIn(commit) : step(in.uint(1), commit, chain);
   }
 
   /** As releases up to 0.3.0 stored it. */

@@ -145,7 +145,7 @@ final class Staging implements StageBuilder.Owner {
     return lastServed.took(step)
         && catalog != null
         && catalog.logId().equals(parts.served().logId())
-        && (step.isLostIn(catalog) || (step.kind() == Step.Kind.DELTA && parts.served().foreign()));
+        && (step.isLostIn(catalog) || (step.derived() && parts.served().foreign()));
   }
 
   private boolean leadsToLostVersion() {
@@ -171,7 +171,11 @@ final class Staging implements StageBuilder.Owner {
 
   /** Whether each is based on the version before it. */
   private boolean linkUp(List<Manifest> manifests) {
-    long base = step.transfer().base();
+    if (step.kind() == Step.Kind.ROLLBACK) {
+  Manifest.Table described = manifests.getFirst().table();
+  return described != null && described.version() == step.version();
+}
+long base = step.transfer().base();
     for (Manifest manifest : manifests) {
       if (manifest.table() == null || manifest.table().base() != base) {
         return false;
@@ -200,8 +204,7 @@ final class Staging implements StageBuilder.Owner {
       logBytes += applied - seenAppliedBytes;
     }
     seenAppliedBytes = applied;
-    if (merged && stage != null && stage.position() == table.position()) {
-      trail.add(
+    if (stage != null && level() != null) { trail.add(
           new Trail.Point(
               stage.version(), stage.position(), parts.served().chain(), stage.digest(), 0));
     }
@@ -254,28 +257,12 @@ final class Staging implements StageBuilder.Owner {
       end(new Failed("the origins' history changed meanwhile"));
       return false;
     }
-    if (stage == null) {
-      if (!step.whole() && table.position() < to.position()) {
-        return false;
-      }
-      if (table.folding()) {
-        table.work(StageBuilder.FILL_PIECE);
-        return true; // What the last stage left behind still counts against the cap.
-      }
-      if (parts.integrity().emptied()) {
-        if (table.work(StageBuilder.FILL_PIECE)) {
-          return true; // The dropped rows are still being freed.
-        }
-        table.expireScans();
-      } else if (step.kind() == Step.Kind.SNAPSHOT && !hasRoom()) {
-        return false;
-      }
-      stage =
-          step.kind() == Step.Kind.CHECKPOINT
-              ? table.stageCheckpoint(to.version(), loadedAt)
-              : table.stage(to.version(), loadedAt);
-    }
     Stage staged = stage;
+if (staged == null) { return open(to); }
+if (staged.ended()) {
+  end(new Failed("the version that it restores has been dropped"));
+  return false;
+}
     if (!builder.loaded()) {
       return builder.load(staged);
     }
@@ -287,8 +274,9 @@ final class Staging implements StageBuilder.Owner {
     }
     if (!merged) {
       merged = !builder.merge(staged);
+if (staged.equals(parts.previous().stage())) { trail.copy(parts.previous().trail(), to.version()); }
       onApplied();
-      if (merged && step.kind() == Step.Kind.DELTA) {
+      if (merged && step.derived()) {
         staged
             .damagedShard()
             .ifPresent(shard -> {
@@ -311,26 +299,51 @@ final class Staging implements StageBuilder.Owner {
         && admission.admits(parts.feed().catalog(), step)
         && reviewed(staged)
         && noted(to)) {
-      boolean level = sameHistory && staged.position() == table.position();
-      staged.switchOver(!sameHistory);
-      stage = null;
-      parts
-          .served()
-          .switched(
-              to.logId(),
-              level ? parts.served().chain() : builder.chain(),
-              sameHistory,
-              step.commit());
-      parts.served().cursors().loaded(cursors, sameHistory, table.position());
-      if (step.kind() == Step.Kind.CHECKPOINT) {
-        parts.served().restored();
-      }
-      end(new Switched(loadedAt, builder.logBytes() + logBytes, verifiedPosition, sameHistory));
+      switchTo(staged, to); }
+return false; }
+
+/** Makes room for the stage and opens it. Tells whether more can be done at once. */
+private boolean open(Manifest.Table to) {
+  if (!step.whole() && table.position() < to.position()) { return false; }
+  if (step.kind() == Step.Kind.ROLLBACK && step.transfer().base() != table.version()) {
+    stage = parts.previous().version() == step.transfer().base() ? parts.previous().stage() : null;
+    if (stage != null) { stage.renumber(to.version()); }
+    return stage != null;
+  }
+  parts.previous().drop("another stage takes its place");
+  if (table.folding()) {
+    table.work(StageBuilder.FILL_PIECE);
+    return true; // What the last stage left behind still counts against the cap.
+  }
+  if (parts.integrity().emptied()) {
+    if (table.work(StageBuilder.FILL_PIECE)) {
+      return true; // The dropped rows are still being freed.
     }
+    table.expireScans();
+  } else if (step.kind() == Step.Kind.SNAPSHOT && !hasRoom()) {
     return false;
   }
+  stage = step.kind() == Step.Kind.CHECKPOINT ? table.stageCheckpoint(to.version(), loadedAt)
+      : table.stage(to.version(), step.kind() == Step.Kind.ROLLBACK ? table.position() : loadedAt);
+  return true;
+}
 
-  private void endOnDamage() {
+private void switchTo(Stage staged, Manifest.Table to) {
+  boolean level = sameHistory && staged.position() == table.position();
+  if (level && to.version() > table.version() && !parts.integrity().diverged()) {
+    parts.previous().switchTo(staged);
+  } else {
+    staged.switchOver(!sameHistory);
+  }
+  stage = null;
+  long chain = level ? parts.served().chain() : builder.chain();
+  parts.served().switched(to.logId(), chain, sameHistory, step.commit());
+  parts.served().cursors().loaded(cursors, sameHistory, table.position());
+  if (step.kind() == Step.Kind.CHECKPOINT) { parts.served().restored(); }
+  end(new Switched(loadedAt, builder.logBytes() + logBytes, verifiedPosition, sameHistory));
+}
+
+private void endOnDamage() {
     end(parts.integrity().diverged() ? new Rotten() : new Failed("its memory was damaged"));
   }
 
@@ -513,7 +526,8 @@ final class Staging implements StageBuilder.Owner {
   @Override
   public void end(End how) {
     if (!closed) {
-      onEnd.accept(how);
+if (step.kind() == Step.Kind.ROLLBACK && stage != null) { parts.previous().drop("it could not be served"); }
+onEnd.accept(how);
       stop();
       // What was loaded may still be on its way to the disk, where it is to be the checkpoint.
       var kept =
@@ -530,14 +544,14 @@ final class Staging implements StageBuilder.Owner {
   private void stop() {
     closed = true;
     if (stage != null) {
-      stage.abandon();
+      parts.previous().takeBack(stage);
       stage = null;
     }
   }
 
   /** The stage, while it holds one whole state at the table's position. */
   @Nullable Stage level() {
-    return merged && stage != null && stage.position() == table.position() ? stage : null;
+    return merged && stage != null && !stage.ended() && stage.position() == table.position() ? stage : null;
   }
 
   /** The states that the stage has passed while level. */

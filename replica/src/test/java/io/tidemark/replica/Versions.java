@@ -142,7 +142,15 @@ final class Versions {
         new Version(base.number() + 1, base.chain().plus(delta), List.of(delta), Point.NONE, 0));
   }
 
-  /** Gives the latest version a snapshot of its own, and drops its deltas. */
+  /** Publishes an earlier version again: its chain, and a delta with no rows. */
+Version rollBack(long to) {
+  long number = latest().number() + 1;
+  rows.put(number, new TreeMap<>(rows.get(to)));
+  VersionChain chain = published.get(to).chain().plus(store(number, to));
+  return list(new Version(number, chain, List.of(), Point.NONE, to));
+}
+
+/** Gives the latest version a snapshot of its own, and drops its deltas. */
   Version cutSnapshot() {
     Version last = latest();
     var chain = new VersionChain(store(last.number(), 0));

@@ -52,6 +52,9 @@ final class Shard {
 
   boolean discarded;
 
+/** Whether it is of the version before the served one. */
+boolean kept;
+
   /** The {@link State#directory} that it keeps current, while it is served. */
   private @Nullable AtomicLongArray directory;
 
@@ -113,7 +116,10 @@ final class Shard {
     }
   }
 
-  boolean refusesReads() {
+  /** Whether its tombstones may mark the keys that a delta has staged. */
+boolean needsTombstones() { return twin != null && !kept && !twin.kept; }
+
+boolean refusesReads() {
     return damaged || distrusted;
   }
 

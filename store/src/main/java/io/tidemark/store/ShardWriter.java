@@ -230,7 +230,7 @@ final class ShardWriter {
    * dropped, except beside a twin, where they mark the staged keys, and over buckets.
    */
   void rebuild(Shard shard, int more) {
-    boolean drops = shard.twin == null && shard.buckets() == Buckets.NONE;
+    boolean drops = !shard.needsTombstones() && shard.buckets() == Buckets.NONE;
     var dropped = new Longs();
     replaceIndex(
         shard,

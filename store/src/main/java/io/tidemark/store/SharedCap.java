@@ -47,7 +47,10 @@ public final class SharedCap {
       return claimedBytes + unclaimedBytes;
     }
 
-    /** Gives all of it back, for a table that is gone. */
+    /** What no table has claimed. */
+long unclaimedBytes() { return unclaimedBytes; }
+
+/** Gives all of it back, for a table that is gone. */
     public void release() {
       claim(0);
     }

@@ -43,10 +43,11 @@ public final class Stage {
   private final BitSet replaced = new BitSet();
   private final Edits edits;
   private final State.Source published = new State.Source();
-  private final long version;
+  private long version;
   private long position;
   private boolean overlaid;
   private boolean awaitsDeltas;
+private boolean kept;
   private Digest formerExcess = Digest.ZERO;
   private @Nullable Filling filling;
   private @Nullable Editing editing;
@@ -297,8 +298,7 @@ public final class Stage {
   }
 
   /** As {@link Table#scrub}, of a staged shard. */
-  public boolean scrub(int number) {
-    return table.scrub(shards[number]);
+public boolean scrub(int number) { return (kept && !forked(number)) || table.scrub(shards[number]);
   }
 
   /** Serves the staged state, which must be {@link #whole}. Open views keep their own. */
@@ -318,7 +318,35 @@ public final class Stage {
     table.switchTo(shards, version, position, otherLog);
   }
 
-  /** Drops the stage. Does nothing once it has ended. */
+  /**
+ * As {@link #switchOver()}, for a level stage. The version that was served becomes the table's stage, and goes on following it. That stage ends by itself when the table needs its memory or stages another.
+ */
+public Stage switchOverKeepingServed() {
+  requireWhole();
+  require(followsTable(), "the stage is not level with the table");
+  var before = new Stage(table, engine, shards, table.version(), position);
+  for (int i = 0; i < Shards.COUNT; i++) {
+    before.shards[i] = served[i];
+    served[i].kept = true;
+    shards[i].kept = false;
+  }
+  before.kept = true;
+  before.phase = Phase.SEALED;
+  close();
+  table.switchTo(shards, version, position, false);
+  table.keep(before);
+  return before;
+}
+
+/** Gives the staged state another version's number. */
+public void renumber(long other) { version = other; table.publish(); }
+
+public boolean ended() { return phase == Phase.ENDED; }
+
+/** Whether it holds a version that has been served. */
+boolean kept() { return kept; }
+
+/** Drops the stage. Does nothing once it has ended. */
   public void abandon() {
     if (phase != Phase.ENDED) {
       edits.discard();
@@ -327,11 +355,13 @@ public final class Stage {
     }
   }
 
-  private void end(Shard[] losers) {
+  private void close() {
     phase = Phase.ENDED;
     published.current = null;
     engine.keepsViews = false;
-    engine.allocator.endStaging();
+    engine.allocator.endStaging(); }
+
+private void end(Shard[] losers) { close();
     for (int i = 0; i < Shards.COUNT; i++) {
       if (forked(i)) {
         engine.upkeep.discardLater(losers[i]);

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.function.IntConsumer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
@@ -151,7 +152,10 @@ public final class Table implements AutoCloseable {
     return settings.holds(memoryBytes() + Footprint.memoryBytes(snapshot));
   }
 
-  /** Whether a snapshot's table would fit, were this one empty. */
+  /** Whether the memory cap is still some way off. */
+public boolean hasRoomToSpare() { return settings.leavesRoom(engine.takenBytes() + (engine.freeShared == null ? 0 : engine.sharedBytes)); }
+
+/** Whether a snapshot's table would fit, were this one empty. */
   public boolean hasRoomInstead(Manifest snapshot) {
     return settings.holds(Footprint.memoryBytes(snapshot));
   }
@@ -214,6 +218,20 @@ public final class Table implements AutoCloseable {
     require(loaded, "the table is not loaded");
     require(through >= position, "the position would go back");
     List<RowChanges> rows = RowChanges.group(changes);
+Stage spare = stage != null && stage.kept() ? stage : null;
+if (spare != null) {
+  try {
+    apply(rows, through, engine::requireRoomToTidy);
+    return;
+  } catch (TableFullException e) {
+    spare.abandon();
+    while (folding()) { work(1000); }
+  }
+}
+apply(rows, through, engine::requireRoomToApply);
+}
+
+private void apply(List<RowChanges> rows, long through, IntConsumer room) {
     engine.prefetch.rows(rows, shards);
     Stage level = stage != null && stage.followsTable() ? stage : null;
     var drafts = new ArrayList<Draft>(rows.size());
@@ -222,8 +240,7 @@ public final class Table implements AutoCloseable {
     torn = true;
     engine.dictionary.allowFor(engine.allocator.usedBytes());
     try {
-      engine.drafting.allOrNone(
-          engine::requireRoomToApply,
+      engine.drafting.allOrNone(room,
           () -> {
             for (RowChanges row : rows) {
               Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
@@ -302,7 +319,8 @@ public final class Table implements AutoCloseable {
   public Stage stage(long stagedVersion, long stagedPosition) {
     requireWhole();
     require(!closed, "the table is closed");
-    require(stage == null, "another version is being staged");
+    if (stage != null && stage.kept()) { stage.abandon(); }
+require(stage == null, "another version is being staged");
     engine.renewal.interrupt();
     engine.stageLeavesRoom = rows() > 0 && stagedVersion != version();
     engine.stageRestores =
@@ -382,7 +400,7 @@ public final class Table implements AutoCloseable {
     }
     torn = true;
     int left = engine.upkeep.work(shards, engine.reclaim(budget));
-    if (stage == null && !engine.upkeep.folding()) {
+    if ((stage == null || stage.kept()) && !engine.upkeep.folding()) {
       left = engine.renewal.work(shards, engine.rows, left);
     }
     torn = false;
@@ -474,7 +492,9 @@ public final class Table implements AutoCloseable {
     return position <= earlier ? engine.reclaimer.step() : steps.before(earlier);
   }
 
-  /** Ends the stage, leaving the served state as it is. */
+  void keep(Stage before) { stage = before; publish(); }
+
+/** Ends the stage, leaving the served state as it is. */
   void dropStage() {
     stage = null;
     publish();

@@ -55,7 +55,10 @@ public record TableSettings(
     return bytes <= capBytes() / 10 * 9;
   }
 
-  public TableSettings withMemoryCapBytes(long bytes) {
+  /** Whether a table of this size leaves a tenth of the cap to itself, and to any others. */
+boolean leavesRoom(long bytes) { return holds(bytes) && (share == null || share.unclaimedBytes() >= memoryCapBytes / 10); }
+
+public TableSettings withMemoryCapBytes(long bytes) {
     return new TableSettings(bytes, viewLifetime, share);
   }
 

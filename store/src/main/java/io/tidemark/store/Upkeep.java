@@ -86,7 +86,7 @@ final class Upkeep {
     BitSet untidy = writer.untidy;
     for (int i = untidy.nextSetBit(0); i >= 0 && left > 0; i = untidy.nextSetBit(i + 1)) {
       Shard shard = served[i];
-      if (shard.twin != null) {
+      if (shard.needsTombstones()) {
         continue;
       }
       if (shard.buckets() != Buckets.NONE

@@ -25,6 +25,7 @@ final class Outcomes {
   private @Nullable VersionId rejected;
   private long snapshotLoads;
   private long repairs;
+private boolean repairCrowdedOut;
   private String problem = "";
 
   Outcomes(ReplicaParts parts) {
@@ -53,6 +54,7 @@ final class Outcomes {
       }
       case Staging.Cramped cramped -> {
         tooLarge.add(step.version());
+repairCrowdedOut |= step.kind() == Step.Kind.REPAIR;
         if (step.kind() == Step.Kind.SNAPSHOT && cramped.tried()) {
           crowdedOut.add(step.version());
         }
@@ -71,6 +73,7 @@ final class Outcomes {
     problem = "";
     tooLarge.clear();
     crowdedOut.clear();
+repairCrowdedOut = false;
     if (!switched.sameHistory()) {
       rejected = null;
     }
@@ -101,9 +104,8 @@ final class Outcomes {
     return tooLarge.contains(version);
   }
 
-  /** Whether a snapshot of the version has been staged beside the table, and did not fit. */
-  boolean failedBeside(long version) {
-    return crowdedOut.contains(version);
+  /** Whether such a step has been staged beside the table, and did not fit. */
+boolean failedBeside(Step step) { return step.kind() == Step.Kind.REPAIR ? repairCrowdedOut : crowdedOut.contains(step.version());
   }
 
   /** Why the last step did not lead to a switch; empty if it did. */

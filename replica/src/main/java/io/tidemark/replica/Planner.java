@@ -251,7 +251,7 @@ final class Planner {
             admission,
             keeper.lastServed(),
             wayBack,
-            outcomes.failedBeside(step.version()),
+            outcomes.failedBeside(step),
             end -> ended(step, end));
     staging = started;
     levelLogged = false;

@@ -323,9 +323,13 @@ private boolean open(Manifest.Table to) {
   } else if (step.kind() == Step.Kind.SNAPSHOT && !hasRoom()) {
     return false;
   }
-  stage = step.kind() == Step.Kind.CHECKPOINT ? table.stageCheckpoint(to.version(), loadedAt)
-      : table.stage(to.version(), step.kind() == Step.Kind.ROLLBACK ? table.position() : loadedAt);
-  return true;
+  stage = switch (step.kind()) {
+case CHECKPOINT -> table.stageCheckpoint(to.version(), loadedAt);
+case SNAPSHOT, DELTA -> table.stage(to.version(), loadedAt);
+case ROLLBACK -> table.stage(to.version(), table.position());
+case REPAIR -> room.stageRepair(loadedAt);
+};
+return stage != null;
 }
 
 private void switchTo(Stage staged, Manifest.Table to) {
@@ -543,6 +547,7 @@ onEnd.accept(how);
 
   private void stop() {
     closed = true;
+room.close();
     if (stage != null) {
       parts.previous().takeBack(stage);
       stage = null;

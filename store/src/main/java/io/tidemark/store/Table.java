@@ -336,7 +336,18 @@ require(stage == null, "another version is being staged");
     return started;
   }
 
-  /** Captures the served state, to be read at leisure on other threads. */
+  /**
+ * Starts a repair that fits only in the place of these shards' rows, and frees those. The kept digests stay right as long as no change is applied.
+ */
+public Stage stageInPlaceOf(BitSet damaged, long stagedPosition) {
+  require(!folding(), "an earlier stage has yet to be folded away");
+  Stage started = stageCheckpoint(version, stagedPosition);
+  damaged.stream().forEach(number -> engine.shards.clear(shards[number]));
+  publish();
+  return started;
+}
+
+/** Captures the served state, to be read at leisure on other threads. */
   public Scan scan() {
     return scan(published, totals);
   }

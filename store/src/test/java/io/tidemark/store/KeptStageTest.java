@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import java.util.ArrayList;
 import io.tidemark.core.Change;

@@ -665,7 +665,7 @@ class AdmissionStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a repair is staged beside the rows that it replaces")
+  
   void aHostThatHasFilledItsCapRepairsRot() {
     fillTheCap();
     host().reader().rot("large7");

@@ -147,8 +147,14 @@ final class Needs {
       return pastThePeak(routes.snapshot(version));
     }
     // A delta waits for a digest from the origins, while a snapshot brings its own.
-    boolean cannotWait = !admission.admitsTable() && parts.feed().nothingFresherInReach();
-    return cannotWait ? routes.snapshot(version) : route(routes, version);
+    Step cheapest = route(routes, version);
+    boolean cannotWait = !admission.admitsTable() || delaysStart(cheapest);
+    return cannotWait && parts.feed().nothingFresherInReach() ? routes.snapshot(version) : cheapest;
+  }
+
+  /** Whether the host is not ready, and this is a delta that no earlier process has checked. */
+  private boolean delaysStart(@Nullable Step step) {
+    return !admission.serving() && step != null && step.derived() && !lastServed.took(step);
   }
 
   /** The log leads through a table that does not fit, so only a later snapshot can help. */
@@ -197,6 +203,10 @@ final class Needs {
 
   private @Nullable Step route(RoutePlanner routes, long version) {
     return routes.from(
-        table.version(), parts.previous().version(), table.position(), version, parts.settings().reloadSavesBytes());
+        table.version(),
+        parts.previous().version(),
+        table.position(),
+        version,
+        parts.settings().reloadSavesBytes());
   }
 }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An origin's table of one version, and perhaps a later version staged beside it, which costs only
- * the rows that differ. Both follow the log, and both give digests and scans. So does the {@link PreviousVersion}, while no later one is staged.
+ * the rows that differ. Both follow the log, and both give digests and scans. So does the {@link
+ * PreviousVersion}, while no later one is staged.
  *
  * <p>Used on the feed's loop, except where a method says otherwise.
  */
@@ -87,7 +88,8 @@ public final class OriginReplica {
   /** Whether this version has been loaded, as the table or as its stage. Safe on any thread. */
   public boolean hasLoaded(long version) {
     Staging staging = replica.planner().staging();
-    return endsAt(replica.parts().served().trail(), version) || endsAt(replica.parts().previous().trail(), version)
+    return endsAt(replica.parts().served().trail(), version)
+        || endsAt(replica.parts().previous().trail(), version)
         || (staging != null && endsAt(staging.trail(), version));
   }
 
@@ -100,14 +102,14 @@ public final class OriginReplica {
   public List<StateDigest> digestsAt(long position) {
     var digests = new ArrayList<StateDigest>();
     addDigest(replica.parts().served().trail(), position, digests);
-addDigest(replica.parts().previous().trail(), position, digests);
+    addDigest(replica.parts().previous().trail(), position, digests);
     Staging staging = replica.planner().staging();
     // A repair's stage has the served version's number, and one table gets one vote.
     if (staging != null && staging.step().version() > table().version()) {
       addDigest(staging.trail(), position, digests);
     }
     // At a switch, a version passes from one trail to another.
-return digests.stream().distinct().toList();
+    return digests.stream().distinct().toList();
   }
 
   private static void addDigest(Trail trail, long position, List<StateDigest> digests) {
@@ -129,10 +131,11 @@ return digests.stream().distinct().toList();
     }
     Staging staging = replica.planner().staging();
     PreviousVersion previous = replica.parts().previous();
-Stage stage = staging != null && staging.step().version() == version ? staging.level() : previous.version() == version ? previous.stage() : null;
-return stage == null
-        ? null
-        : new ExactState(stage.scan(), logId, served.chain());
+    Stage stage =
+        staging != null && staging.step().version() == version
+            ? staging.level()
+            : previous.version() == version ? previous.stage() : null;
+    return stage == null ? null : new ExactState(stage.scan(), logId, served.chain());
   }
 
   /** A version's shard digests now; null when {@link #scan} is. */

@@ -25,7 +25,7 @@ final class Outcomes {
   private @Nullable VersionId rejected;
   private long snapshotLoads;
   private long repairs;
-private boolean repairCrowdedOut;
+  private boolean repairCrowdedOut;
   private String problem = "";
 
   Outcomes(ReplicaParts parts) {
@@ -54,7 +54,7 @@ private boolean repairCrowdedOut;
       }
       case Staging.Cramped cramped -> {
         tooLarge.add(step.version());
-repairCrowdedOut |= step.kind() == Step.Kind.REPAIR;
+        repairCrowdedOut |= step.kind() == Step.Kind.REPAIR;
         if (step.kind() == Step.Kind.SNAPSHOT && cramped.tried()) {
           crowdedOut.add(step.version());
         }
@@ -73,7 +73,7 @@ repairCrowdedOut |= step.kind() == Step.Kind.REPAIR;
     problem = "";
     tooLarge.clear();
     crowdedOut.clear();
-repairCrowdedOut = false;
+    repairCrowdedOut = false;
     if (!switched.sameHistory()) {
       rejected = null;
     }
@@ -105,7 +105,8 @@ repairCrowdedOut = false;
   }
 
   /** Whether such a step has been staged beside the table, and did not fit. */
-boolean failedBeside(Step step) { return step.kind() == Step.Kind.REPAIR ? repairCrowdedOut : crowdedOut.contains(step.version());
+  boolean failedBeside(Step step) {
+    return step.kind() == Step.Kind.REPAIR ? repairCrowdedOut : crowdedOut.contains(step.version());
   }
 
   /** Why the last step did not lead to a switch; empty if it did. */

@@ -289,13 +289,16 @@ final class Planner {
   }
 
   /** The table has applied batches. */
-void onApplied() {
-  parts.previous().onApplied();
-  if (staging != null) { staging.onApplied(); }
-}
+  void onApplied() {
+    parts.previous().onApplied();
+    if (staging != null) {
+      staging.onApplied();
+    }
+  }
 
-/** Re-hashes a shard of a stage that waits for its turn, which may be days away. */
-void scrubStaged(int shard) { parts.previous().scrub(shard);
+  /** Re-hashes a shard of a stage that waits for its turn, which may be days away. */
+  void scrubStaged(int shard) {
+    parts.previous().scrub(shard);
     Staging waiting = staging == null || staging.released() ? null : staging;
     Stage stage = waiting == null ? null : waiting.level();
     if (waiting != null && stage != null && !stage.scrub(shard)) {

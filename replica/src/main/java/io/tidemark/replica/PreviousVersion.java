@@ -1,18 +1,19 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;
-import java.time.Duration;
-import io.tidemark.stream.Feed;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
-import io.tidemark.core.Tick;
+import io.tidemark.stream.Feed;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The version that was served before the last switch. It stays as a stage that follows the log, so
- * that a rollback to it is only another switch. It gives way to all else: another stage, and a table
- * that is short of memory or falls behind the stream.
+ * that a rollback to it is only another switch. It gives way to all else: another stage, and a
+ * table that is short of memory or falls behind the stream.
  */
 final class PreviousVersion {
   private static final Logger log = LoggerFactory.getLogger(PreviousVersion.class);

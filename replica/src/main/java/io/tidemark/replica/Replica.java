@@ -76,9 +76,19 @@ public final class Replica {
     var served = new Served(env, feed, table, target instanceof Target.ByRollout, this::wake);
     var integrity = new Integrity(env, feed, table, served, this::wake);
     var previous = new PreviousVersion(env.clock(), feed, table, served);
-this.parts =
+    this.parts =
         new ReplicaParts(
-            env, feed, chunks, table, settings, observer, served, integrity, previous, budget, this::wake);
+            env,
+            feed,
+            chunks,
+            table,
+            settings,
+            observer,
+            served,
+            integrity,
+            previous,
+            budget,
+            this::wake);
     this.table = table;
     table.helpedBy(env.computers());
     this.target = target;
@@ -238,8 +248,7 @@ this.parts =
 
   /** The host hears of a whole slice at once, as waking its threads costs more than a batch. */
   private void follow() {
-    List<Change> changes =
-        parts.served().follow(planner.followThrough(), planner::onApplied);
+    List<Change> changes = parts.served().follow(planner.followThrough(), planner::onApplied);
     if (!changes.isEmpty() && ready()) {
       parts.observer().onApplied(table.version(), table.position(), changes);
     }
@@ -278,7 +287,7 @@ this.parts =
         parts.integrity().scrub(bytes, planner::scrubStaged);
       }
       parts.previous().review();
-keeper.housekeep();
+      keeper.housekeep();
       Staging staging = planner.staging();
       if (parts.served().block() == Served.Block.MEMORY_FULL
           && (staging == null || !staging.begun())) {
@@ -339,7 +348,8 @@ keeper.housekeep();
             parts.integrity().verifiedPosition(),
             planner.downloaded(),
             catalog == null ? ReplicaHealth.NO_VERSION : lastRejected(catalog),
-            staging == null || !staging.step().needsOriginsLog() ? Health.NONE
+            staging == null || !staging.step().needsOriginsLog()
+                ? Health.NONE
                 : staging.step().transfer().position(),
             broken.isEmpty() ? Reasons.activity(parts, planner) : "",
             broken.isEmpty()

@@ -21,7 +21,8 @@ record ReplicaParts(
     ReplicaSettings settings,
     Observer observer,
     Served served,
-    Integrity integrity, PreviousVersion previous,
+    Integrity integrity,
+    PreviousVersion previous,
     Pacer budget,
     Runnable wake) {
   /** The feed's newest tick, if it is young enough to show that a fresh source is in reach. */

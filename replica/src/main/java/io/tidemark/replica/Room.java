@@ -57,7 +57,7 @@ final class Room {
   private @Nullable CompletableFuture<Void> turn;
   private long stuckAt;
   private boolean stored;
-private boolean holding;
+  private boolean holding;
 
   /** {@code failedBeside} says that such a step was staged, and did not fit. */
   Room(
@@ -123,22 +123,31 @@ private boolean holding;
   }
 
   /**
- * Opens the stage of a repair, or gives null while it must wait. One that did not fit beside the damaged shards takes their place, as they answer no read anyway. The table stands still meanwhile.
- */
-@Nullable Stage stageRepair(long position) {
-  if (!failedBeside || !parts.integrity().digestsHold()) { return table.stage(table.version(), position); }
-  if (download.progress() < 1) { return null; }
-  holding = true;
-  parts.served().holdAt(table.position());
-  return table.stageInPlaceOf(step.shards(), position);
-}
+   * Opens the stage of a repair, or gives null while it must wait. One that did not fit beside the
+   * damaged shards takes their place, as they answer no read anyway. The table stands still
+   * meanwhile.
+   */
+  @Nullable Stage stageRepair(long position) {
+    if (!failedBeside || !parts.integrity().digestsHold()) {
+      return table.stage(table.version(), position);
+    }
+    if (download.progress() < 1) {
+      return null;
+    }
+    holding = true;
+    parts.served().holdAt(table.position());
+    return table.stageInPlaceOf(step.shards(), position);
+  }
 
-/** The step has ended. */
-void close() {
-  if (holding) { holding = false; parts.served().holdAt(Long.MAX_VALUE); }
-}
+  /** The step has ended. */
+  void close() {
+    if (holding) {
+      holding = false;
+      parts.served().holdAt(Long.MAX_VALUE);
+    }
+  }
 
-/** Nobody will read these rows. They need only show whether the origins have the disk's log. */
+  /** Nobody will read these rows. They need only show whether the origins have the disk's log. */
   private Answer inPlaceOfUnservable(Manifest manifest) {
     if (!failedBeside && table.hasRoomBeside(manifest)) {
       return Answer.GO;

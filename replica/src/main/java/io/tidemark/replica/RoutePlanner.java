@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.stream.Stream;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.EpochHistory;
@@ -12,6 +11,7 @@ import java.util.function.BiPredicate;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,11 @@ record RoutePlanner(
     BiPredicate<Version, Transfer> link,
     ToLongFunction<Transfer> bytes,
     LongBinaryOperator logBytes) {
-  private record Way(@Nullable Step first, long bytes) { boolean isSwitch() { return bytes == 0 && first != null && first.kind() == Step.Kind.ROLLBACK; } }
+  private record Way(@Nullable Step first, long bytes) {
+    boolean isSwitch() {
+      return bytes == 0 && first != null && first.kind() == Step.Kind.ROLLBACK;
+    }
+  }
 
   /** The version's chain, or null if none is on offer. */
   @Nullable Step snapshot(long version) {
@@ -70,25 +74,33 @@ record RoutePlanner(
   }
 
   private static List<Step> stepsTo(Version target) {
-  return Stream.concat(Stream.ofNullable(Step.rollback(target)), target.deltas().stream().map(delta -> Step.delta(target.number(), delta))).toList();
-}
+    return Stream.concat(
+            Stream.ofNullable(Step.rollback(target)),
+            target.deltas().stream().map(delta -> Step.delta(target.number(), delta)))
+        .toList();
+  }
 
-private Map<Long, Way> throughDeltas(long version, long kept, long position, long wanted) {
+  private Map<Long, Way> throughDeltas(long version, long kept, long position, long wanted) {
     var ways = new HashMap<Long, Way>();
     ways.put(version, new Way(null, 0));
     for (Version target : versions) {
       for (Step step : stepsTo(target)) {
-Transfer delta = step.transfer();
-boolean rollback = step.kind() == Step.Kind.ROLLBACK;
-Way toBase = ways.get(rollback && delta.base() == kept ? version : delta.base());
-boolean replayable = rollback || delta.position() >= Math.min(position, logAfter);
-boolean open = usable.test(step.links()) && (target.number() == wanted || link.test(target, delta));
-if (toBase != null && target.number() > version && replayable && open) {
-  Step first = toBase.first() == null ? step.committedIn(history.upTo(target.commit())) : toBase.first();
-  long replay = rollback ? 0 : logBytes.applyAsLong(delta.position(), position);
-  var way = new Way(first, toBase.bytes() + bytes.applyAsLong(delta) + replay);
-  ways.merge(target.number(), way, (a, b) -> a.bytes() <= b.bytes() ? a : b);
-} }
+        Transfer delta = step.transfer();
+        boolean rollback = step.kind() == Step.Kind.ROLLBACK;
+        Way toBase = ways.get(rollback && delta.base() == kept ? version : delta.base());
+        boolean replayable = rollback || delta.position() >= Math.min(position, logAfter);
+        boolean open =
+            usable.test(step.links()) && (target.number() == wanted || link.test(target, delta));
+        if (toBase != null && target.number() > version && replayable && open) {
+          Step first =
+              toBase.first() == null
+                  ? step.committedIn(history.upTo(target.commit()))
+                  : toBase.first();
+          long replay = rollback ? 0 : logBytes.applyAsLong(delta.position(), position);
+          var way = new Way(first, toBase.bytes() + bytes.applyAsLong(delta) + replay);
+          ways.merge(target.number(), way, (a, b) -> a.bytes() <= b.bytes() ? a : b);
+        }
+      }
     }
     return ways;
   }

@@ -146,7 +146,9 @@ record ServedNote(
   private static Step readStep(FieldReader in) {
     var chain = new VersionChain(in.message(3, Transfer::read), in.messages(4, Transfer::read));
     EpochHistory commit = in.message(2, EpochHistory::read);
-return in.bool(5) ? Step.rollback(in.uint(1), chain.snapshot()).committedIn(commit) : step(in.uint(1), commit, chain);
+    return in.bool(5)
+        ? Step.rollback(in.uint(1), chain.snapshot()).committedIn(commit)
+        : step(in.uint(1), commit, chain);
   }
 
   /** As releases up to 0.3.0 stored it. */

@@ -48,9 +48,10 @@ final class StageBuilder {
     this.owner = owner;
     reader = new LogReader(parts.env(), parts.feed(), owner::wake);
     intake = unpacker();
-loaded = step.kind() == Step.Kind.ROLLBACK; }
+    loaded = step.kind() == Step.Kind.ROLLBACK;
+  }
 
-private ChunkUnpacker unpacker() {
+  private ChunkUnpacker unpacker() {
     return new ChunkUnpacker(
         parts, download.link(link), owner::wake, error -> owner.end(Staging.Failed.by(error)));
   }

@@ -172,10 +172,10 @@ final class Staging implements StageBuilder.Owner {
   /** Whether each is based on the version before it. */
   private boolean linkUp(List<Manifest> manifests) {
     if (step.kind() == Step.Kind.ROLLBACK) {
-  Manifest.Table described = manifests.getFirst().table();
-  return described != null && described.version() == step.version();
-}
-long base = step.transfer().base();
+      Manifest.Table described = manifests.getFirst().table();
+      return described != null && described.version() == step.version();
+    }
+    long base = step.transfer().base();
     for (Manifest manifest : manifests) {
       if (manifest.table() == null || manifest.table().base() != base) {
         return false;
@@ -204,7 +204,8 @@ long base = step.transfer().base();
       logBytes += applied - seenAppliedBytes;
     }
     seenAppliedBytes = applied;
-    if (stage != null && level() != null) { trail.add(
+    if (stage != null && level() != null) {
+      trail.add(
           new Trail.Point(
               stage.version(), stage.position(), parts.served().chain(), stage.digest(), 0));
     }
@@ -258,11 +259,13 @@ long base = step.transfer().base();
       return false;
     }
     Stage staged = stage;
-if (staged == null) { return open(to); }
-if (staged.ended()) {
-  end(new Failed("the version that it restores has been dropped"));
-  return false;
-}
+    if (staged == null) {
+      return open(to);
+    }
+    if (staged.ended()) {
+      end(new Failed("the version that it restores has been dropped"));
+      return false;
+    }
     if (!builder.loaded()) {
       return builder.load(staged);
     }
@@ -274,7 +277,9 @@ if (staged.ended()) {
     }
     if (!merged) {
       merged = !builder.merge(staged);
-if (staged.equals(parts.previous().stage())) { trail.copy(parts.previous().trail(), to.version()); }
+      if (staged.equals(parts.previous().stage())) {
+        trail.copy(parts.previous().trail(), to.version());
+      }
       onApplied();
       if (merged && step.derived()) {
         staged
@@ -299,55 +304,65 @@ if (staged.equals(parts.previous().stage())) { trail.copy(parts.previous().trail
         && admission.admits(parts.feed().catalog(), step)
         && reviewed(staged)
         && noted(to)) {
-      switchTo(staged, to); }
-return false; }
-
-/** Makes room for the stage and opens it. Tells whether more can be done at once. */
-private boolean open(Manifest.Table to) {
-  if (!step.whole() && table.position() < to.position()) { return false; }
-  if (step.kind() == Step.Kind.ROLLBACK && step.transfer().base() != table.version()) {
-    stage = parts.previous().version() == step.transfer().base() ? parts.previous().stage() : null;
-    if (stage != null) { stage.renumber(to.version()); }
-    return stage != null;
-  }
-  parts.previous().drop("another stage takes its place");
-  if (table.folding()) {
-    table.work(StageBuilder.FILL_PIECE);
-    return true; // What the last stage left behind still counts against the cap.
-  }
-  if (parts.integrity().emptied()) {
-    if (table.work(StageBuilder.FILL_PIECE)) {
-      return true; // The dropped rows are still being freed.
+      switchTo(staged, to);
     }
-    table.expireScans();
-  } else if (step.kind() == Step.Kind.SNAPSHOT && !hasRoom()) {
     return false;
   }
-  stage = switch (step.kind()) {
-case CHECKPOINT -> table.stageCheckpoint(to.version(), loadedAt);
-case SNAPSHOT, DELTA -> table.stage(to.version(), loadedAt);
-case ROLLBACK -> table.stage(to.version(), table.position());
-case REPAIR -> room.stageRepair(loadedAt);
-};
-return stage != null;
-}
 
-private void switchTo(Stage staged, Manifest.Table to) {
-  boolean level = sameHistory && staged.position() == table.position();
-  if (level && to.version() > table.version() && !parts.integrity().diverged()) {
-    parts.previous().switchTo(staged);
-  } else {
-    staged.switchOver(!sameHistory);
+  /** Makes room for the stage and opens it. Tells whether more can be done at once. */
+  private boolean open(Manifest.Table to) {
+    if (!step.whole() && table.position() < to.position()) {
+      return false;
+    }
+    if (step.kind() == Step.Kind.ROLLBACK && step.transfer().base() != table.version()) {
+      stage =
+          parts.previous().version() == step.transfer().base() ? parts.previous().stage() : null;
+      if (stage != null) {
+        stage.renumber(to.version());
+      }
+      return stage != null;
+    }
+    parts.previous().drop("another stage takes its place");
+    if (table.folding()) {
+      table.work(StageBuilder.FILL_PIECE);
+      return true; // What the last stage left behind still counts against the cap.
+    }
+    if (parts.integrity().emptied()) {
+      if (table.work(StageBuilder.FILL_PIECE)) {
+        return true; // The dropped rows are still being freed.
+      }
+      table.expireScans();
+    } else if (step.kind() == Step.Kind.SNAPSHOT && !hasRoom()) {
+      return false;
+    }
+    stage =
+        switch (step.kind()) {
+          case CHECKPOINT -> table.stageCheckpoint(to.version(), loadedAt);
+          case SNAPSHOT, DELTA -> table.stage(to.version(), loadedAt);
+          case ROLLBACK -> table.stage(to.version(), table.position());
+          case REPAIR -> room.stageRepair(loadedAt);
+        };
+    return stage != null;
   }
-  stage = null;
-  long chain = level ? parts.served().chain() : builder.chain();
-  parts.served().switched(to.logId(), chain, sameHistory, step.commit());
-  parts.served().cursors().loaded(cursors, sameHistory, table.position());
-  if (step.kind() == Step.Kind.CHECKPOINT) { parts.served().restored(); }
-  end(new Switched(loadedAt, builder.logBytes() + logBytes, verifiedPosition, sameHistory));
-}
 
-private void endOnDamage() {
+  private void switchTo(Stage staged, Manifest.Table to) {
+    boolean level = sameHistory && staged.position() == table.position();
+    if (level && to.version() > table.version() && !parts.integrity().diverged()) {
+      parts.previous().switchTo(staged);
+    } else {
+      staged.switchOver(!sameHistory);
+    }
+    stage = null;
+    long chain = level ? parts.served().chain() : builder.chain();
+    parts.served().switched(to.logId(), chain, sameHistory, step.commit());
+    parts.served().cursors().loaded(cursors, sameHistory, table.position());
+    if (step.kind() == Step.Kind.CHECKPOINT) {
+      parts.served().restored();
+    }
+    end(new Switched(loadedAt, builder.logBytes() + logBytes, verifiedPosition, sameHistory));
+  }
+
+  private void endOnDamage() {
     end(parts.integrity().diverged() ? new Rotten() : new Failed("its memory was damaged"));
   }
 
@@ -530,8 +545,10 @@ private void endOnDamage() {
   @Override
   public void end(End how) {
     if (!closed) {
-if (step.kind() == Step.Kind.ROLLBACK && stage != null) { parts.previous().drop("it could not be served"); }
-onEnd.accept(how);
+      if (step.kind() == Step.Kind.ROLLBACK && stage != null) {
+        parts.previous().drop("it could not be served");
+      }
+      onEnd.accept(how);
       stop();
       // What was loaded may still be on its way to the disk, where it is to be the checkpoint.
       var kept =
@@ -547,7 +564,7 @@ onEnd.accept(how);
 
   private void stop() {
     closed = true;
-room.close();
+    room.close();
     if (stage != null) {
       parts.previous().takeBack(stage);
       stage = null;
@@ -556,7 +573,9 @@ room.close();
 
   /** The stage, while it holds one whole state at the table's position. */
   @Nullable Stage level() {
-    return merged && stage != null && !stage.ended() && stage.position() == table.position() ? stage : null;
+    return merged && stage != null && !stage.ended() && stage.position() == table.position()
+        ? stage
+        : null;
   }
 
   /** The states that the stage has passed while level. */

@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
@@ -11,6 +10,7 @@ import io.tidemark.core.VersionChain;
 import io.tidemark.core.VersionId;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One staging and switch on the way to the right state.
@@ -34,9 +34,11 @@ record Step(
     /** A version's chain: a snapshot, and any deltas from there. */
     SNAPSHOT,
     DELTA,
-/** A rollback to the version that is served or kept. It loads only a manifest, for its cursors. */
-ROLLBACK,
-/** Some shards of the served version's chain. */
+    /**
+     * A rollback to the version that is served or kept. It loads only a manifest, for its cursors.
+     */
+    ROLLBACK,
+    /** Some shards of the served version's chain. */
     REPAIR
   }
 
@@ -64,15 +66,21 @@ ROLLBACK,
   }
 
   /** The way to a rollback from the version that it restores; null if there is none. */
-static @Nullable Step rollback(Catalog.Version version) {
-  if (version.restores() == 0 || version.chain() == null) { return null; }
-  Transfer last = version.chain().last();
-  return rollback(version.number(), new Transfer(last.manifest(), version.restores(), last.position(), 0));
-}
+  static @Nullable Step rollback(Catalog.Version version) {
+    if (version.restores() == 0 || version.chain() == null) {
+      return null;
+    }
+    Transfer last = version.chain().last();
+    return rollback(
+        version.number(), new Transfer(last.manifest(), version.restores(), last.position(), 0));
+  }
 
-static Step rollback(long version, Transfer fromRestored) { return new Step(Kind.ROLLBACK, version, fromRestored, List.of(), new BitSet(), EpochHistory.NONE); }
+  static Step rollback(long version, Transfer fromRestored) {
+    return new Step(
+        Kind.ROLLBACK, version, fromRestored, List.of(), new BitSet(), EpochHistory.NONE);
+  }
 
-static Step repair(long version, VersionChain chain, BitSet shards) {
+  static Step repair(long version, VersionChain chain, BitSet shards) {
     return of(Kind.REPAIR, version, chain, shards);
   }
 
@@ -128,17 +136,21 @@ static Step repair(long version, VersionChain chain, BitSet shards) {
   }
 
   /** Whether it makes a later version out of one that the table holds. */
-boolean derived() { return kind == Kind.DELTA || kind == Kind.ROLLBACK; }
+  boolean derived() {
+    return kind == Kind.DELTA || kind == Kind.ROLLBACK;
+  }
 
-boolean needsOriginsLog() { return kind != Kind.CHECKPOINT && kind != Kind.ROLLBACK; }
+  boolean needsOriginsLog() {
+    return kind != Kind.CHECKPOINT && kind != Kind.ROLLBACK;
+  }
 
-String describe() {
+  String describe() {
     return switch (kind) {
       case CHECKPOINT -> "the checkpoint";
       case SNAPSHOT -> (deltas.isEmpty() ? "the snapshot" : "the chain") + " of version " + version;
       case DELTA -> "the delta to version " + version;
       case ROLLBACK -> "the rows of version %d as version %d".formatted(transfer.base(), version);
-case REPAIR -> "a repair of " + shards.cardinality() + " shards";
+      case REPAIR -> "a repair of " + shards.cardinality() + " shards";
     };
   }
 

@@ -36,16 +36,20 @@ final class Trail {
   }
 
   /** Becomes the same as another, whose states have this version's number from now on. */
-void copy(Trail other, long version) {
-  List<Point> theirs;
-  synchronized (other) { theirs = List.copyOf(other.points); }
-  synchronized (this) {
-    points.clear();
-    theirs.forEach(at -> points.add(new Point(version, at.position(), at.chain(), at.digest(), at.reachedAtNanos())));
+  void copy(Trail other, long version) {
+    List<Point> theirs;
+    synchronized (other) {
+      theirs = List.copyOf(other.points);
+    }
+    synchronized (this) {
+      points.clear();
+      theirs.forEach(at ->
+          points.add(
+              new Point(version, at.position(), at.chain(), at.digest(), at.reachedAtNanos())));
+    }
   }
-}
 
-synchronized void clear() {
+  synchronized void clear() {
     points.clear();
   }
 

@@ -1,21 +1,21 @@
 package io.tidemark.replica;
 
-import org.junit.jupiter.api.AfterEach;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.Change;
-import java.util.Map;
-import io.tidemark.store.Scan;
+import io.tidemark.core.Tags;
 import io.tidemark.simkit.Simulation;
+import io.tidemark.store.Scan;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
-import io.tidemark.core.Tags;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofSeconds;
-import static java.time.Duration.ofMinutes;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.tidemark.core.Catalog.Version;
 
 /** A host has switched from version 1 to version 2, and keeps the first. */
 class PreviousVersionTest {
@@ -154,7 +154,8 @@ class PreviousVersionTest {
   @Test
   void anOriginVotesAndScansItAndKeepsItWhenARollbackIsWithdrawn() {
     try (var table = new Table(TableSettings.defaults(), versions.env.clock())) {
-      var origin = new OriginReplica(versions.env, versions.feed, versions.chunks, table, versions.latest());
+      var origin =
+          new OriginReplica(versions.env, versions.feed, versions.chunks, table, versions.latest());
       sim.runFor(ofSeconds(1));
       Version second = versions.publish();
       origin.pin(second, null);
@@ -163,7 +164,8 @@ class PreviousVersionTest {
       origin.pin(second, versions.rollBack(1));
       sim.runFor(ofSeconds(1));
 
-      assertThat(origin.digestsAt(versions.feed.head())).containsExactlyInAnyOrderElementsOf(versions.feed.agreed);
+      assertThat(origin.digestsAt(versions.feed.head()))
+          .containsExactlyInAnyOrderElementsOf(versions.feed.agreed);
       origin.pin(second, null);
       assertThat(origin.hasLoaded(3)).isFalse();
       assertThat(origin.hasLoaded(1)).isTrue();

@@ -143,14 +143,14 @@ final class Versions {
   }
 
   /** Publishes an earlier version again: its chain, and a delta with no rows. */
-Version rollBack(long to) {
-  long number = latest().number() + 1;
-  rows.put(number, new TreeMap<>(rows.get(to)));
-  VersionChain chain = published.get(to).chain().plus(store(number, to));
-  return list(new Version(number, chain, List.of(), Point.NONE, to));
-}
+  Version rollBack(long to) {
+    long number = latest().number() + 1;
+    rows.put(number, new TreeMap<>(rows.get(to)));
+    VersionChain chain = published.get(to).chain().plus(store(number, to));
+    return list(new Version(number, chain, List.of(), Point.NONE, to));
+  }
 
-/** Gives the latest version a snapshot of its own, and drops its deltas. */
+  /** Gives the latest version a snapshot of its own, and drops its deltas. */
   Version cutSnapshot() {
     Version last = latest();
     var chain = new VersionChain(store(last.number(), 0));

@@ -65,7 +65,8 @@ final class WholeLog implements Feed {
         Observer.NONE,
         served,
         new Integrity(env, this, table, served, () -> {}),
-        new PreviousVersion(env.clock(), this, table, served), new Pacer(env, Double.POSITIVE_INFINITY),
+        new PreviousVersion(env.clock(), this, table, served),
+        new Pacer(env, Double.POSITIVE_INFINITY),
         () -> {});
   }
 

@@ -52,8 +52,8 @@ final class Shard {
 
   boolean discarded;
 
-/** Whether it is of the version before the served one. */
-boolean kept;
+  /** Whether it is of the version before the served one. */
+  boolean kept;
 
   /** The {@link State#directory} that it keeps current, while it is served. */
   private @Nullable AtomicLongArray directory;
@@ -117,9 +117,11 @@ boolean kept;
   }
 
   /** Whether its tombstones may mark the keys that a delta has staged. */
-boolean needsTombstones() { return twin != null && !kept && !twin.kept; }
+  boolean needsTombstones() {
+    return twin != null && !kept && !twin.kept;
+  }
 
-boolean refusesReads() {
+  boolean refusesReads() {
     return damaged || distrusted;
   }
 

@@ -449,16 +449,16 @@ final class ShardWriter {
   }
 
   /** Retires the rows of a shard that has no twin, and marks it as damaged. Its totals stay. */
-void clear(Shard shard) {
-  shard.markDamaged();
-  discard(shard);
-  shard.discarded = false;
-  shard.buckets(Buckets.NONE);
-  shard.index(Index.EMPTY);
-  shard.slots = 0;
-}
+  void clear(Shard shard) {
+    shard.markDamaged();
+    discard(shard);
+    shard.discarded = false;
+    shard.buckets(Buckets.NONE);
+    shard.index(Index.EMPTY);
+    shard.slots = 0;
+  }
 
-/** Retires all that a shard does not share with its twin. Open views go on reading it. */
+  /** Retires all that a shard does not share with its twin. Open views go on reading it. */
   void discard(Shard shard) {
     if (shard.discarded) {
       return;

@@ -48,9 +48,11 @@ public final class SharedCap {
     }
 
     /** What no table has claimed. */
-long unclaimedBytes() { return unclaimedBytes; }
+    long unclaimedBytes() {
+      return unclaimedBytes;
+    }
 
-/** Gives all of it back, for a table that is gone. */
+    /** Gives all of it back, for a table that is gone. */
     public void release() {
       claim(0);
     }

@@ -47,7 +47,7 @@ public final class Stage {
   private long position;
   private boolean overlaid;
   private boolean awaitsDeltas;
-private boolean kept;
+  private boolean kept;
   private Digest formerExcess = Digest.ZERO;
   private @Nullable Filling filling;
   private @Nullable Editing editing;
@@ -298,7 +298,8 @@ private boolean kept;
   }
 
   /** As {@link Table#scrub}, of a staged shard. */
-public boolean scrub(int number) { return (kept && !forked(number)) || table.scrub(shards[number]);
+  public boolean scrub(int number) {
+    return (kept && !forked(number)) || table.scrub(shards[number]);
   }
 
   /** Serves the staged state, which must be {@link #whole}. Open views keep their own. */
@@ -319,34 +320,43 @@ public boolean scrub(int number) { return (kept && !forked(number)) || table.scr
   }
 
   /**
- * As {@link #switchOver()}, for a level stage. The version that was served becomes the table's stage, and goes on following it. That stage ends by itself when the table needs its memory or stages another.
- */
-public Stage switchOverKeepingServed() {
-  requireWhole();
-  require(followsTable(), "the stage is not level with the table");
-  var before = new Stage(table, engine, shards, table.version(), position);
-  for (int i = 0; i < Shards.COUNT; i++) {
-    before.shards[i] = served[i];
-    served[i].kept = true;
-    shards[i].kept = false;
+   * As {@link #switchOver()}, for a level stage. The version that was served becomes the table's
+   * stage, and goes on following it. That stage ends by itself when the table needs its memory or
+   * stages another.
+   */
+  public Stage switchOverKeepingServed() {
+    requireWhole();
+    require(followsTable(), "the stage is not level with the table");
+    var before = new Stage(table, engine, shards, table.version(), position);
+    for (int i = 0; i < Shards.COUNT; i++) {
+      before.shards[i] = served[i];
+      served[i].kept = true;
+      shards[i].kept = false;
+    }
+    before.kept = true;
+    before.phase = Phase.SEALED;
+    close();
+    table.switchTo(shards, version, position, false);
+    table.keep(before);
+    return before;
   }
-  before.kept = true;
-  before.phase = Phase.SEALED;
-  close();
-  table.switchTo(shards, version, position, false);
-  table.keep(before);
-  return before;
-}
 
-/** Gives the staged state another version's number. */
-public void renumber(long other) { version = other; table.publish(); }
+  /** Gives the staged state another version's number. */
+  public void renumber(long other) {
+    version = other;
+    table.publish();
+  }
 
-public boolean ended() { return phase == Phase.ENDED; }
+  public boolean ended() {
+    return phase == Phase.ENDED;
+  }
 
-/** Whether it holds a version that has been served. */
-boolean kept() { return kept; }
+  /** Whether it holds a version that has been served. */
+  boolean kept() {
+    return kept;
+  }
 
-/** Drops the stage. Does nothing once it has ended. */
+  /** Drops the stage. Does nothing once it has ended. */
   public void abandon() {
     if (phase != Phase.ENDED) {
       edits.discard();
@@ -359,9 +369,11 @@ boolean kept() { return kept; }
     phase = Phase.ENDED;
     published.current = null;
     engine.keepsViews = false;
-    engine.allocator.endStaging(); }
+    engine.allocator.endStaging();
+  }
 
-private void end(Shard[] losers) { close();
+  private void end(Shard[] losers) {
+    close();
     for (int i = 0; i < Shards.COUNT; i++) {
       if (forked(i)) {
         engine.upkeep.discardLater(losers[i]);

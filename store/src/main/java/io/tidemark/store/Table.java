@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import java.util.function.IntConsumer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,9 +153,12 @@ public final class Table implements AutoCloseable {
   }
 
   /** Whether the memory cap is still some way off. */
-public boolean hasRoomToSpare() { return settings.leavesRoom(engine.takenBytes() + (engine.freeShared == null ? 0 : engine.sharedBytes)); }
+  public boolean hasRoomToSpare() {
+    return settings.leavesRoom(
+        engine.takenBytes() + (engine.freeShared == null ? 0 : engine.sharedBytes));
+  }
 
-/** Whether a snapshot's table would fit, were this one empty. */
+  /** Whether a snapshot's table would fit, were this one empty. */
   public boolean hasRoomInstead(Manifest snapshot) {
     return settings.holds(Footprint.memoryBytes(snapshot));
   }
@@ -218,20 +221,22 @@ public boolean hasRoomToSpare() { return settings.leavesRoom(engine.takenBytes()
     require(loaded, "the table is not loaded");
     require(through >= position, "the position would go back");
     List<RowChanges> rows = RowChanges.group(changes);
-Stage spare = stage != null && stage.kept() ? stage : null;
-if (spare != null) {
-  try {
-    apply(rows, through, engine::requireRoomToTidy);
-    return;
-  } catch (TableFullException e) {
-    spare.abandon();
-    while (folding()) { work(1000); }
+    Stage spare = stage != null && stage.kept() ? stage : null;
+    if (spare != null) {
+      try {
+        apply(rows, through, engine::requireRoomToTidy);
+        return;
+      } catch (TableFullException e) {
+        spare.abandon();
+        while (folding()) {
+          work(1000);
+        }
+      }
+    }
+    apply(rows, through, engine::requireRoomToApply);
   }
-}
-apply(rows, through, engine::requireRoomToApply);
-}
 
-private void apply(List<RowChanges> rows, long through, IntConsumer room) {
+  private void apply(List<RowChanges> rows, long through, IntConsumer room) {
     engine.prefetch.rows(rows, shards);
     Stage level = stage != null && stage.followsTable() ? stage : null;
     var drafts = new ArrayList<Draft>(rows.size());
@@ -240,7 +245,8 @@ private void apply(List<RowChanges> rows, long through, IntConsumer room) {
     torn = true;
     engine.dictionary.allowFor(engine.allocator.usedBytes());
     try {
-      engine.drafting.allOrNone(room,
+      engine.drafting.allOrNone(
+          room,
           () -> {
             for (RowChanges row : rows) {
               Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
@@ -319,8 +325,10 @@ private void apply(List<RowChanges> rows, long through, IntConsumer room) {
   public Stage stage(long stagedVersion, long stagedPosition) {
     requireWhole();
     require(!closed, "the table is closed");
-    if (stage != null && stage.kept()) { stage.abandon(); }
-require(stage == null, "another version is being staged");
+    if (stage != null && stage.kept()) {
+      stage.abandon();
+    }
+    require(stage == null, "another version is being staged");
     engine.renewal.interrupt();
     engine.stageLeavesRoom = rows() > 0 && stagedVersion != version();
     engine.stageRestores =
@@ -337,17 +345,18 @@ require(stage == null, "another version is being staged");
   }
 
   /**
- * Starts a repair that fits only in the place of these shards' rows, and frees those. The kept digests stay right as long as no change is applied.
- */
-public Stage stageInPlaceOf(BitSet damaged, long stagedPosition) {
-  require(!folding(), "an earlier stage has yet to be folded away");
-  Stage started = stageCheckpoint(version, stagedPosition);
-  damaged.stream().forEach(number -> engine.shards.clear(shards[number]));
-  publish();
-  return started;
-}
+   * Starts a repair that fits only in the place of these shards' rows, and frees those. The kept
+   * digests stay right as long as no change is applied.
+   */
+  public Stage stageInPlaceOf(BitSet damaged, long stagedPosition) {
+    require(!folding(), "an earlier stage has yet to be folded away");
+    Stage started = stageCheckpoint(version, stagedPosition);
+    damaged.stream().forEach(number -> engine.shards.clear(shards[number]));
+    publish();
+    return started;
+  }
 
-/** Captures the served state, to be read at leisure on other threads. */
+  /** Captures the served state, to be read at leisure on other threads. */
   public Scan scan() {
     return scan(published, totals);
   }
@@ -503,9 +512,12 @@ public Stage stageInPlaceOf(BitSet damaged, long stagedPosition) {
     return position <= earlier ? engine.reclaimer.step() : steps.before(earlier);
   }
 
-  void keep(Stage before) { stage = before; publish(); }
+  void keep(Stage before) {
+    stage = before;
+    publish();
+  }
 
-/** Ends the stage, leaving the served state as it is. */
+  /** Ends the stage, leaving the served state as it is. */
   void dropStage() {
     stage = null;
     publish();

@@ -56,9 +56,11 @@ public record TableSettings(
   }
 
   /** Whether a table of this size leaves a tenth of the cap to itself, and to any others. */
-boolean leavesRoom(long bytes) { return holds(bytes) && (share == null || share.unclaimedBytes() >= memoryCapBytes / 10); }
+  boolean leavesRoom(long bytes) {
+    return holds(bytes) && (share == null || share.unclaimedBytes() >= memoryCapBytes / 10);
+  }
 
-public TableSettings withMemoryCapBytes(long bytes) {
+  public TableSettings withMemoryCapBytes(long bytes) {
     return new TableSettings(bytes, viewLifetime, share);
   }
 

@@ -1,20 +1,22 @@
 package io.tidemark.store;
 
-import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import io.tidemark.core.Change;
-import java.util.stream.IntStream;
-import java.util.Map;
-import io.tidemark.core.RowChunk;
-import io.tidemark.core.Shards;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Shards;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
 /** The version before a switch, kept as a stage. */
 class KeptStageTest {
   private static final long CAP_BYTES = 32 << 20;
 
-  private final Table table = new Table(Fixtures.SETTINGS.withMemoryCapBytes(CAP_BYTES), new Fixtures.ManualClock());
+  private final Table table =
+      new Table(Fixtures.SETTINGS.withMemoryCapBytes(CAP_BYTES), new Fixtures.ManualClock());
 
   @AfterEach
   void freeMemory() {
@@ -23,7 +25,8 @@ class KeptStageTest {
 
   private static Model rows(int count, String letter) {
     var model = new Model();
-    IntStream.range(0, count).forEach(i -> model.rows.put("k" + i, Map.of("v", letter.repeat(1000))));
+    IntStream.range(0, count)
+        .forEach(i -> model.rows.put("k" + i, Map.of("v", letter.repeat(1000))));
     return model;
   }
 
@@ -38,33 +41,34 @@ class KeptStageTest {
     Fixtures.load(table, rows(12_000, "a"));
     Model served = rows(12_000, "b");
     Stage kept = switchTo(served);
-    List<Change> more = IntStream.range(0, 10_000).mapToObj(i -> Fixtures.put("new" + i, 1000)).toList();
+    List<Change> more =
+        IntStream.range(0, 10_000).mapToObj(i -> Fixtures.put("new" + i, 1000)).toList();
 
-table.apply(more, more.size());
+    table.apply(more, more.size());
 
-assertThat(kept.ended()).isTrue();
-assertThat(table.digest()).isEqualTo(served.apply(more).digest());
+    assertThat(kept.ended()).isTrue();
+    assertThat(table.digest()).isEqualTo(served.apply(more).digest());
   }
 
   @Test
   void tombstonesDoNotPileUpThoughSomeVersionIsAlwaysKept() {
     Model served = rows(8000, "a");
-Fixtures.load(table, served);
-var memory = new ArrayList<Long>();
-for (int round = 0; round < 12; round++) {
-  Model next = rows(8000, round % 2 == 0 ? "b" : "a");
-  Stage stage = table.stage(table.version() + 1, table.position());
-  stage.overlay(next.deltaFrom(served, 0, Shards.COUNT, () -> false));
-  stage.switchOverKeepingServed();
-  served = next;
-  for (int i = 0; i < 10_000; i++) {
-    Fixtures.apply(table, Fixtures.put(round + "-" + i, 1000));
-    Fixtures.apply(table, Change.delete(round + "-" + i));
-  }
-  Fixtures.settle(table);
-  memory.add(table.engine().allocator.usedBytes());
-}
+    Fixtures.load(table, served);
+    var memory = new ArrayList<Long>();
+    for (int round = 0; round < 12; round++) {
+      Model next = rows(8000, round % 2 == 0 ? "b" : "a");
+      Stage stage = table.stage(table.version() + 1, table.position());
+      stage.overlay(next.deltaFrom(served, 0, Shards.COUNT, () -> false));
+      stage.switchOverKeepingServed();
+      served = next;
+      for (int i = 0; i < 10_000; i++) {
+        Fixtures.apply(table, Fixtures.put(round + "-" + i, 1000));
+        Fixtures.apply(table, Change.delete(round + "-" + i));
+      }
+      Fixtures.settle(table);
+      memory.add(table.engine().allocator.usedBytes());
+    }
 
-assertThat(memory.getLast() - memory.get(3)).isLessThan(300_000);
-}
+    assertThat(memory.getLast() - memory.get(3)).isLessThan(300_000);
+  }
 }

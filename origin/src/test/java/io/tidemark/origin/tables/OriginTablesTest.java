@@ -106,7 +106,7 @@ class OriginTablesTest {
       promote(2);
       assertThat(digest(scan.read(0, Shards.COUNT))).as("across the switch").isEqualTo(expected);
     }
-    assertThat(votedFor).containsExactly(2L);
+    assertThat(votedFor).as("with the one kept for a rollback").containsExactly(1L, 2L);
     assertThat(night()).isEqualTo("tuesday");
   }
 
@@ -164,7 +164,7 @@ class OriginTablesTest {
       promote(night);
       assertThat(night()).isEqualTo("night " + night);
     }
-    assertThat(votedFor).containsExactly(6L);
+    assertThat(votedFor).as("with the one kept for a rollback").containsExactly(3L, 6L);
   }
 
   @Test

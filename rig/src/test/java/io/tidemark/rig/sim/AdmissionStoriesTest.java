@@ -665,7 +665,6 @@ class AdmissionStoriesTest {
   }
 
   @Test
-  
   void aHostThatHasFilledItsCapRepairsRot() {
     fillTheCap();
     host().reader().rot("large7");

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One subscriber's life, with every read checked against the model throughout. */
 class SubscriberStoriesTest {
@@ -303,7 +302,6 @@ class SubscriberStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("it stages the delta, and waits for a digest that only the origins can give")
   void withEveryOriginDownItTakesTheVersionThatItMissed() {
     sim.runFor(ofSeconds(20));
     canary.host.kill();

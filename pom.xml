@@ -30,6 +30,7 @@
     <module>node</module>
     <module>sidecar</module>
     <module>server</module>
+    <module>s3</module>
     <module>transfer</module>
     <module>kafka</module>
     <module>load</module>
@@ -144,6 +145,11 @@
       <dependency>
         <groupId>io.tidemark</groupId>
         <artifactId>tidemark-transfer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidemark</groupId>
+        <artifactId>tidemark-s3</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,5 +1,6 @@
 package io.tidemark.cli.pipeline;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.Action;
@@ -114,19 +115,10 @@ abstract class LinesCommand extends Action {
   }
 
   private int save(InputStream lines, Path file) throws IOException {
-    Path partial = file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID());
-    partial.toFile().deleteOnExit();
-    try {
-      long bytes;
-      try (OutputStream to = Files.newOutputStream(Files.createFile(partial, OwnerOnly.FILE))) {
-        bytes = lines.transferTo(to);
-      }
-      DurableFiles.rename(partial, file);
-      return result(
-          Json.object("file", file.toString(), "bytes", bytes),
-          "Wrote " + Text.printable(file.toString()) + ".");
-    } finally {
-      Files.deleteIfExists(partial);
-    }
+    var bytes = new AtomicLong();
+    DurableFiles.replace(file, out -> bytes.set(lines.transferTo(out)), OwnerOnly.FILE);
+    return result(
+        Json.object("file", file.toString(), "bytes", bytes.get()),
+        "Wrote " + Text.printable(file.toString()) + ".");
   }
 }

@@ -42,7 +42,7 @@ final class ParquetColumn {
   private final ColumnSchema schema;
   private final ParquetValues type;
   private final CompressionCodec codec;
-  private final MemorySegment file;
+  private final ParquetBytes.Pages file;
   private long nextPage;
   private long cellsLeft;
 
@@ -69,7 +69,7 @@ final class ParquetColumn {
 
   /** Stands on the first cell. */
   ParquetColumn(
-      MemorySegment file,
+      ParquetBytes file,
       ColumnChunk chunk,
       ColumnSchema schema,
       ParquetValues type,
@@ -79,7 +79,7 @@ final class ParquetColumn {
     this.type = type;
     this.holdsNames = holdsNames;
     codec = chunk.metaData().codec();
-    this.file = file;
+    this.file = file.pagesOf(chunk);
     cellsLeft = chunk.metaData().numValues();
     // Some writers understate a column's size, so its count of cells says where it ends.
     nextPage = chunk.chunkStartOffset();
@@ -240,9 +240,10 @@ final class ParquetColumn {
 
   private void nextPage() throws IOException {
     ByteBuffer pages =
-        file.asSlice(nextPage, Math.min(file.byteSize() - nextPage, 1 << 30)).asByteBuffer();
+        file.from(nextPage, 0);
     var reader = new ThriftCompactReader(pages, 0);
     PageHeader header = PageHeaderReader.read(reader);
+    pages = file.from(nextPage, reader.getBytesRead() + header.compressedPageSize());
     pages.position(reader.getBytesRead());
     ByteBuffer page = take(pages, header.compressedPageSize());
     nextPage += pages.position();

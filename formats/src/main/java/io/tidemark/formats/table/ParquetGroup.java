@@ -1,5 +1,7 @@
 package io.tidemark.formats.table;
 
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.metadata.RowGroup;
@@ -104,6 +106,9 @@ final class ParquetGroup {
         ended = true;
       }
       return first;
+    } catch (FileSystemException e) {
+      ended = true;
+      throw new UncheckedIOException(e.getMessage(), e);
     } catch (IOException | RuntimeException e) {
       ended = true;
       throw FormatException.at("row " + (nextRow + 1), explain(e));
@@ -122,8 +127,7 @@ final class ParquetGroup {
   }
 
   private void open() throws IOException {
-    try (FileChannel file = FileChannel.open(path)) {
-      MemorySegment whole = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
+    var whole = new ParquetBytes(path);
       for (SchemaNode.PrimitiveNode leaf : layout.leaves()) {
         int index = leaf.columnIndex();
         columns.add(
@@ -134,7 +138,6 @@ final class ParquetGroup {
                 ParquetValues.ofEach(leaf),
                 layout.listsTags() && columns.size() == 1));
       }
-    }
   }
 
   private void addRow(ParquetBatch rows) throws IOException {

@@ -1,5 +1,7 @@
 package io.tidemark.formats.table;
 
+import io.tidemark.consensus.raft.Message.Piece;
+import java.nio.file.FileSystemException;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
@@ -52,9 +54,11 @@ final class ParquetPart implements Part {
     }
   }
 
-  private ParquetFileReader open() {
+  private ParquetFileReader open() throws FileSystemException {
     try {
-      return ParquetFileReader.open(InputFile.of(path));
+      return ParquetFileReader.open(new ParquetBytes(path));
+} catch (FileSystemException e) {
+throw e;
     } catch (IOException | RuntimeException e) {
       throw new FormatException("it is cut off, or not Parquet (" + e.getMessage() + ")", e);
     }

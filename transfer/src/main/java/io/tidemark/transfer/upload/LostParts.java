@@ -83,8 +83,12 @@ public final class LostParts {
 
   /** Hadoop writes a checksum beside each part, which outlasts a part that is lost. */
   private static void checkSums(Path folder, Set<String> runs) {
-    var names =
-        new TreeSet<>(List.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0])));
+    var names = new TreeSet<String>();
+    try (var entries = Files.list(folder)) {
+      entries.forEach(entry -> names.add(entry.getFileName().toString()));
+    } catch (IOException e) {
+      // A part may be given from a folder that cannot be listed.
+    }
     for (String name : names) {
       Matcher sum = CHECKSUM.matcher(name);
       if (sum.matches() && !names.contains(sum.group(1)) && runs.contains(run(sum.group(1)))) {

@@ -98,13 +98,12 @@ public record StampFile(
 
   /** Writes it into a folder, which is made if need be. */
   public void writeInto(Path folder) throws IOException {
-    Path partial = Files.createDirectories(folder).resolve("." + NAME + "." + UUID.randomUUID());
+    DurableFiles.makeFolder(folder);
     var fields = Json.object("format", FORMAT, "log_id", logId, "cut", cut, "position", position);
     fields.put("chain", chain);
     fields.put("point", point);
     fields.values().removeIf(Objects::isNull);
-    Files.write(partial, Json.bytes(fields));
-    DurableFiles.rename(partial, folder.resolve(NAME));
+    DurableFiles.replace(folder.resolve(NAME), out -> Json.write(out, fields));
   }
 
   private static <T> T parse(Path file, Function<JsonParser, T> reader) throws IOException {

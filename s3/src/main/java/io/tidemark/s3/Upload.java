@@ -1,0 +1,114 @@
+package io.tidemark.s3;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.utils.Md5Utils;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.core.sync.RequestBody;
+/**
+ * An object on its way up, in parts that are sent while the next is written. Nothing of it can be
+ * read until {@link #commit}. Closing it does nothing, as a writer that fails closes it too. For one thread.
+ */
+public final class Upload extends OutputStream {
+  private static final int PART_BYTES = 8 << 20;
+  private static final int PARTS_AT_ONCE = 4;
+
+  private final Bucket bucket;
+  private final String key;
+  private final @Nullable String ifNoneMatch;
+  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private final List<Future<CompletedPart>> parts = new ArrayList<>();
+  private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
+  private @Nullable String id;
+
+  Upload(Bucket bucket, String key, boolean replace) {
+    this.bucket = bucket;
+    this.key = key;
+    ifNoneMatch = replace ? null : "*";
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    buffer.write(bytes, offset, length);
+    // An object has at most 10,000 parts, which this stretches to 1.6 TB.
+    if (buffer.size() >= PART_BYTES * (1 + parts.size() / 250)) {
+      sendPart();
+    }
+  }
+
+  private void sendPart() throws IOException {
+    if (id == null) {
+      id = bucket.call(key, s3 -> s3.createMultipartUpload(ask -> ask.bucket(bucket.name).key(key))).uploadId();
+    }
+    if (parts.size() >= PARTS_AT_ONCE) {
+      var _ = await(parts.get(parts.size() - PARTS_AT_ONCE));
+    }
+    String upload = id;
+    int number = parts.size() + 1;
+    byte[] part = buffer.toByteArray();
+    buffer.reset();
+    parts.add(senders.submit(() -> {
+      var sent = bucket.call(key, s3 -> s3.uploadPart(
+          ask -> ask.bucket(bucket.name).key(key).uploadId(upload).partNumber(number).contentMD5(Md5Utils.md5AsBase64(part)), RequestBody.fromBytes(part)));
+      return CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build();
+    }));
+  }
+
+  private static CompletedPart await(Future<CompletedPart> part) throws IOException {
+    try {
+      return part.get();
+    } catch (ExecutionException e) {
+      throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the upload was interrupted", e);
+    }
+  }
+
+  /** Makes the whole object appear. */
+  public void commit() throws IOException {
+    if (parts.isEmpty()) {
+      byte[] all = buffer.toByteArray();
+      var _ = bucket.call(key, s3 -> s3.putObject(
+          ask -> ask.bucket(bucket.name).key(key).ifNoneMatch(ifNoneMatch).contentMD5(Md5Utils.md5AsBase64(all)), RequestBody.fromBytes(all)));
+    } else {
+      if (buffer.size() > 0) {
+        sendPart();
+      }
+      var sent = new ArrayList<CompletedPart>();
+      for (var part : parts) {
+        sent.add(await(part));
+      }
+      var _ = bucket.call(key, s3 -> s3.completeMultipartUpload(
+          ask -> ask.bucket(bucket.name).key(key).uploadId(id).ifNoneMatch(ifNoneMatch).multipartUpload(all -> all.parts(sent))));
+      id = null;
+    }
+    bucket.forget(key);
+  }
+
+  /** Discards the parts, unless they were committed. */
+  public void end() {
+    senders.close();
+    try {
+      if (id != null) {
+        var _ = bucket.call(key, s3 -> s3.abortMultipartUpload(ask -> ask.bucket(bucket.name).key(key).uploadId(id)));
+      }
+    } catch (IOException e) {
+      // The failure that led here says more. Nobody can read the parts that are left.
+    }
+  }
+}

@@ -1,6 +1,5 @@
 package io.tidemark.formats.table;
 
-import io.tidemark.consensus.raft.Message.Piece;
 import java.nio.file.FileSystemException;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.RowGroup;

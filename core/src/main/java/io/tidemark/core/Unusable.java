@@ -20,6 +20,9 @@ public record Unusable(
   public static final String EXPIRED = "expired";
   public static final String NOT_KEPT = "not_kept";
 
+  /** A binary record, in which no key can be looked for. */
+  public static final String UNDECODABLE = "undecodable";
+
   /** The message of {@link #EXPIRED} offsets that lie scattered among saved ones. */
   public static final String COMPACTED =
       "compaction dropped records in this range before they were saved";

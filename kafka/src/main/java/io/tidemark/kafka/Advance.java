@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.kafka.records.Parsed;
 import io.tidemark.core.Change;
 import io.tidemark.formats.ChangeJson;
 import java.util.ArrayList;

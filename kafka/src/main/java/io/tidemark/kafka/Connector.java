@@ -67,6 +67,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private final Locator locator;
   private final Isolation isolation;
   private final GroupOffsets groupOffsets;
+  private final Usability usability;
   private final Map<TopicPartition, Partition> active = new HashMap<>();
   private final Map<TopicPartition, CompletableFuture<Located>> locating = new HashMap<>();
 
@@ -97,6 +98,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
     this.feed = feed;
     this.locator = locator;
     this.isolation = isolation;
+    this.usability = new Usability(feed);
     this.groupOffsets = new GroupOffsets(consumer);
   }
 
@@ -266,6 +268,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
     if (!records.nextOffsets().isEmpty()) {
       feed.topic().confirm();
     }
+    usability.check(records);
     var writes = new HashMap<TopicPartition, CompletableFuture<Boolean>>();
     Map.copyOf(active)
         .forEach((id, partition) -> {

@@ -48,6 +48,7 @@ public record Overlap(TopicFeed feed, Properties properties) {
       consumer.seekToBeginning(partitions);
       var ends = consumer.endOffsets(partitions, PATIENCE);
       var unsearched = new LinkedHashSet<ByteBuffer>();
+      var usability = new Usability(feed);
       long unsearchedBytes = 0;
       long leastLeft = Long.MAX_VALUE;
       long movedNanos = System.nanoTime();
@@ -65,7 +66,10 @@ public record Overlap(TopicFeed feed, Properties properties) {
           throw new TimeoutException("a first start must read every partition, and one is silent");
         }
         var keys = new ArrayList<byte[]>();
-        consumer.poll(POLL).forEach(record -> keys.addAll(keysOf(record)));
+        var poll = consumer.poll(POLL);
+// Records that cannot be read say nothing of what the table holds.
+usability.check(poll);
+poll.forEach(record -> keys.addAll(keysOf(record)));
         if (anyInTable(keys)) {
           return Optional.of("its records change a row of the table");
         }
@@ -88,7 +92,7 @@ public record Overlap(TopicFeed feed, Properties properties) {
 
   private List<byte[]> keysOf(ConsumerRecord<byte[], byte[]> record) {
     try {
-      return Parsed.of(record.key(), record.value(), feed.tombstones()).changes().stream()
+      return feed.reader().read(record.key(), record.value()).changes().stream()
           .map(Change::key)
           .toList();
     } catch (IllegalArgumentException e) {

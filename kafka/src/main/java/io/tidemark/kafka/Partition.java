@@ -253,10 +253,10 @@ final class Partition {
 
   private void take(ConsumerRecord<byte[], byte[]> record, Advance advance) {
     try {
-      advance.add(record, Parsed.of(record.key(), record.value(), feed.tombstones()));
+      advance.add(record, feed.reader().read(record.key(), record.value()));
     } catch (IllegalArgumentException e) {
       String error = record.value() == null ? UnusableRecord.TOMBSTONE : "bad_change";
-      setAside(UnusableRecord.of(record, error, String.valueOf(e.getMessage())), advance);
+      setAside(UnusableRecord.of(record, feed.reader(), error, String.valueOf(e.getMessage())), advance);
     }
   }
 
@@ -326,7 +326,7 @@ final class Partition {
           JsonNode fault = faults.get(i);
           setAside(
               UnusableRecord.of(
-                  records.get(i), fault.path("error").asString(), fault.path("message").asString()),
+                  records.get(i), feed.reader(), fault.path("error").asString(), fault.path("message").asString()),
               advance);
         }
       }

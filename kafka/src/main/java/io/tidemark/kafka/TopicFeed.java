@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.WriteSender;
 import io.tidemark.transfer.Failure;
@@ -19,8 +20,9 @@ public record TopicFeed(
     Topic topic,
     Origins origins,
     WriteSender writeSender,
-    Tombstones tombstones,
+    RecordReader reader,
     boolean skipExpired,
+    boolean skipUnusable,
     Tally tally) {
   String source(TopicPartition id) {
     return name + "-" + id.partition();

@@ -2,6 +2,7 @@ package io.tidemark.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.core.Unusable;
 import io.tidemark.formats.BytesJson;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -31,9 +32,15 @@ public record UnusableRecord(
     return new String(text.getBytes(UTF_8), UTF_8);
   }
 
-  static UnusableRecord of(ConsumerRecord<byte[], byte[]> record, String error, String message) {
-    return new UnusableRecord(
-        record.offset(), record.offset(), error, sendable(message), record.key(), record.value());
+  static UnusableRecord of(ConsumerRecord<byte[], byte[]> record, RecordReader reader, String error, String message) {
+    long at = record.offset();
+    byte[] key = record.key();
+    byte[] value = record.value();
+    try {
+      return new UnusableRecord(at, at, error, sendable(message), key == null ? null : reader.copyOfKey(key), value == null ? null : reader.copy(value));
+    } catch (IllegalArgumentException e) {
+      return new UnusableRecord(at, at, value == null ? error : Unusable.UNDECODABLE, sendable(message), key, value);
+    }
   }
 
   static UnusableRecord expired(long first, long last) {

@@ -33,7 +33,7 @@ public final class HashedMentions {
 
   /** Errs towards yes, once too much has been hashed. */
   public boolean mayName(Unusable record) {
-    return Mentions.anyText(record, this::hasKey);
+    return Mentions.isOpaque(record) || Mentions.anyText(record, this::hasKey);
   }
 
   private boolean hasKey(String text) {

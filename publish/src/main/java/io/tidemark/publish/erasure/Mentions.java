@@ -49,7 +49,12 @@ final class Mentions {
   }
 
   boolean names(Unusable record) {
-    return anyText(record, this::hasWord);
+    return (isOpaque(record) && !words.isEmpty()) || anyText(record, this::hasWord);
+  }
+
+  /** Whether it could hold any key unseen. */
+  static boolean isOpaque(Unusable record) {
+    return record.hasCopy() && record.error().equals(Unusable.UNDECODABLE);
   }
 
   static boolean anyText(Unusable record, Predicate<String> test) {

@@ -1,4 +1,4 @@
-package io.tidemark.kafka;
+package io.tidemark.kafka.records;
 
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Change;
@@ -19,25 +19,8 @@ import tools.jackson.core.JsonToken;
  */
 public record Parsed(List<Change> changes, List<String> passedOver) {
   /** Throws {@link IllegalArgumentException} unless the record could be one write. */
-  public static Parsed of(byte @Nullable [] key, byte @Nullable [] value, Tombstones tombstones) {
-    if (value == null) {
-      return new Parsed(tombstone(key, tombstones.meaning()), List.of());
-    }
-    Limits.check("a record", value.length, Limits.WRITE_BYTES);
-    return JsonStreams.whole(value, 0, value.length, Parsed::read);
-  }
-
-  private static List<Change> tombstone(
-      byte @Nullable [] key, Tombstones.@Nullable Meaning meaning) {
-    if (meaning == null) {
-      throw new FormatException(
-          "the record has no value: say what that means with --tombstones delete|ignore");
-    } else if (meaning == Tombstones.Meaning.IGNORE) {
-      return List.of();
-    } else if (key == null) {
-      throw new FormatException("the record has no value, and no key to delete");
-    }
-    return List.of(Change.delete(key));
+  static Parsed of(byte[] json) {
+    return JsonStreams.whole(json, 0, json.length, Parsed::read);
   }
 
   private static Parsed read(JsonParser in) {

@@ -1,0 +1,4 @@
+# A flood of junk now needs a flag
+
+`KafkaNightsTest.aFloodOfJunkIsBoundedAndHoldsUpNoGoodRecord` sends 30,000 unusable records and then a good one. By default a connector now stops before such records,
+which `KafkaFormatsTest` shows. The test gives `--skip-unusable`, which is what a connector did before. Its records, limits and assertions are the same.

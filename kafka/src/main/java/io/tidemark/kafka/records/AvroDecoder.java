@@ -1,0 +1,121 @@
+package io.tidemark.kafka.records;
+
+import io.tidemark.core.Limits;
+import io.tidemark.formats.BytesJson;
+import io.tidemark.formats.FormatException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import tools.jackson.core.JsonGenerator;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+/**
+ * Avro's binary form. It walks the schema itself, as the library's readers allocate whatever length
+ * a damaged record claims, and its JSON wraps each value of a union.
+ */
+final class AvroDecoder implements ValueDecoder {
+  private final Schema root;
+
+  /** Each schema may use the names of those before it, and the last is the records'. */
+  AvroDecoder(List<String> schemas) {
+    var parser = new Schema.Parser().setValidateDefaults(false);
+    root = schemas.stream().map(parser::parse).toList().getLast();
+  }
+
+  @Override
+  public byte[] toJson(byte[] bytes) {
+    BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, null);
+    try {
+      return BoundedJson.of(out -> {
+        new Walk(in, out, bytes.length).value(root);
+        if (!in.isEnd()) {
+          throw new IOException("bytes are left over");
+        }
+      });
+    } catch (AvroRuntimeException | UnsupportedOperationException e) {
+      throw new FormatException("the record does not fit its schema: " + e.getMessage(), e);
+    }
+  }
+
+  private record Walk(BinaryDecoder in, JsonGenerator out, int size) {
+    void value(Schema schema) throws IOException {
+      switch (schema.getType()) {
+        case NULL -> out.writeNull();
+        case BOOLEAN -> out.writeBoolean(in.readBoolean());
+        case INT -> out.writeNumber(in.readInt());
+        case LONG -> out.writeNumber(in.readLong());
+        case FLOAT -> out.writeNumber(in.readFloat());
+        case DOUBLE -> out.writeNumber(in.readDouble());
+        case STRING -> out.writeString(text());
+        case BYTES -> binary(schema, bytes(in.readLong()));
+        case FIXED -> binary(schema, bytes(schema.getFixedSize()));
+        case ENUM -> out.writeString(oneOf(schema.getEnumSymbols()));
+        case UNION -> value(oneOf(schema.getTypes()));
+        case RECORD -> {
+          out.writeStartObject();
+          for (Schema.Field field : schema.getFields()) {
+            out.writeName(field.name());
+            value(field.schema());
+          }
+          out.writeEndObject();
+        }
+        case ARRAY -> {
+          out.writeStartArray();
+          for (long left = in.readArrayStart(); left > 0; left = left > 1 ? left - 1 : in.arrayNext()) {
+            value(schema.getElementType());
+          }
+          out.writeEndArray();
+        }
+        case MAP -> {
+          out.writeStartObject();
+          for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
+            out.writeName(text());
+            value(schema.getValueType());
+          }
+          out.writeEndObject();
+        }
+      }
+    }
+
+    private void binary(Schema schema, byte[] bytes) {
+      if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
+        Limits.check("a decimal", bytes.length, 1024);
+        out.writeNumber(new BigDecimal(new BigInteger(bytes), decimal.getScale()).toPlainString());
+      } else if (schema.getLogicalType() instanceof LogicalTypes.Uuid) {
+        var halves = ByteBuffer.wrap(bytes);
+        out.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
+      } else {
+        BytesJson.write(out, bytes);
+      }
+    }
+
+    private <T> T oneOf(List<T> choices) throws IOException {
+      int index = in.readInt();
+      if (index < 0 || index >= choices.size()) {
+        throw new IOException("an enum or union has no choice " + index);
+      }
+      return choices.get(index);
+    }
+
+    private String text() throws IOException {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes(in.readLong()))).toString();
+    }
+
+    private byte[] bytes(long length) throws IOException {
+      if (length < 0 || length > size) {
+        throw new EOFException();
+      }
+      var bytes = new byte[(int) length];
+      in.readFixed(bytes);
+      return bytes;
+    }
+  }
+}

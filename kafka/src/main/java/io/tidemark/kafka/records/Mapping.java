@@ -1,0 +1,118 @@
+package io.tidemark.kafka.records;
+
+import io.tidemark.formats.FormatException;
+import io.tidemark.formats.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import io.tidemark.transfer.Failure;
+/** Rules that make changes of a record's fields. A rule is a change with fields named in its text. */
+public final class Mapping {
+  private record Condition(Fields.Name field, List<JsonNode> values) {
+    boolean holds(Fields fields) {
+      JsonNode found = fields.require(field);
+      String text = Fields.text(found);
+      return values.stream().anyMatch(value -> text == null ? found.equals(value) : text.equals(Fields.text(value)));
+    }
+
+    boolean isOfItem() {
+      return field.steps().getFirst().equals("@item");
+    }
+  }
+
+  private record Rule(List<Condition> when, Fields.@Nullable Name each, Template change) {
+    /** Returns whether the record met the rule's conditions. */
+    boolean apply(Fields fields, Consumer<JsonNode> changes) {
+      if (!when.stream().allMatch(condition -> condition.isOfItem() || condition.holds(fields))) {
+        return false;
+      }
+      for (JsonNode item : items(fields)) {
+        Fields one = fields.withItem(item);
+        if (when.stream().allMatch(condition -> !condition.isOfItem() || condition.holds(one))) {
+          changes.accept(change.fill(one));
+        }
+      }
+      return true;
+    }
+
+    private Iterable<JsonNode> items(Fields fields) {
+      if (each == null) {
+        return List.of(Fields.NODES.missingNode());
+      }
+      JsonNode list = fields.require(each);
+      if (!list.isArray() && !list.isNull()) {
+        throw new FormatException(each.text() + " is not a list");
+      }
+      return list;
+    }
+  }
+
+  private final List<Rule> rules;
+  private final List<JsonNode> keys;
+
+  Mapping(byte[] json) {
+    JsonNode tree = Fields.parse(json);
+    List<JsonNode> all = tree.isArray() ? tree.valueStream().toList() : List.of(tree);
+    if (all.isEmpty() || !all.stream().allMatch(rule -> rule.has("op") && rule.has("key"))) {
+      throw new FormatException("a mapping is a rule or a list of rules, each with an op and a key");
+    }
+    rules = all.stream().map(rule -> rule((ObjectNode) rule)).toList();
+    keys = all.stream().map(rule -> rule.path("key")).distinct().toList();
+  }
+
+  public static Mapping read(Path file) throws IOException {
+    try {
+      return new Mapping(Decoders.read(file));
+    } catch (IllegalArgumentException e) {
+      throw new Failure(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Rule rule(ObjectNode json) {
+    JsonNode when = Objects.requireNonNullElseGet(json.remove("when"), Fields.NODES::objectNode);
+    JsonNode each = json.remove("each");
+    if (!when.isObject() || (each != null && !each.isString())) {
+      throw new FormatException("\"when\" gives fields and their values, and \"each\" names a field");
+    }
+    var conditions = new ArrayList<Condition>();
+    when.forEachEntry((field, value) ->
+        conditions.add(new Condition(Fields.Name.of(field), value.isArray() ? value.valueStream().toList() : List.of(value))));
+    return new Rule(conditions, each == null ? null : Fields.Name.of(each.asString()), Template.of(json, _ -> {}));
+  }
+
+  /** The changes as a list in JSON, or null if no rule is for this record. */
+  byte @Nullable [] apply(Fields fields) {
+    var matched = new AtomicBoolean();
+    byte[] changes =
+        BoundedJson.of(out -> {
+          out.writeStartArray();
+          for (Rule rule : rules) {
+            if (rule.apply(fields, change -> Json.mapper().writeValue(out, change))) {
+              matched.set(true);
+            }
+          }
+          out.writeEndArray();
+        });
+    return matched.get() ? changes : null;
+  }
+
+  /** The key of the row that a record with no value stands for. */
+  Template tombstoneKey() {
+    var roots = new HashSet<String>();
+    Template key = Template.of(keys.getFirst(), name -> roots.add(name.steps().getFirst()));
+    if (keys.size() > 1 || !roots.equals(Set.of("@key"))) {
+      throw new Failure(
+          "--tombstones delete needs every rule of the mapping to have the same key, made from ${@key}: a record with no value has no other field");
+    }
+    return key;
+  }
+}

@@ -1,0 +1,127 @@
+package io.tidemark.kafka.records;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Limits;
+import io.tidemark.formats.BytesJson;
+import io.tidemark.formats.FormatException;
+import io.tidemark.formats.Json;
+import io.tidemark.formats.JsonStreams;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import tools.jackson.databind.JsonNode;
+/** Reads one record at a time as changes. Safe on any thread. */
+public final class RecordReader {
+  /** What {@code tidemark sources} counts such records as. */
+  static final String NO_RULE = "(no rule matched)";
+
+  private static final byte[] DECODED = "{\"tidemark_decoded\":".getBytes(UTF_8);
+
+  /** What a record with no value means. */
+  public enum Tombstones {
+    DELETE,
+    IGNORE
+  }
+
+  public enum KeyFormat {
+    RAW,
+    JSON,
+    REGISTRY
+  }
+
+  private final @Nullable ValueDecoder decoder;
+  private final @Nullable KeyFormat keyFormat;
+  private final @Nullable Mapping mapping;
+  private final @Nullable Tombstones tombstones;
+  private final Template deletedKey;
+
+  /** With nulls, values are changes in JSON, and a record with none is unusable. */
+  public RecordReader(
+      @Nullable ValueDecoder decoder, @Nullable KeyFormat keyFormat, @Nullable Mapping mapping, @Nullable Tombstones tombstones) {
+    this.decoder = decoder;
+    this.keyFormat = keyFormat;
+    this.mapping = mapping;
+    this.tombstones = tombstones;
+    deletedKey = mapping != null && tombstones == Tombstones.DELETE ? mapping.tombstoneKey() : fields -> fields.key().get();
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the record could be one write. */
+  public Parsed read(byte @Nullable [] key, byte @Nullable [] value) {
+    return value == null ? new Parsed(tombstone(key), List.of()) : readJson(key, toJson(value));
+  }
+
+  /** The same for a value that has been decoded. */
+  public Parsed readJson(byte @Nullable [] key, byte[] json) {
+    Limits.check("a record", json.length, Limits.WRITE_BYTES);
+    if (mapping == null) {
+      return Parsed.of(json);
+    }
+    byte[] changes = mapping.apply(fields(key, Fields.parse(json)));
+    if (changes == null) {
+      return new Parsed(List.of(), List.of(NO_RULE));
+    }
+    Parsed parsed = Parsed.of(changes);
+    if (!parsed.passedOver().isEmpty()) {
+      throw new FormatException("the mapping has a field that no change has: " + parsed.passedOver().getFirst());
+    }
+    return parsed;
+  }
+
+  /** The same for a record that was set aside, with or without {@link #copy}. */
+  public Parsed readCopy(byte @Nullable [] key, byte @Nullable [] copy) {
+    byte[] json = copy == null ? null : decodedIn(copy);
+    return json == null ? read(key, copy) : readJson(key, json);
+  }
+
+  private static byte @Nullable [] decodedIn(byte[] copy) {
+    return Arrays.mismatch(copy, DECODED) == DECODED.length ? Arrays.copyOfRange(copy, DECODED.length, copy.length - 1) : null;
+  }
+
+  public byte[] copyOfKey(byte[] key) {
+    return keyFormat == KeyFormat.REGISTRY ? copy(key) : key;
+  }
+
+  /** A value to set aside. It is decoded, so that people can read it and erasure finds its keys. */
+  public byte[] copy(byte[] value) {
+    return decoder == null ? value : new Encoder(value.length).raw(DECODED).raw(toJson(value)).raw(new byte[] {'}'}).toBytes();
+  }
+
+  public byte[] toJson(byte[] value) {
+    Limits.check("a record", value.length, Limits.WRITE_BYTES);
+    return decoder == null ? value : decoder.toJson(value);
+  }
+
+  private List<Change> tombstone(byte @Nullable [] key) {
+    if (tombstones == null) {
+      throw new FormatException("the record has no value: say what that means with --tombstones delete|ignore");
+    } else if (tombstones == Tombstones.IGNORE) {
+      return List.of();
+    } else if (key == null) {
+      throw new FormatException("the record has no value, and no key to delete");
+    }
+    byte[] json = Json.bytes(deletedKey.fill(fields(key, Fields.NODES.missingNode())));
+    byte[] row = JsonStreams.whole(json, 0, json.length, in -> BytesJson.read(in, "a key"));
+    return List.of(Change.delete(row));
+  }
+
+  private Fields fields(byte @Nullable [] key, JsonNode value) {
+    return new Fields(value, () -> key == null ? Fields.NODES.nullNode() : Fields.parse(keyAsJson(key)), Fields.NODES.missingNode());
+  }
+
+  private byte[] keyAsJson(byte[] key) {
+    byte[] json = decodedIn(key);
+ if (json != null) {
+ return json;
+ } else if (keyFormat == null && decoder instanceof SchemaRegistry && SchemaRegistry.isFramed(key)) {
+      throw new FormatException("the key may begin with a schema's id: give --key-format registry|raw");
+    }
+    return switch (Objects.requireNonNullElse(keyFormat, KeyFormat.RAW)) {
+      case RAW -> BoundedJson.of(out -> BytesJson.write(out, key));
+      case JSON -> key;
+      case REGISTRY -> toJson(key);
+    };
+  }
+}

@@ -1,0 +1,170 @@
+package io.tidemark.kafka.records;
+
+import io.tidemark.formats.FormatException;
+import io.tidemark.formats.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.DisconnectException;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import java.net.http.HttpClient;
+import org.apache.avro.AvroRuntimeException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import io.tidemark.transfer.Failure;
+/**
+ * Decodes records that begin with a zero byte and the id of their schema, which it asks of a
+ * registry that has Confluent's API. While that cannot answer, it throws what Kafka calls retriable.
+ */
+public final class SchemaRegistry implements ValueDecoder {
+  private static final int HEADER_BYTES = 5;
+  private static final int NO_SUCH_SCHEMA = 40403;
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Map<Integer, ValueDecoder> decoders = new ConcurrentHashMap<>();
+  private final List<String> urls;
+  private final @Nullable String authorization;
+  private volatile @Nullable Miss lastMiss;
+
+  private record Miss(int id, long atNanos) {}
+
+  /** The login is taken from the properties that Confluent's clients use. */
+  public SchemaRegistry(String urls, Properties properties) {
+    this.urls = Stream.of(urls.split(",", -1)).map(url -> url.strip().replaceFirst("/+$", "")).toList();
+    if (!this.urls.stream().allMatch(url -> url.matches("https?://[-.:\\[\\]\\p{Alnum}]+(/[-./\\w]*)?"))) {
+      throw new Failure("a schema registry's URL is http://HOST:PORT or https://HOST:PORT. Put a login in --config, as basic.auth.user.info");
+    }
+    String user = properties.getProperty("basic.auth.user.info");
+    String token = properties.getProperty("bearer.auth.token");
+    authorization =
+        user != null
+            ? "Basic " + Base64.getEncoder().encodeToString(user.getBytes(UTF_8))
+            : token == null ? null : "Bearer " + token.strip();
+  }
+
+  static boolean isFramed(byte[] bytes) {
+    return bytes.length >= HEADER_BYTES && bytes[0] == 0;
+  }
+
+  @Override
+  public byte[] toJson(byte[] bytes) {
+    if (!isFramed(bytes)) {
+      throw new FormatException("the record does not begin with the id of a schema");
+    }
+    int id = ByteBuffer.wrap(bytes).getInt(1);
+    ValueDecoder decoder = decoders.get(id);
+    if (decoder == null) {
+      decoder = fetch(id);
+      decoders.put(id, decoder);
+    }
+    return decoder.toJson(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
+  }
+
+  private ValueDecoder fetch(int id) {
+    Miss miss = lastMiss;
+    if (id >= 0 && (miss == null || miss.id != id || System.nanoTime() - miss.atNanos > TimeUnit.SECONDS.toNanos(1))) {
+      JsonNode schema = get("/schemas/ids/" + id);
+      if (schema.has("schema")) {
+        return compile(id, schema);
+      }
+      lastMiss = new Miss(id, System.nanoTime());
+    }
+    throw new FormatException("the schema registry has no schema " + id);
+  }
+
+  private ValueDecoder compile(int id, JsonNode schema) {
+    String type = schema.path("schemaType").asString("AVRO");
+    var texts = new LinkedHashMap<String, String>();
+    try {
+      switch (type) {
+        case "JSON" -> {
+          return json -> json;
+        }
+        case "AVRO" -> {
+          collect("", schema, "", texts);
+          return new AvroDecoder(List.copyOf(texts.values()));
+        }
+        case "PROTOBUF" -> {
+          String query = "?format=serialized";
+          collect("", get("/schemas/ids/" + id + query), query, texts);
+          var files = new ArrayList<FileDescriptorProto>();
+          for (var text : texts.entrySet()) {
+            byte[] compiled = Base64.getDecoder().decode(text.getValue());
+            files.add(FileDescriptorProto.parseFrom(compiled).toBuilder().setName(text.getKey()).build());
+          }
+          return new ProtobufFiles(files)::indexedToJson;
+        }
+        default -> throw new FormatException("its type is unknown");
+      }
+    } catch (IOException | IllegalArgumentException | AvroRuntimeException e) {
+      throw new Failure("the registry's %s schema %d cannot be used: %s".formatted(type, id, e.getMessage()), e);
+    }
+  }
+
+  /** Adds a schema's text after those of the schemas that it refers to. */
+  private void collect(String name, JsonNode schema, String query, Map<String, String> texts) {
+    for (JsonNode reference : schema.path("references")) {
+      String other = reference.path("name").asString();
+      if (!texts.containsKey(other)) {
+        String subject = URLEncoder.encode(reference.path("subject").asString(), UTF_8).replace("+", "%20");
+        String path = "/subjects/%s/versions/%d".formatted(subject, reference.path("version").asInt());
+        collect(other, get(path + query), query, texts);
+      }
+    }
+    texts.put(name, schema.path("schema").asString());
+  }
+
+  private JsonNode get(String path) {
+    var problems = new ArrayList<String>();
+    for (String url : urls) {
+      var request = HttpRequest.newBuilder(URI.create(url + path));
+      if (authorization != null) {
+        request.header("Authorization", authorization);
+      }
+      var call = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+      try {
+        var response = call.copy().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+        int status = response.statusCode();
+        if (status < 500 && status != 408 && status != 429) {
+          return answer(url + path, status, response.body());
+        }
+        problems.add(url + ": HTTP " + status);
+      } catch (CompletionException e) {
+        call.cancel(true);
+        problems.add(url + ": " + e.getCause());
+      }
+    }
+    throw new DisconnectException("no schema registry answers: " + String.join("; ", problems));
+  }
+
+  private static JsonNode answer(String url, int status, String body) {
+    String problem = "%s answers HTTP %d with no schema: check the schema registry's URL and login".formatted(url, status);
+    try {
+      JsonNode answer = Json.mapper().readTree(body);
+      if (answer.has("schema") || answer.path("error_code").asInt(0) == NO_SUCH_SCHEMA) {
+        return answer;
+      }
+    } catch (JacksonException e) {
+      throw new Failure(problem, e);
+    }
+    throw new Failure(problem);
+  }
+}

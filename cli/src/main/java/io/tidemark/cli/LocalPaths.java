@@ -14,7 +14,7 @@ final class LocalPaths {
   static Path parse(String text) {
     if (URL.matcher(text).lookingAt()) {
       throw new IllegalArgumentException(
-          "'%s' is a URL, and only a local file or folder will do: copy it with your store's own tool"
+          "'%s' is a URL, which this argument does not take: copy it with your store's own tool"
               .formatted(text));
     }
     return Path.of(text);

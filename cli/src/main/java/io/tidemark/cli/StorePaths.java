@@ -8,6 +8,7 @@ import picocli.CommandLine.ITypeConverter;
 public final class StorePaths implements ITypeConverter<Path> {
   @Override
   public Path convert(String argument) throws Exception {
-    return Quantities.converter(text -> S3Path.parse(text).orElseGet(() -> LocalPaths.parse(text))).convert(argument);
+    return Quantities.converter(text -> S3Path.parse(text).orElseGet(() -> LocalPaths.parse(text)))
+        .convert(argument);
   }
 }

@@ -1,5 +1,12 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.TextFormat;
+import com.sun.net.httpserver.HttpServer;
 import io.tidemark.client.Writer;
 import io.tidemark.core.Change;
 import io.tidemark.formats.Json;
@@ -14,18 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import tools.jackson.databind.JsonNode;
-import static org.awaitility.Awaitility.await;
-import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
-import com.google.protobuf.TextFormat;
-import com.sun.net.httpserver.HttpServer;
-import org.apache.kafka.common.serialization.Deserializer;
-/** Topics that were not written for Tidemark. The records' bytes are all ASCII, so text holds them. */
+
+/**
+ * Topics that were not written for Tidemark. The records' bytes are all ASCII, so text holds them.
+ */
 class KafkaFormatsTest extends WithKafka {
   private static final String AVRO =
       """
@@ -47,23 +51,28 @@ class KafkaFormatsTest extends WithKafka {
         Map.of(
             "/schemas/ids/1", Map.of("schema", AVRO),
             "/schemas/ids/2", Map.of("schemaType", "PROTOBUF", "schema", "syntax = ..."),
-            "/schemas/ids/2?format=serialized", Map.of("schema", compiled(seen), "references", references),
+            "/schemas/ids/2?format=serialized",
+                Map.of("schema", compiled(seen), "references", references),
             "/subjects/ads%2Fid/versions/3?format=serialized", Map.of("schema", compiled(id)),
             "/schemas/ids/3", Map.of("schemaType", "JSON", "schema", "{}"));
     registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    registry.createContext("/", call -> {
-      Object answer = answers.get(call.getRequestURI().toString());
-      int status = answer == null ? 404 : 200;
-      if (!"Basic YTpi".equals(call.getRequestHeaders().getFirst("Authorization"))) {
-        status = 401;
-      } else if (outages.getAndDecrement() > 0) {
-        status = 503;
-      }
-      try (call) {
-        call.sendResponseHeaders(status, 0);
-        Json.write(call.getResponseBody(), status == 200 ? answer : Map.of("error_code", status * 100 + 3));
-      }
-    });
+    registry.createContext(
+        "/",
+        call -> {
+          Object answer = answers.get(call.getRequestURI().toString());
+          int status = answer == null ? 404 : 200;
+          if (!"Basic YTpi".equals(call.getRequestHeaders().getFirst("Authorization"))) {
+            status = 401;
+          } else if (outages.getAndDecrement() > 0) {
+            status = 503;
+          }
+          try (call) {
+            call.sendResponseHeaders(status, 0);
+            Json.write(
+                call.getResponseBody(),
+                status == 200 ? answer : Map.of("error_code", status * 100 + 3));
+          }
+        });
     registry.start();
   }
 
@@ -81,32 +90,49 @@ class KafkaFormatsTest extends WithKafka {
   }
 
   private static String mapping(String topic) throws IOException {
-    return file(topic + ".json",
+    return file(
+        topic + ".json",
         """
         {"op": "increment", "key": "%s-${user}", "name": "n", "by": "${times}"}
-        """.formatted(topic));
+        """
+            .formatted(topic));
   }
 
   private static String[] withRegistry(String... more) throws IOException {
     String url = "http://127.0.0.1:" + registry.getAddress().getPort();
     String login = file("login", "basic.auth.user.info=a:b\n");
-    return Stream.concat(Stream.of(more), Stream.of("--schema-registry", url, "--config", login)).toArray(String[]::new);
+    return Stream.concat(Stream.of(more), Stream.of("--schema-registry", url, "--config", login))
+        .toArray(String[]::new);
   }
 
   private static void awaitCount(String key, long count) {
-    await().atMost(LIMIT).untilAsserted(() ->
-        assertThat(origin.run("get", key, "--json").out()).contains("\"n\":\"" + count + "\""));
+    await()
+        .atMost(LIMIT)
+        .untilAsserted(() ->
+            assertThat(origin.run("get", key, "--json").out()).contains("\"n\":\"" + count + "\""));
   }
 
   @Test
   void eachFormatIsSavedOnceThroughAnOutageOfTheRegistry() throws Exception {
-    send("mixed", "\0\0\0\0\1\16\2", "\0\0\0\0\2\0\10\7\20\12", "\0\0\0\0\3{\"user\": 7, \"times\": 100}", "\0\0\0\0\11x");
+    send(
+        "mixed",
+        "\0\0\0\0\1\16\2",
+        "\0\0\0\0\2\0\10\7\20\12",
+        "\0\0\0\0\3{\"user\": 7, \"times\": 100}",
+        "\0\0\0\0\11x");
     String[] flags = withRegistry("--mapping", mapping("mixed"));
     Outcome dry = ingestToEnd("mixed", withRegistry("--mapping", mapping("mixed"), "--dry-run"));
     assertThat(dry.code()).isOne();
-    assertThat(dry.out()).as(dry.err()).contains("offset 0: {\"user\":7,\"times\":1}", "\"key\":\"mixed-7\"", "has no schema 9", "3 of 4 records");
+    assertThat(dry.out())
+        .as(dry.err())
+        .contains(
+            "offset 0: {\"user\":7,\"times\":1}",
+            "\"key\":\"mixed-7\"",
+            "has no schema 9",
+            "3 of 4 records");
     assertThat(source("mixed-0").isMissingNode()).isTrue();
-    assertThat(ingestToEnd("mixed", Arrays.copyOf(flags, flags.length - 2)).err()).contains("HTTP 401");
+    assertThat(ingestToEnd("mixed", Arrays.copyOf(flags, flags.length - 2)).err())
+        .contains("HTTP 401");
 
     succeed(arguments("mixed", "--start-at", "earliest").toArray());
     outages.set(5);
@@ -118,7 +144,9 @@ class KafkaFormatsTest extends WithKafka {
     try (var writer = Writer.connect(List.of(origin.url()))) {
       writer.write(Change.erase("anyone")).join();
     }
-    await().atMost(LIMIT).until(() -> setAside("mixed-0").stream().noneMatch(record -> record.has("value")));
+    await()
+        .atMost(LIMIT)
+        .until(() -> setAside("mixed-0").stream().noneMatch(record -> record.has("value")));
   }
 
   @Test
@@ -132,7 +160,9 @@ class KafkaFormatsTest extends WithKafka {
     assertThat(placed.err()).contains("almost none");
     assertThat(setAside("bare-0")).isEmpty();
 
-    Outcome load = ingestToEnd("bare", "--schema", file("seen.avsc", "\uFEFF" + AVRO), "--mapping", mapping("bare"));
+    Outcome load =
+        ingestToEnd(
+            "bare", "--schema", file("seen.avsc", "\uFEFF" + AVRO), "--mapping", mapping("bare"));
 
     assertThat(load.out()).as(load.err()).contains("Saved 50 changes and set aside 0");
     awaitCount("bare-7", 50);
@@ -163,9 +193,23 @@ class KafkaFormatsTest extends WithKafka {
     List<JsonNode> aside = setAside("own-0");
     assertThat(aside.getLast().get("value").asString()).contains("\"more\":\"+100\"");
 
-    succeed("set-aside", "replay", aside.getFirst().get("id"), decoder, "--mapping", mapping("own"), "--config", file("lenient", "lenient=1"));
+    succeed(
+        "set-aside",
+        "replay",
+        aside.getFirst().get("id"),
+        decoder,
+        "--mapping",
+        mapping("own"),
+        "--config",
+        file("lenient", "lenient=1"));
     String mended = Files.readString(Path.of(mapping("own"))).replace("times", "more");
-    succeed("set-aside", "replay", aside.getLast().get("id"), decoder, "--mapping", file("mended", mended));
+    succeed(
+        "set-aside",
+        "replay",
+        aside.getLast().get("id"),
+        decoder,
+        "--mapping",
+        file("mended", mended));
 
     awaitCount("own-7", 1111);
   }

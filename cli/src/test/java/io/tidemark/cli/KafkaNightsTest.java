@@ -585,7 +585,8 @@ class KafkaNightsTest {
     }
     produce(0, 1, 1);
 
-    assertThat(ingest("--until-end", "--skip-unusable").out()).contains("Saved 1 changes and set aside 30,000");
+    assertThat(ingest("--until-end", "--skip-unusable").out())
+        .contains("Saved 1 changes and set aside 30,000");
 
     assertThat(origin.run("check").out()).contains("30000 records are set aside");
     assertThat(origin.run("set-aside").out())

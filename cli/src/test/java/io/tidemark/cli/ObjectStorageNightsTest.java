@@ -1,9 +1,15 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
 import io.tidemark.formats.table.TableReader;
+import io.tidemark.s3.S3Path;
+import io.tidemark.transfer.DurableFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,11 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.s3.S3Path;
-import io.tidemark.transfer.DurableFiles;
+
 @EnabledIfSystemProperty(named = "long", matches = "true")
 class ObjectStorageNightsTest {
   @TempDir static Path storeDir;
@@ -66,7 +68,8 @@ class ObjectStorageNightsTest {
   }
 
   private static String row(int number) {
-    return "{\"key\":\"k%d\",\"tags\":{\"t\":\"%s\"}}".formatted(number, HexFormat.of().formatHex(noise(500, number)));
+    return "{\"key\":\"k%d\",\"tags\":{\"t\":\"%s\"}}"
+        .formatted(number, HexFormat.of().formatHex(noise(500, number)));
   }
 
   private static void succeed(OneOrigin origin, Object... arguments) {
@@ -78,14 +81,19 @@ class ObjectStorageNightsTest {
   void aBuildOfMoreThanOnePageOfPartsIsPublishedExportedBackedUpAndRestored() throws IOException {
     List<String> rows = IntStream.range(0, 1100).mapToObj(ObjectStorageNightsTest::row).toList();
     String build = "day=1/a b+é";
-    IntStream.range(0, rows.size()).parallel().forEach(i -> store.put("%s/part-%05d.jsonl".formatted(build, i), rows.get(i).getBytes(UTF_8)));
+    IntStream.range(0, rows.size())
+        .parallel()
+        .forEach(
+            i -> store.put("%s/part-%05d.jsonl".formatted(build, i), rows.get(i).getBytes(UTF_8)));
     store.put(build + "-old/part-00000.jsonl", "not a row".getBytes(UTF_8));
-    try (var origin = new OneOrigin(dir.resolve("first")); var restored = new OneOrigin(dir.resolve("second"))) {
+    try (var origin = new OneOrigin(dir.resolve("first"));
+        var restored = new OneOrigin(dir.resolve("second"))) {
       succeed(origin, "cut", "--stamp", url(build));
       succeed(origin, "publish", url(build + "/"), "--wait");
       succeed(origin, "cut", "--stamp", url("input"));
       succeed(origin, "export", "--stamp", url("input"), "-o", url("input/rows.jsonl"));
-      assertThat(new String(store.get("input/rows.jsonl"), UTF_8).lines()).containsExactlyInAnyOrderElementsOf(rows);
+      assertThat(new String(store.get("input/rows.jsonl"), UTF_8).lines())
+          .containsExactlyInAnyOrderElementsOf(rows);
 
       store.upLimit = 100_000;
       assertThat(origin.run("backup", "--to", url("backup")).code()).isOne();
@@ -98,8 +106,10 @@ class ObjectStorageNightsTest {
       assertThat(store.cuts).hasPositiveValue();
       assertThat(restored.rows()).containsExactlyInAnyOrderElementsOf(rows);
 
-      assertThat(origin.run("publish", url("absent"), "--at", 0).err()).contains(url("absent") + ": no such file");
-      assertThat(origin.run("backup", "--to", "s3://absent/x").err()).contains("s3://absent/x", "bucket does not exist");
+      assertThat(origin.run("publish", url("absent"), "--at", 0).err())
+          .contains(url("absent") + ": no such file");
+      assertThat(origin.run("backup", "--to", "s3://absent/x").err())
+          .contains("s3://absent/x", "bucket does not exist");
     }
   }
 
@@ -108,15 +118,17 @@ class ObjectStorageNightsTest {
     byte[] bytes = noise(50 << 20, 1);
     Path object = path("large");
     DurableFiles.Content whole = new ByteArrayInputStream(bytes)::transferTo;
-    DurableFiles.Content cutOff = out -> {
-      try (out) {
-        new ByteArrayInputStream(bytes, 0, 20 << 20).transferTo(out);
-        throw new IOException("the origin has gone");
-      }
-    };
+    DurableFiles.Content cutOff =
+        out -> {
+          try (out) {
+            new ByteArrayInputStream(bytes, 0, 20 << 20).transferTo(out);
+            throw new IOException("the origin has gone");
+          }
+        };
     assertThatThrownBy(() -> DurableFiles.create(object, cutOff)).hasMessage("the origin has gone");
     assertThat(Files.exists(object)).isFalse();
-    assertThat(store.direct.listMultipartUploads(ask -> ask.bucket(ObjectStore.BUCKET)).uploads()).isEmpty();
+    assertThat(store.direct.listMultipartUploads(ask -> ask.bucket(ObjectStore.BUCKET)).uploads())
+        .isEmpty();
 
     store.upLimit = 12 << 20;
     DurableFiles.create(object, whole);
@@ -124,7 +136,8 @@ class ObjectStorageNightsTest {
     store.downLimit = 3 << 20;
     assertThat(Arrays.mismatch(Files.readAllBytes(object), bytes)).isNegative();
     assertThat(store.cuts).hasValueGreaterThan(10);
-    assertThatThrownBy(() -> DurableFiles.create(object, out -> out.write(1))).hasMessageContaining("another program");
+    assertThatThrownBy(() -> DurableFiles.create(object, out -> out.write(1)))
+        .hasMessageContaining("another program");
   }
 
   @Test
@@ -139,8 +152,12 @@ class ObjectStorageNightsTest {
 
   @Test
   void everyParquetFileReadsAsFromADisk() throws IOException {
-    try (var files = Files.walk(Path.of(System.getProperty("tidemark.home"), "formats/src/test/resources"))) {
-      List<Path> parquet = files.filter(file -> file.toString().endsWith(".parquet") && Files.isRegularFile(file)).toList();
+    try (var files =
+        Files.walk(Path.of(System.getProperty("tidemark.home"), "formats/src/test/resources"))) {
+      List<Path> parquet =
+          files
+              .filter(file -> file.toString().endsWith(".parquet") && Files.isRegularFile(file))
+              .toList();
       assertThat(parquet).hasSizeGreaterThan(10);
       for (Path file : parquet) {
         store.put("one.parquet", Files.readAllBytes(file));
@@ -155,7 +172,8 @@ class ObjectStorageNightsTest {
       new TableReader(TableFile.find(List.of(file), null), TableOptions.DEFAULTS)
           .read(1, () -> (_, _, row, length) -> rows.add(HexFormat.of().formatHex(row, 0, length)));
     } catch (FormatException e) {
-      rows.add(e.getMessage().replace(file.toString(), "").replace(file.getFileName().toString(), ""));
+      rows.add(
+          e.getMessage().replace(file.toString(), "").replace(file.getFileName().toString(), ""));
     }
     return rows;
   }

@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import static org.awaitility.Awaitility.await;
+
 import io.tidemark.simkit.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,10 +17,14 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Assumptions;
-import static org.awaitility.Awaitility.await;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
-/** SeaweedFS on loopback, which this JVM's commands reach through a proxy that can break connections. */
+
+/**
+ * SeaweedFS on loopback, which this JVM's commands reach through a proxy that can break
+ * connections.
+ */
 final class ObjectStore implements AutoCloseable {
   static final String BUCKET = "tables";
 
@@ -41,19 +47,40 @@ final class ObjectStore implements AutoCloseable {
   private final Process server;
 
   ObjectStore(Path dir) throws IOException {
-    Path users = Files.writeString(Files.createDirectories(dir).resolve("users.json"),
-        """
-        {"identities": [{"name": "test", "actions": ["Admin"], "credentials": [{"accessKey": "test", "secretKey": "secret"}]}]}
-        """);
-    var command = new ArrayList<>(List.of("weed", "server", "-ip=127.0.0.1", "-dir=" + dir, "-master.telemetry=false"));
-    command.addAll(List.of("-s3", "-s3.config=" + users, "-s3.port.iceberg=0", "-master.volumeSizeLimitMB=100", "-volume.max=30"));
+    Path users =
+        Files.writeString(
+            Files.createDirectories(dir).resolve("users.json"),
+            """
+            {"identities": [{"name": "test", "actions": ["Admin"], "credentials": [{"accessKey": "test", "secretKey": "secret"}]}]}
+            """);
+    var command =
+        new ArrayList<>(
+            List.of("weed", "server", "-ip=127.0.0.1", "-dir=" + dir, "-master.telemetry=false"));
+    command.addAll(
+        List.of(
+            "-s3",
+            "-s3.config=" + users,
+            "-s3.port.iceberg=0",
+            "-master.volumeSizeLimitMB=100",
+            "-volume.max=30"));
     for (String part : List.of("master", "volume", "filer", "s3")) {
       int first = part.equals("s3") ? port : Ports.three();
-      command.addAll(List.of("-%s.port=%d".formatted(part, first), "-%s.port.grpc=%d".formatted(part, first + 1)));
+      command.addAll(
+          List.of(
+              "-%s.port=%d".formatted(part, first), "-%s.port.grpc=%d".formatted(part, first + 1)));
     }
-    server = start(new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(dir.resolve("log").toFile()));
+    server =
+        start(
+            new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(dir.resolve("log").toFile()));
     System.getProperties().putAll(settings);
-    direct = S3Client.builder().endpointOverride(URI.create("http://127.0.0.1:" + port)).forcePathStyle(true).build();
+    direct =
+        S3Client.builder()
+            .endpointOverride(URI.create("http://127.0.0.1:" + port))
+            .forcePathStyle(true)
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .build();
     Thread.startVirtualThread(this::accept);
   }
 
@@ -94,7 +121,8 @@ final class ObjectStore implements AutoCloseable {
   }
 
   private void carry(Socket from, Socket to, LongSupplier limit) {
-    try (from; to) {
+    try (from;
+        to) {
       to.setTcpNoDelay(true);
       var buffer = new byte[8192];
       long carried = 0;

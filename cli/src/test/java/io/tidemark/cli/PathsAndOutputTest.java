@@ -10,6 +10,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Model.OptionSpec;
 
 /** No command reports success for what did not reach the place that its user named. */
 class PathsAndOutputTest {
-  private static final String URL = "s3://bucket/x";
+  private static final String URL = "gs://bucket/x";
 
   @TempDir Path dir;
 
@@ -32,6 +33,9 @@ class PathsAndOutputTest {
       if (argument.paramLabel().matches("(JAR\\|)?(DIR|FILE|PATH)")) {
         String flag = argument instanceof OptionSpec option ? option.longestName() + " " : "";
         lines.add(words + " " + flag + URL);
+        if (Arrays.stream(argument.converters()).noneMatch(StorePaths.class::isInstance)) {
+          lines.add(words + " " + flag + "s3://bucket/x");
+        }
       }
     }
     command.getSubcommands().forEach((name, sub) -> withUrls(sub, words + " " + name, lines));
@@ -45,13 +49,13 @@ class PathsAndOutputTest {
     for (String line : lines) {
       // The unknown flag keeps a command that took the URL from running.
       Outcome outcome = Outcome.of(Map.of(), (line + " --unknown").split(" "));
-      assertThat(outcome.err()).as(line).contains("'" + URL + "' is a URL");
+      assertThat(outcome.err()).as(line).contains("://bucket/x' is a URL");
       assertThat(outcome.code()).isEqualTo(2);
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {URL, "S3A://b/x", "dbfs:/x", "hdfs:///x", "file:///tmp/x"})
+  @ValueSource(strings = {URL, "ABFS://b/x", "dbfs:/x", "hdfs:///x", "file:///tmp/x"})
   void soDoesOneFromTheEnvironment(String url) {
     Outcome outcome = Outcome.of(Map.of("TIDEMARK_FROM", url), "restore", "--dry-run");
     assertThat(outcome.err()).contains("is a URL");

@@ -1,8 +1,8 @@
 package io.tidemark.kafka;
 
-import io.tidemark.kafka.records.Parsed;
 import io.tidemark.core.Change;
 import io.tidemark.formats.ChangeJson;
+import io.tidemark.kafka.records.Parsed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

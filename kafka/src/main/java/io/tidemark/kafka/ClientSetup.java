@@ -56,20 +56,27 @@ public final class ClientSetup {
         SaslConfigs.SASL_OAUTHBEARER_ASSERTION_FILE,
         SaslConfigs.SASL_OAUTHBEARER_ASSERTION_PRIVATE_KEY_FILE,
         SaslConfigs.SASL_OAUTHBEARER_ASSERTION_TEMPLATE_FILE);
-    if (!plugins.isEmpty()) {
-      Thread thread = Thread.currentThread();
-      thread.setContextClassLoader(new URLClassLoader(jars(), thread.getContextClassLoader()));
-    }
     return properties;
   }
 
-  private Properties properties(String topic, TableName table) throws IOException {
+  /** Reads a user's properties, and lets this thread and those that it starts find the plugins. */
+  public static Properties load(@Nullable Path config, List<Path> plugins) throws IOException {
     var properties = new Properties();
     if (config != null) {
       try (var in = Files.newBufferedReader(config)) {
         properties.load(in);
       }
     }
+    if (!plugins.isEmpty()) {
+      Thread thread = Thread.currentThread();
+      thread.setContextClassLoader(
+          new URLClassLoader(jars(plugins), thread.getContextClassLoader()));
+    }
+    return properties;
+  }
+
+  private Properties properties(String topic, TableName table) throws IOException {
+    Properties properties = load(config, plugins);
     // Each table needs all of a topic's partitions. No topic's name has a colon.
     properties.putIfAbsent(
         ConsumerConfig.GROUP_ID_CONFIG,
@@ -137,7 +144,7 @@ public final class ClientSetup {
     }
   }
 
-  private URL[] jars() throws IOException {
+  private static URL[] jars(List<Path> plugins) throws IOException {
     var urls = new ArrayList<URL>();
     for (Path plugin : plugins) {
       try (Stream<Path> files =

@@ -67,9 +67,9 @@ public record Overlap(TopicFeed feed, Properties properties) {
         }
         var keys = new ArrayList<byte[]>();
         var poll = consumer.poll(POLL);
-// Records that cannot be read say nothing of what the table holds.
-usability.check(poll);
-poll.forEach(record -> keys.addAll(keysOf(record)));
+        // Records that cannot be read say nothing of what the table holds.
+        usability.check(poll);
+        poll.forEach(record -> keys.addAll(keysOf(record)));
         if (anyInTable(keys)) {
           return Optional.of("its records change a row of the table");
         }

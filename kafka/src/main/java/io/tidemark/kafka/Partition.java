@@ -256,7 +256,8 @@ final class Partition {
       advance.add(record, feed.reader().read(record.key(), record.value()));
     } catch (IllegalArgumentException e) {
       String error = record.value() == null ? UnusableRecord.TOMBSTONE : "bad_change";
-      setAside(UnusableRecord.of(record, feed.reader(), error, String.valueOf(e.getMessage())), advance);
+      setAside(
+          UnusableRecord.of(record, feed.reader(), error, String.valueOf(e.getMessage())), advance);
     }
   }
 
@@ -326,7 +327,10 @@ final class Partition {
           JsonNode fault = faults.get(i);
           setAside(
               UnusableRecord.of(
-                  records.get(i), feed.reader(), fault.path("error").asString(), fault.path("message").asString()),
+                  records.get(i),
+                  feed.reader(),
+                  fault.path("error").asString(),
+                  fault.path("message").asString()),
               advance);
         }
       }

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.transfer.Failure;
 import java.time.Duration;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -7,8 +8,8 @@ import java.util.Properties;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import io.tidemark.transfer.Failure;
 import org.apache.kafka.common.errors.TimeoutException;
+
 /** A topic's latest records, read without joining a group. */
 public final class Sample {
   private static final Duration POLL = Duration.ofMillis(100);
@@ -16,13 +17,17 @@ public final class Sample {
   private Sample() {}
 
   /** At most {@code count}, from the ends of all partitions. */
-  public static List<ConsumerRecord<byte[], byte[]>> of(Properties properties, String topic, int count, Duration limit) {
+  public static List<ConsumerRecord<byte[], byte[]>> of(
+      Properties properties, String topic, int count, Duration limit) {
     var own = new Properties();
     own.putAll(properties);
     own.remove(ConsumerConfig.GROUP_ID_CONFIG);
     own.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
     try (var consumer = BoundedConsumer.open(own)) {
-      var partitions = consumer.partitionsFor(topic, limit).stream().map(each -> new TopicPartition(topic, each.partition())).toList();
+      var partitions =
+          consumer.partitionsFor(topic, limit).stream()
+              .map(each -> new TopicPartition(topic, each.partition()))
+              .toList();
       if (partitions.isEmpty()) {
         throw new Failure("Kafka has no topic " + topic);
       }
@@ -32,7 +37,8 @@ public final class Sample {
       ends.forEach((id, end) -> consumer.seek(id, Math.max(0, end - 2L * count)));
       var latest = new PriorityQueue<ConsumerRecord<byte[], byte[]>>(Sample::byTime);
       long deadline = System.nanoTime() + limit.toNanos();
-      while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey(), limit) < end.getValue())) {
+      while (ends.entrySet().stream()
+          .anyMatch(end -> consumer.position(end.getKey(), limit) < end.getValue())) {
         if (System.nanoTime() - deadline > 0) {
           throw new TimeoutException("a partition of %s is silent".formatted(topic));
         }

@@ -1,8 +1,8 @@
 package io.tidemark.kafka;
 
-import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.WriteSender;
+import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.transfer.Failure;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,9 +2,9 @@ package io.tidemark.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.core.Unusable;
 import io.tidemark.formats.BytesJson;
+import io.tidemark.kafka.records.RecordReader;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -32,14 +32,22 @@ public record UnusableRecord(
     return new String(text.getBytes(UTF_8), UTF_8);
   }
 
-  static UnusableRecord of(ConsumerRecord<byte[], byte[]> record, RecordReader reader, String error, String message) {
+  static UnusableRecord of(
+      ConsumerRecord<byte[], byte[]> record, RecordReader reader, String error, String message) {
     long at = record.offset();
     byte[] key = record.key();
     byte[] value = record.value();
     try {
-      return new UnusableRecord(at, at, error, sendable(message), key == null ? null : reader.copyOfKey(key), value == null ? null : reader.copy(value));
+      return new UnusableRecord(
+          at,
+          at,
+          error,
+          sendable(message),
+          key == null ? null : reader.copyOfKey(key),
+          value == null ? null : reader.copy(value));
     } catch (IllegalArgumentException e) {
-      return new UnusableRecord(at, at, value == null ? error : Unusable.UNDECODABLE, sendable(message), key, value);
+      return new UnusableRecord(
+          at, at, value == null ? error : Unusable.UNDECODABLE, sendable(message), key, value);
     }
   }
 

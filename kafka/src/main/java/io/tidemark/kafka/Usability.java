@@ -1,11 +1,11 @@
 package io.tidemark.kafka;
 
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.transfer.Failure;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+
 /**
- * Stops a connector that can use almost none of its records, before it moves past them. The topic is
- * then in another format, and setting all of it aside would look like progress. For one thread.
+ * Stops a connector that can use almost none of its records, before it moves past them. The topic
+ * is then in another format, and setting all of it aside would look like progress. For one thread.
  */
 final class Usability {
   /** This many unusable records for each usable one are too many. */
@@ -39,7 +39,9 @@ final class Usability {
         }
       } catch (IllegalArgumentException e) {
         if (bad++ == 0) {
-          first = "offset %d of partition %d: %s".formatted(record.offset(), record.partition(), e.getMessage());
+          first =
+              "offset %d of partition %d: %s"
+                  .formatted(record.offset(), record.partition(), e.getMessage());
         }
       }
     }

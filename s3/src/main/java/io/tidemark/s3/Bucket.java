@@ -13,15 +13,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.EncodingType;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
 /**
  * One command's view of a bucket. It remembers each object as it first saw it, so that reads never
  * mix two versions. Safe on any thread.
@@ -52,7 +52,8 @@ final class Bucket {
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
               .httpClientBuilder(UrlConnectionHttpClient.builder())
-              .overrideConfiguration(all -> all.retryStrategy(retry -> retry.maxAttempts(ATTEMPTS)));
+              .overrideConfiguration(
+                  all -> all.retryStrategy(retry -> retry.maxAttempts(ATTEMPTS)));
       boolean amazon = builder.build().serviceClientConfiguration().endpointOverride().isEmpty();
       // Other stores seldom give each bucket a host name.
       client = builder.forcePathStyle(!amazon).crossRegionAccessEnabled(amazon).build();
@@ -73,11 +74,15 @@ final class Bucket {
     try {
       return request.apply(client());
     } catch (SdkException e) {
-      boolean changed = e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED;
+      boolean changed =
+          e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED;
       IOException failure =
           e instanceof NoSuchKeyException
               ? new NoSuchFileException(url(key))
-              : new FileSystemException(url(key), null, changed ? "it was written by another program meanwhile" : e.getMessage());
+              : new FileSystemException(
+                  url(key),
+                  null,
+                  changed ? "it was written by another program meanwhile" : e.getMessage());
       failure.initCause(e);
       throw failure;
     }
@@ -101,7 +106,12 @@ final class Bucket {
     }
     // Some tools mark a folder with an empty object of its name.
     if (entry == null || entry.size() == 0) {
-      var first = call(key, s3 -> s3.listObjectsV2(ask -> ask.bucket(name).prefix(key + "/").delimiter("/").maxKeys(1)));
+      var first =
+          call(
+              key,
+              s3 ->
+                  s3.listObjectsV2(
+                      ask -> ask.bucket(name).prefix(key + "/").delimiter("/").maxKeys(1)));
       if (!first.contents().isEmpty() || !first.commonPrefixes().isEmpty()) {
         entry = Entry.folder(key);
       }
@@ -116,17 +126,28 @@ final class Bucket {
   Set<String> list(String folder) throws IOException {
     String prefix = folder.isEmpty() ? "" : folder + "/";
     var entries = new TreeMap<String, Entry>();
-    var pages = call(folder, s3 -> s3.listObjectsV2Paginator(ask -> ask.bucket(name).prefix(prefix).delimiter("/")).stream().toList());
+    var pages =
+        call(
+            folder,
+            s3 ->
+                s3
+                    .listObjectsV2Paginator(ask -> ask.bucket(name).prefix(prefix).delimiter("/"))
+                    .stream()
+                    .toList());
     for (var object : pages.stream().flatMap(page -> page.contents().stream()).toList()) {
       if (!object.key().endsWith("/")) {
-        entries.put(object.key(), new Entry(object.key(), object.size(), object.eTag(), FileTime.from(object.lastModified())));
+        entries.put(
+            object.key(),
+            new Entry(
+                object.key(), object.size(), object.eTag(), FileTime.from(object.lastModified())));
       }
     }
     for (var inner : pages.stream().flatMap(page -> page.commonPrefixes().stream()).toList()) {
       String key = inner.prefix().substring(0, inner.prefix().length() - 1);
       Entry namesake = entries.put(key, Entry.folder(key));
       if (key.equals(prefix) || (namesake != null && namesake.size() > 0)) {
-        throw new FileSystemException(url(inner.prefix()), null, "this folder has no name, or that of a file");
+        throw new FileSystemException(
+            url(inner.prefix()), null, "this folder has no name, or that of a file");
       }
     }
     entries.forEach(seen::putIfAbsent);

@@ -4,13 +4,14 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.NonWritableChannelException;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileSystemException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import java.nio.channels.SeekableByteChannel;
-import java.nio.channels.NonWritableChannelException;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
+
 /** Reads one version of an object. A broken connection is resumed where it broke. */
 final class Download implements SeekableByteChannel {
   /** The most that a reader which wants only a file's start is sent. */
@@ -53,19 +54,29 @@ final class Download implements SeekableByteChannel {
       } catch (IOException | SdkException e) {
         abort();
         if (attempt == Bucket.ATTEMPTS) {
-          throw new FileSystemException(bucket.url(object.key()), null, "the download keeps breaking: " + e.getMessage());
+          throw new FileSystemException(
+              bucket.url(object.key()), null, "the download keeps breaking: " + e.getMessage());
         }
       }
     }
   }
 
   private InputStream request(int wanted) throws IOException {
-    rangeEnd = Math.min(object.size(), position + Math.max(wanted, position <= rangeEnd ? RANGE_BYTES : FIRST_BYTES));
+    rangeEnd =
+        Math.min(
+            object.size(),
+            position + Math.max(wanted, position <= rangeEnd ? RANGE_BYTES : FIRST_BYTES));
     String bytes = "bytes=%d-%d".formatted(position, rangeEnd - 1);
-    var answer = bucket.call(object.key(), s3 -> s3.getObject(ask -> ask.bucket(bucket.name).key(object.key()).range(bytes).ifMatch(object.tag())));
+    var answer =
+        bucket.call(
+            object.key(),
+            s3 ->
+                s3.getObject(ask ->
+                    ask.bucket(bucket.name).key(object.key()).range(bytes).ifMatch(object.tag())));
     if (!Objects.equals(answer.response().contentLength(), rangeEnd - position)) {
       answer.abort();
-      throw new FileSystemException(bucket.url(object.key()), null, "the store does not serve ranges");
+      throw new FileSystemException(
+          bucket.url(object.key()), null, "the store does not serve ranges");
     }
     range = answer;
     return answer;
@@ -79,7 +90,9 @@ final class Download implements SeekableByteChannel {
   }
 
   @Override
-  public long position() { return position; }
+  public long position() {
+    return position;
+  }
 
   @Override
   public SeekableByteChannel position(long next) {
@@ -90,16 +103,24 @@ final class Download implements SeekableByteChannel {
   }
 
   @Override
-  public long size() { return object.size(); }
+  public long size() {
+    return object.size();
+  }
 
   @Override
-  public int write(ByteBuffer from) { throw new NonWritableChannelException(); }
+  public int write(ByteBuffer from) {
+    throw new NonWritableChannelException();
+  }
 
   @Override
-  public SeekableByteChannel truncate(long size) { throw new NonWritableChannelException(); }
+  public SeekableByteChannel truncate(long size) {
+    throw new NonWritableChannelException();
+  }
 
   @Override
-  public boolean isOpen() { return open; }
+  public boolean isOpen() {
+    return open;
+  }
 
   @Override
   public void close() {

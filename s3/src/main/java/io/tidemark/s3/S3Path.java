@@ -2,7 +2,12 @@ package io.tidemark.s3;
 
 import java.net.URI;
 import java.net.URL;
+import java.nio.file.FileSystem;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.WatchEvent;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,11 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
-import java.nio.file.FileSystem;
-import java.nio.file.LinkOption;
-import java.nio.file.WatchEvent;
-import java.nio.file.WatchKey;
-import java.nio.file.WatchService;
+
 /** An object, or a prefix that stands for a folder. A relative one is only a list of names. */
 public final class S3Path implements Path {
   private static final Pattern URL = Pattern.compile("(?is)s3[an]?://([^/]+)(.*)");
@@ -29,7 +30,9 @@ public final class S3Path implements Path {
     this.names = List.copyOf(names);
   }
 
-  /** Empty unless it is {@code s3://BUCKET/KEY}, or Hadoop's spelling of that. It asks nothing yet. */
+  /**
+   * Empty unless it is {@code s3://BUCKET/KEY}, or Hadoop's spelling of that. It asks nothing yet.
+   */
   public static Optional<Path> parse(String text) {
     Matcher url = URL.matcher(text);
     return url.matches()
@@ -72,7 +75,9 @@ public final class S3Path implements Path {
 
   @Override
   public @Nullable Path getParent() {
-    return names.size() > (absolute ? 0 : 1) ? new S3Path(system, absolute, names.subList(0, names.size() - 1)) : null;
+    return names.size() > (absolute ? 0 : 1)
+        ? new S3Path(system, absolute, names.subList(0, names.size() - 1))
+        : null;
   }
 
   @Override
@@ -125,7 +130,8 @@ public final class S3Path implements Path {
 
   @Override
   public URI toUri() {
-    return URI.create("s3://" + system.bucket.name + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(key()));
+    return URI.create(
+        "s3://" + system.bucket.name + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(key()));
   }
 
   @Override
@@ -139,7 +145,8 @@ public final class S3Path implements Path {
   }
 
   @Override
-  public WatchKey register(WatchService watcher, WatchEvent.Kind<?>[] events, WatchEvent.Modifier... modifiers) {
+  public WatchKey register(
+      WatchService watcher, WatchEvent.Kind<?>[] events, WatchEvent.Modifier... modifiers) {
     throw new UnsupportedOperationException();
   }
 

@@ -3,34 +3,42 @@ package io.tidemark.s3;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.AccessMode;
+import java.nio.file.CopyOption;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
+import java.nio.file.FileSystem;
 import java.nio.file.FileSystemException;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.FileAttributeView;
+import java.nio.file.spi.FileSystemProvider;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.FileSystem;
-import java.nio.file.FileStore;
-import java.nio.file.OpenOption;
-import java.nio.file.CopyOption;
-import java.nio.file.AccessMode;
-import java.nio.file.DirectoryStream;
-import java.nio.file.LinkOption;
-import java.nio.file.spi.FileSystemProvider;
-import java.nio.file.attribute.FileAttributeView;
-import java.nio.channels.SeekableByteChannel;
-/** What {@link java.nio.file.Files} can do in a bucket: list, read and delete. An {@link Upload} writes. */
+
+/**
+ * What {@link java.nio.file.Files} can do in a bucket: list, read and delete. An {@link Upload}
+ * writes.
+ */
 final class S3Provider extends FileSystemProvider {
   @Override
-  public String getScheme() { return "s3"; }
+  public String getScheme() {
+    return "s3";
+  }
 
   @Override
-  public SeekableByteChannel newByteChannel(Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes) throws IOException {
+  public SeekableByteChannel newByteChannel(
+      Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
+      throws IOException {
     if (!Set.of(StandardOpenOption.READ).containsAll(options)) {
       throw new UnsupportedOperationException();
     }
@@ -43,7 +51,8 @@ final class S3Provider extends FileSystemProvider {
   }
 
   @Override
-  public DirectoryStream<Path> newDirectoryStream(Path folder, DirectoryStream.Filter<? super Path> filter) throws IOException {
+  public DirectoryStream<Path> newDirectoryStream(
+      Path folder, DirectoryStream.Filter<? super Path> filter) throws IOException {
     var prefix = (S3Path) folder;
     var paths = new ArrayList<Path>();
     for (String key : prefix.bucket().list(prefix.key())) {
@@ -54,7 +63,9 @@ final class S3Provider extends FileSystemProvider {
     }
     return new DirectoryStream<>() {
       @Override
-      public Iterator<Path> iterator() { return paths.iterator(); }
+      public Iterator<Path> iterator() {
+        return paths.iterator();
+      }
 
       @Override
       public void close() {}
@@ -62,7 +73,8 @@ final class S3Provider extends FileSystemProvider {
   }
 
   @Override
-  public <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type, LinkOption... options) throws IOException {
+  public <A extends BasicFileAttributes> A readAttributes(
+      Path path, Class<A> type, LinkOption... options) throws IOException {
     var object = (S3Path) path;
     return type.cast(object.bucket().find(object.key()));
   }
@@ -74,7 +86,8 @@ final class S3Provider extends FileSystemProvider {
 
   /** The JDK would take a store that does not answer for a file that is not there. */
   @Override
-  public <A extends BasicFileAttributes> @Nullable A readAttributesIfExists(Path path, Class<A> type, LinkOption... options) {
+  public <A extends BasicFileAttributes> @Nullable A readAttributesIfExists(
+      Path path, Class<A> type, LinkOption... options) {
     try {
       return readAttributes(path, type);
     } catch (NoSuchFileException e) {
@@ -96,10 +109,14 @@ final class S3Provider extends FileSystemProvider {
   }
 
   @Override
-  public boolean isSameFile(Path one, Path other) { return one.equals(other); }
+  public boolean isSameFile(Path one, Path other) {
+    return one.equals(other);
+  }
 
   @Override
-  public boolean isHidden(Path path) { return false; }
+  public boolean isHidden(Path path) {
+    return false;
+  }
 
   @Override
   public FileSystem newFileSystem(URI uri, Map<String, ?> settings) {
@@ -137,7 +154,8 @@ final class S3Provider extends FileSystemProvider {
   }
 
   @Override
-  public <V extends FileAttributeView> V getFileAttributeView(Path path, Class<V> type, LinkOption... options) {
+  public <V extends FileAttributeView> V getFileAttributeView(
+      Path path, Class<V> type, LinkOption... options) {
     throw new UnsupportedOperationException();
   }
 

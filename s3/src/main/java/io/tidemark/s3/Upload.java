@@ -11,12 +11,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.utils.Md5Utils;
-import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.utils.Md5Utils;
+
 /**
  * An object on its way up, in parts that are sent while the next is written. Nothing of it can be
- * read until {@link #commit}. Closing it does nothing, as a writer that fails closes it too. For one thread.
+ * read until {@link #commit}. Closing it does nothing, as a writer that fails closes it too. For
+ * one thread.
  */
 public final class Upload extends OutputStream {
   private static final int PART_BYTES = 8 << 20;
@@ -52,7 +54,10 @@ public final class Upload extends OutputStream {
 
   private void sendPart() throws IOException {
     if (id == null) {
-      id = bucket.call(key, s3 -> s3.createMultipartUpload(ask -> ask.bucket(bucket.name).key(key))).uploadId();
+      id =
+          bucket
+              .call(key, s3 -> s3.createMultipartUpload(ask -> ask.bucket(bucket.name).key(key)))
+              .uploadId();
     }
     if (parts.size() >= PARTS_AT_ONCE) {
       var _ = await(parts.get(parts.size() - PARTS_AT_ONCE));
@@ -61,11 +66,22 @@ public final class Upload extends OutputStream {
     int number = parts.size() + 1;
     byte[] part = buffer.toByteArray();
     buffer.reset();
-    parts.add(senders.submit(() -> {
-      var sent = bucket.call(key, s3 -> s3.uploadPart(
-          ask -> ask.bucket(bucket.name).key(key).uploadId(upload).partNumber(number).contentMD5(Md5Utils.md5AsBase64(part)), RequestBody.fromBytes(part)));
-      return CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build();
-    }));
+    parts.add(
+        senders.submit(() -> {
+          var sent =
+              bucket.call(
+                  key,
+                  s3 ->
+                      s3.uploadPart(
+                          ask ->
+                              ask.bucket(bucket.name)
+                                  .key(key)
+                                  .uploadId(upload)
+                                  .partNumber(number)
+                                  .contentMD5(Md5Utils.md5AsBase64(part)),
+                          RequestBody.fromBytes(part)));
+          return CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build();
+        }));
   }
 
   private static CompletedPart await(Future<CompletedPart> part) throws IOException {
@@ -83,8 +99,17 @@ public final class Upload extends OutputStream {
   public void commit() throws IOException {
     if (parts.isEmpty()) {
       byte[] all = buffer.toByteArray();
-      var _ = bucket.call(key, s3 -> s3.putObject(
-          ask -> ask.bucket(bucket.name).key(key).ifNoneMatch(ifNoneMatch).contentMD5(Md5Utils.md5AsBase64(all)), RequestBody.fromBytes(all)));
+      var _ =
+          bucket.call(
+              key,
+              s3 ->
+                  s3.putObject(
+                      ask ->
+                          ask.bucket(bucket.name)
+                              .key(key)
+                              .ifNoneMatch(ifNoneMatch)
+                              .contentMD5(Md5Utils.md5AsBase64(all)),
+                      RequestBody.fromBytes(all)));
     } else {
       if (buffer.size() > 0) {
         sendPart();
@@ -93,8 +118,16 @@ public final class Upload extends OutputStream {
       for (var part : parts) {
         sent.add(await(part));
       }
-      var _ = bucket.call(key, s3 -> s3.completeMultipartUpload(
-          ask -> ask.bucket(bucket.name).key(key).uploadId(id).ifNoneMatch(ifNoneMatch).multipartUpload(all -> all.parts(sent))));
+      var _ =
+          bucket.call(
+              key,
+              s3 ->
+                  s3.completeMultipartUpload(ask ->
+                      ask.bucket(bucket.name)
+                          .key(key)
+                          .uploadId(id)
+                          .ifNoneMatch(ifNoneMatch)
+                          .multipartUpload(all -> all.parts(sent))));
       id = null;
     }
     bucket.forget(key);
@@ -105,7 +138,11 @@ public final class Upload extends OutputStream {
     senders.close();
     try {
       if (id != null) {
-        var _ = bucket.call(key, s3 -> s3.abortMultipartUpload(ask -> ask.bucket(bucket.name).key(key).uploadId(id)));
+        var _ =
+            bucket.call(
+                key,
+                s3 ->
+                    s3.abortMultipartUpload(ask -> ask.bucket(bucket.name).key(key).uploadId(id)));
       }
     } catch (IOException e) {
       // The failure that led here says more. Nobody can read the parts that are left.

@@ -1,15 +1,15 @@
 package io.tidemark.transfer;
 
-import java.io.OutputStream;
-import java.nio.file.attribute.FileAttribute;
-import java.util.UUID;
 import io.tidemark.s3.S3Path;
 import io.tidemark.s3.Upload;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.util.UUID;
 
 /** Makes what a command has written outlast a power cut. */
 public final class DurableFiles {
@@ -21,7 +21,8 @@ public final class DurableFiles {
   private DurableFiles() {}
 
   /** Writes a file or an object, which appears only once it is whole, in the place of any other. */
-  public static void replace(Path file, Content content, FileAttribute<?>... attributes) throws IOException {
+  public static void replace(Path file, Content content, FileAttribute<?>... attributes)
+      throws IOException {
     if (file instanceof S3Path object) {
       upload(object.upload(true), content);
       return;
@@ -39,7 +40,8 @@ public final class DurableFiles {
   }
 
   /** Writes a file or an object that must be new. Only a crash can leave part of a file. */
-  public static void create(Path file, Content content, FileAttribute<?>... attributes) throws IOException {
+  public static void create(Path file, Content content, FileAttribute<?>... attributes)
+      throws IOException {
     if (file instanceof S3Path object) {
       upload(object.upload(false), content);
       return;
@@ -80,8 +82,8 @@ public final class DurableFiles {
   /** Syncs a file, or the names in a folder. */
   public static void sync(Path path) throws IOException {
     if (path instanceof S3Path) {
- return;
- }
+      return;
+    }
     try (var channel = FileChannel.open(path)) {
       channel.force(true);
     }

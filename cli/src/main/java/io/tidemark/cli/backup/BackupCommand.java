@@ -2,6 +2,7 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.seed.CapturedState;
+import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
@@ -44,6 +45,7 @@ public final class BackupCommand extends TablesAction {
       names = "--to",
       required = true,
       paramLabel = "DIR",
+      converter = StorePaths.class,
       description = "A new or empty folder. Only its owner can read the backup.")
   Path to;
 

@@ -1,6 +1,7 @@
 package io.tidemark.cli.backup;
 
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
@@ -32,7 +33,12 @@ import picocli.CommandLine.Option;
       "  tidemark adopt"
     })
 public final class RestoreCommand extends TablesAction {
-  @Option(names = "--from", required = true, paramLabel = "DIR", description = "The backup.")
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "DIR",
+      converter = StorePaths.class,
+      description = "The backup.")
   Path from;
 
   @Option(
@@ -44,6 +50,7 @@ public final class RestoreCommand extends TablesAction {
   @Option(
       names = "--erasures",
       paramLabel = "DIR",
+      converter = StorePaths.class,
       description = "Another backup, whose newer list of erased keys is to hold for this one.")
   @Nullable Path erasures;
 

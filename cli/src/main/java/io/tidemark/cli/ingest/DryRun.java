@@ -1,9 +1,11 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.cli.Text;
 import io.tidemark.core.Change;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.JsonStreams;
+import io.tidemark.kafka.records.RecordReader;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,24 +16,30 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import io.tidemark.cli.Text;
-import io.tidemark.kafka.records.RecordReader;
+
 /** What some records would become. */
 record DryRun(List<Result> records) {
   /**
    * @param fields as a mapping sees them; null if the record has none that can be read
    * @param problem why it would be set aside
    */
-  record Result(int partition, long offset, @Nullable JsonNode fields, List<JsonNode> changes, @Nullable String problem) {
+  record Result(
+      int partition,
+      long offset,
+      @Nullable JsonNode fields,
+      List<JsonNode> changes,
+      @Nullable String problem) {
     private static Result of(ConsumerRecord<byte[], byte[]> record, RecordReader reader) {
       List<JsonNode> changes = List.of();
       String problem = null;
       try {
-        changes = reader.read(record.key(), record.value()).changes().stream().map(Result::json).toList();
+        changes =
+            reader.read(record.key(), record.value()).changes().stream().map(Result::json).toList();
       } catch (IllegalArgumentException e) {
         problem = e.getMessage();
       }
-      return new Result(record.partition(), record.offset(), fields(record.value(), reader), changes, problem);
+      return new Result(
+          record.partition(), record.offset(), fields(record.value(), reader), changes, problem);
     }
 
     private static @Nullable JsonNode fields(byte @Nullable [] value, RecordReader reader) {
@@ -52,7 +60,9 @@ record DryRun(List<Result> records) {
 
     private Stream<String> lines() {
       var lines = new ArrayList<String>();
-      lines.add("partition %d, offset %d: %s".formatted(partition, offset, Objects.toString(fields, "no fields")));
+      lines.add(
+          "partition %d, offset %d: %s"
+              .formatted(partition, offset, Objects.toString(fields, "no fields")));
       changes.forEach(change -> lines.add("  " + change));
       if (changes.isEmpty()) {
         lines.add(problem == null ? "  no change" : "  unusable: " + problem);
@@ -70,7 +80,10 @@ record DryRun(List<Result> records) {
   }
 
   String text() {
-    String total = "%,d of %,d records can be used. Nothing was saved.".formatted(records.size() - unusable(), records.size());
-    return Stream.concat(records.stream().flatMap(Result::lines), Stream.of(total)).collect(Collectors.joining("\n"));
+    String total =
+        "%,d of %,d records can be used. Nothing was saved."
+            .formatted(records.size() - unusable(), records.size());
+    return Stream.concat(records.stream().flatMap(Result::lines), Stream.of(total))
+        .collect(Collectors.joining("\n"));
   }
 }

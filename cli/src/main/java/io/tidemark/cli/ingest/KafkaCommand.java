@@ -16,9 +16,11 @@ import io.tidemark.kafka.Isolation;
 import io.tidemark.kafka.Locator;
 import io.tidemark.kafka.Outage;
 import io.tidemark.kafka.Overlap;
+import io.tidemark.kafka.Sample;
 import io.tidemark.kafka.Tally;
 import io.tidemark.kafka.Topic;
 import io.tidemark.kafka.TopicFeed;
+import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,13 +44,15 @@ import picocli.CommandLine.Option;
     name = "kafka",
     description = {
       "Feed a topic into the log exactly once, each partition as the source TOPIC-PARTITION.",
-      "A record's value is a change in JSON, or a list of changes to save together."
+      "A record's value is a change in JSON, or a list of changes to save together.",
+      "With --mapping it may be any JSON, Avro or Protobuf."
     },
     footer = {
       "",
       "Examples:",
       "  tidemark ingest kafka --bootstrap-server kafka-1:9092 --topic tags --tombstones delete",
       "  tidemark ingest kafka --bootstrap-server kafka-1:9092 --topic tags --start-at earliest",
+      "  tidemark ingest kafka --bootstrap-server kafka-1:9092 --topic ads --mapping ads.json --dry-run",
       "  tidemark ingest kafka --bootstrap-server kafka-1:9093 --topic tags --config sasl.properties"
     })
 public final class KafkaCommand extends Action {
@@ -56,7 +60,7 @@ public final class KafkaCommand extends Action {
 
   @Mixin ClusterOptions cluster;
   @Mixin ClientOptions client;
-  @Mixin TombstoneOption tombstones;
+  @Mixin RecordOptions records;
   @Mixin StartOptions start;
 
   @Option(
@@ -84,6 +88,19 @@ public final class KafkaCommand extends Action {
           "Go on past records that Kafka dropped before they were saved, and set their offsets aside.")
   boolean skipExpired;
 
+  @Option(
+      names = "--skip-unusable",
+      description = "Set unusable records aside even if almost all are, rather than stop.")
+  boolean skipUnusable;
+
+  @Option(
+      names = "--dry-run",
+      arity = "0..1",
+      fallbackValue = "10",
+      paramLabel = "N",
+      description = "Show what the latest N records would become, and save nothing. Default: 10.")
+  @Nullable Integer dryRun;
+
   @Option(names = "--until-end", description = "Exit once the topic's present end is saved.")
   boolean untilEnd;
 
@@ -92,7 +109,7 @@ public final class KafkaCommand extends Action {
       paramLabel = "DURATION",
       defaultValue = "1m",
       description =
-          "For --until-end: how long to wait for Kafka and the origins at the start. Default: ${DEFAULT-VALUE}.")
+          "For --until-end and --dry-run: how long to wait for Kafka and the origins at the start. Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
   private volatile boolean stopped;
@@ -103,6 +120,10 @@ public final class KafkaCommand extends Action {
       throw usage("give --start-at or --start-after, not both");
     }
     Properties properties = client.setup().prepare(topic, cluster.table());
+    RecordReader reader = records.reader(properties, topic);
+    if (dryRun != null) {
+      return dryRun(dryRun, properties, reader);
+    }
     String groupId = properties.getProperty(ConsumerConfig.GROUP_ID_CONFIG);
     var finished = new CompletableFuture<Void>();
     try (Origins origins = cluster.connect();
@@ -115,8 +136,9 @@ public final class KafkaCommand extends Action {
                 patiently(() -> Topic.find(admin, brokers, topic)),
                 origins,
                 new WriteSender(origins),
-                tombstones.value(),
+                reader,
                 skipExpired,
+                skipUnusable,
                 tally);
         return start.placing().given()
             ? place(feed, groupId)
@@ -128,6 +150,19 @@ public final class KafkaCommand extends Action {
       throw ClientSetup.explain(e);
     } finally {
       finished.complete(null);
+    }
+  }
+
+  private int dryRun(int count, Properties properties, RecordReader reader) {
+    if (count < 1 || count > 1000) {
+      throw usage("--dry-run shows 1 to 1000 records");
+    }
+    try {
+      var run = DryRun.of(Sample.of(properties, topic, count, timeout), reader);
+      result(run, run.text());
+      return run.unusable() == 0 ? 0 : 1;
+    } catch (KafkaException e) {
+      throw ClientSetup.explain(e);
     }
   }
 

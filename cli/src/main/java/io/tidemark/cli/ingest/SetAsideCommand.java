@@ -14,8 +14,10 @@ import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.JsonStreams;
-import io.tidemark.kafka.Parsed;
+import io.tidemark.kafka.ClientSetup;
 import io.tidemark.kafka.UnusableRecord;
+import io.tidemark.kafka.records.Parsed;
+import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
@@ -25,10 +27,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -120,7 +127,8 @@ public final class SetAsideCommand extends Action {
         "  tidemark set-aside replay 17 --value corrected.json"
       })
   static final class Replay extends OnRecords {
-    @Mixin TombstoneOption tombstones;
+    @Mixin RecordOptions format;
+    @Mixin PluginOptions setup;
 
     @Option(names = "--value", paramLabel = "FILE", description = "One record's corrected value.")
     @Nullable Path valueFile;
@@ -138,10 +146,13 @@ public final class SetAsideCommand extends Action {
       }
       try (Origins origins = cluster.connect()) {
         List<JsonNode> records = chosen(origins);
+        Map<String, RecordReader> readers = readers(records);
         int left = 0;
         try (var ticket = new Ticket(origins, LIST)) {
           for (JsonNode record : records) {
-            String problem = replay(ticket, record, corrected);
+            String problem =
+                replay(
+                    ticket, Objects.requireNonNull(readers.get(feed(record))), record, corrected);
             if (problem != null) {
               left++;
               progress("%d stays set aside: %s".formatted(record.path("id").asLong(), problem));
@@ -155,25 +166,41 @@ public final class SetAsideCommand extends Action {
       }
     }
 
+    private Map<String, RecordReader> readers(List<JsonNode> records) throws IOException {
+      Properties properties = ClientSetup.load(setup.config, setup.plugins);
+      var readers = new HashMap<String, RecordReader>();
+      for (String feed : records.stream().map(Replay::feed).distinct().toList()) {
+        readers.put(feed, format.reader(properties, feed));
+      }
+      return readers;
+    }
+
+    /** Its source without the partition, which a decoder is given as the topic. */
+    private static String feed(JsonNode record) {
+      return record.path("source").asString().replaceFirst("-[0-9]+$", "");
+    }
+
     /** Returns why the record is still unusable, or null once it is no longer set aside. */
-    private @Nullable String replay(Ticket ticket, JsonNode record, byte @Nullable [] corrected) {
+    private @Nullable String replay(
+        Ticket ticket, RecordReader reader, JsonNode record, byte @Nullable [] corrected) {
       try {
         byte[] value = corrected != null ? corrected : bytes(record.get("value"));
         if (value == null && !record.path("error").asString().equals(UnusableRecord.TOMBSTONE)) {
           throw new FormatException("there is no copy to replay");
         }
+        byte[] key = bytes(record.get("key"));
+        Parsed parsed =
+            corrected != null ? reader.readJson(key, corrected) : reader.readCopy(key, value);
         var body = new ByteArrayOutputStream();
         try (var out = JsonStreams.generator(body)) {
           out.writeStartObject().writeArrayPropertyStart("changes");
-          Parsed.of(bytes(record.get("key")), value, tombstones.value())
-              .changes()
-              .forEach(change -> ChangeJson.write(out, change));
+          parsed.changes().forEach(change -> ChangeJson.write(out, change));
           out.writeEndArray().writeEndObject();
         }
         long id = record.path("id").asLong();
         ticket.call(Call.post("/v1/set-aside/replay").query("id", id).json(body.toByteArray()));
         return null;
-      } catch (IllegalArgumentException e) {
+      } catch (IllegalArgumentException | RetriableException e) {
         return String.valueOf(e.getMessage());
       } catch (RefusedException e) {
         if (e.code().equals("not_set_aside")) {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.cli.StorePaths;
 import io.tidemark.kafka.Placing;
 import io.tidemark.kafka.Placing.Start;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ final class StartOptions {
   @Option(
       names = "--start-after",
       paramLabel = "FILE",
+      converter = StorePaths.class,
       description =
           "The same, at the last offsets that the table holds: {\"tags-0\": 930, \"tags-1\": -1}.")
   @Nullable Path file;

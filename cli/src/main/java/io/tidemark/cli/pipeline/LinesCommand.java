@@ -1,10 +1,10 @@
 package io.tidemark.cli.pipeline;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -19,13 +19,11 @@ import io.tidemark.transfer.upload.StampFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +40,7 @@ abstract class LinesCommand extends Action {
   @Option(
       names = {"-o", "--output"},
       paramLabel = "FILE",
+      converter = StorePaths.class,
       description =
           "Write to this file, which appears only once it is whole, and which only you can read.")
   @Nullable Path output;
@@ -49,6 +48,7 @@ abstract class LinesCommand extends Action {
   @Option(
       names = "--stamp",
       paramLabel = "PATH",
+      converter = StorePaths.class,
       description = "Read up to the cut of this stamp file, or of the one in this folder.")
   @Nullable Path stamp;
 

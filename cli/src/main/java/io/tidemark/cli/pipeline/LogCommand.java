@@ -1,5 +1,6 @@
 package io.tidemark.cli.pipeline;
 
+import io.tidemark.cli.StorePaths;
 import io.tidemark.client.http.Call;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ public final class LogCommand extends LinesCommand {
   @Option(
       names = "--after-stamp",
       paramLabel = "PATH",
+      converter = StorePaths.class,
       description = "Start just after the cut of this stamp file, or of the one in this folder.")
   @Nullable Path afterStamp;
 

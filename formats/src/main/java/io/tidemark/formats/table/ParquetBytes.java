@@ -1,5 +1,6 @@
 package io.tidemark.formats.table;
 
+import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -7,12 +8,15 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.FileSystems;
-import dev.hardwood.InputFile;
-/** A Parquet file's bytes: mapped if it is local, and otherwise read in ranges. One thread at a time. */
+
+/**
+ * A Parquet file's bytes: mapped if it is local, and otherwise read in ranges. One thread at a
+ * time.
+ */
 final class ParquetBytes implements InputFile {
   private static final int RANGE_BYTES = 2 << 20;
 
@@ -37,14 +41,16 @@ final class ParquetBytes implements InputFile {
 
   Pages pagesOf(ColumnChunk column) throws IOException {
     if (!path.getFileSystem().equals(FileSystems.getDefault())) {
-      return new Ranges(column.chunkStartOffset() + column.metaData().totalCompressedSize() + SLACK_BYTES);
+      return new Ranges(
+          column.chunkStartOffset() + column.metaData().totalCompressedSize() + SLACK_BYTES);
     } else if (mapped == null) {
       try (FileChannel file = FileChannel.open(path)) {
         mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
       }
     }
     MemorySegment whole = mapped;
-    return (offset, _) -> whole.asSlice(offset, Math.min(whole.byteSize() - offset, 1 << 30)).asByteBuffer();
+    return (offset, _) ->
+        whole.asSlice(offset, Math.min(whole.byteSize() - offset, 1 << 30)).asByteBuffer();
   }
 
   private final class Ranges implements Pages {
@@ -61,7 +67,10 @@ final class ParquetBytes implements InputFile {
       long rest = offset + SLACK_BYTES / 2 < end ? end - offset : RANGE_BYTES;
       long needed = Math.min(Math.max(bytes, Math.min(rest, HEADER_BYTES)), length() - offset);
       if (offset + needed > heldFrom + held.limit()) {
-        held = readRange(offset, (int) Math.min(Math.max(needed, Math.min(rest, RANGE_BYTES)), length() - offset));
+        held =
+            readRange(
+                offset,
+                (int) Math.min(Math.max(needed, Math.min(rest, RANGE_BYTES)), length() - offset));
         heldFrom = offset;
       }
       return held.duplicate().position((int) (offset - heldFrom)).slice();
@@ -85,10 +94,14 @@ final class ParquetBytes implements InputFile {
   }
 
   @Override
-  public long length() throws IOException { return Files.size(path); }
+  public long length() throws IOException {
+    return Files.size(path);
+  }
 
   @Override
-  public String name() { return String.valueOf(path.getFileName()); }
+  public String name() {
+    return String.valueOf(path.getFileName());
+  }
 
   @Override
   public void open() {}

@@ -17,7 +17,6 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.formats.FormatException;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -239,8 +238,7 @@ final class ParquetColumn {
   }
 
   private void nextPage() throws IOException {
-    ByteBuffer pages =
-        file.from(nextPage, 0);
+    ByteBuffer pages = file.from(nextPage, 0);
     var reader = new ThriftCompactReader(pages, 0);
     PageHeader header = PageHeaderReader.read(reader);
     pages = file.from(nextPage, reader.getBytesRead() + header.compressedPageSize());

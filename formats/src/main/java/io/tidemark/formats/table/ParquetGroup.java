@@ -1,7 +1,5 @@
 package io.tidemark.formats.table;
 
-import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.metadata.RowGroup;
@@ -9,9 +7,8 @@ import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import io.tidemark.formats.FormatException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,16 +125,16 @@ final class ParquetGroup {
 
   private void open() throws IOException {
     var whole = new ParquetBytes(path);
-      for (SchemaNode.PrimitiveNode leaf : layout.leaves()) {
-        int index = leaf.columnIndex();
-        columns.add(
-            new ParquetColumn(
-                whole,
-                group.columns().get(index),
-                schema.getColumn(index),
-                ParquetValues.ofEach(leaf),
-                layout.listsTags() && columns.size() == 1));
-      }
+    for (SchemaNode.PrimitiveNode leaf : layout.leaves()) {
+      int index = leaf.columnIndex();
+      columns.add(
+          new ParquetColumn(
+              whole,
+              group.columns().get(index),
+              schema.getColumn(index),
+              ParquetValues.ofEach(leaf),
+              layout.listsTags() && columns.size() == 1));
+    }
   }
 
   private void addRow(ParquetBatch rows) throws IOException {

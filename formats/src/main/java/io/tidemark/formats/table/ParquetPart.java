@@ -1,12 +1,11 @@
 package io.tidemark.formats.table;
 
-import java.nio.file.FileSystemException;
-import dev.hardwood.InputFile;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.FileSchema;
 import io.tidemark.formats.FormatException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,8 +55,8 @@ final class ParquetPart implements Part {
   private ParquetFileReader open() throws FileSystemException {
     try {
       return ParquetFileReader.open(new ParquetBytes(path));
-} catch (FileSystemException e) {
-throw e;
+    } catch (FileSystemException e) {
+      throw e;
     } catch (IOException | RuntimeException e) {
       throw new FormatException("it is cut off, or not Parquet (" + e.getMessage() + ")", e);
     }

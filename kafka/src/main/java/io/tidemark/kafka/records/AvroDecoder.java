@@ -1,22 +1,24 @@
 package io.tidemark.kafka.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.core.Limits;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.FormatException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import tools.jackson.core.JsonGenerator;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import tools.jackson.core.JsonGenerator;
+
 /**
  * Avro's binary form. It walks the schema itself, as the library's readers allocate whatever length
  * a damaged record claims, and its JSON wraps each value of a union.
@@ -69,7 +71,9 @@ final class AvroDecoder implements ValueDecoder {
         }
         case ARRAY -> {
           out.writeStartArray();
-          for (long left = in.readArrayStart(); left > 0; left = left > 1 ? left - 1 : in.arrayNext()) {
+          for (long left = in.readArrayStart();
+              left > 0;
+              left = left > 1 ? left - 1 : in.arrayNext()) {
             value(schema.getElementType());
           }
           out.writeEndArray();

@@ -8,7 +8,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
-/** JSON of at most a write's size, since a few bytes of input can stand for any number of values. */
+
+/**
+ * JSON of at most a write's size, since a few bytes of input can stand for any number of values.
+ */
 final class BoundedJson extends ByteArrayOutputStream {
   interface Writing {
     void writeTo(JsonGenerator out) throws IOException;

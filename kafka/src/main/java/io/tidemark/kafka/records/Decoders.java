@@ -1,21 +1,23 @@
 package io.tidemark.kafka.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
-import org.apache.kafka.common.errors.RetriableException;
-import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import tools.jackson.core.JacksonException;
-import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
-import io.tidemark.transfer.Failure;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
 /** The decoders that need no registry. */
 public final class Decoders {
   private static final int FILE_BYTES = 16 << 20;
@@ -55,7 +57,8 @@ public final class Decoders {
     try {
       deserializer = Utils.newInstance(name, Deserializer.class);
     } catch (ClassNotFoundException | ClassCastException e) {
-      throw new Failure("--decoder: there is no Deserializer %s. Give its jar with --plugin".formatted(name), e);
+      throw new Failure(
+          "--decoder: there is no Deserializer %s. Give its jar with --plugin".formatted(name), e);
     }
     deserializer.configure(Utils.propsToMap(properties), false);
     return bytes -> {

@@ -1,19 +1,24 @@
 package io.tidemark.kafka.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.JsonStreams;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.POJONode;
 import tools.jackson.databind.util.RawValue;
-/** What a mapping can name in one record: its fields, {@code @value}, {@code @key} and {@code @item}. */
+
+/**
+ * What a mapping can name in one record: its fields, {@code @value}, {@code @key} and
+ * {@code @item}.
+ */
 record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
   static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 

@@ -2,6 +2,7 @@ package io.tidemark.kafka.records;
 
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,14 +15,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
-import io.tidemark.transfer.Failure;
-/** Rules that make changes of a record's fields. A rule is a change with fields named in its text. */
+
+/**
+ * Rules that make changes of a record's fields. A rule is a change with fields named in its text.
+ */
 public final class Mapping {
   private record Condition(Fields.Name field, List<JsonNode> values) {
     boolean holds(Fields fields) {
       JsonNode found = fields.require(field);
       String text = Fields.text(found);
-      return values.stream().anyMatch(value -> text == null ? found.equals(value) : text.equals(Fields.text(value)));
+      return values.stream()
+          .anyMatch(value -> text == null ? found.equals(value) : text.equals(Fields.text(value)));
     }
 
     boolean isOfItem() {
@@ -63,7 +67,8 @@ public final class Mapping {
     JsonNode tree = Fields.parse(json);
     List<JsonNode> all = tree.isArray() ? tree.valueStream().toList() : List.of(tree);
     if (all.isEmpty() || !all.stream().allMatch(rule -> rule.has("op") && rule.has("key"))) {
-      throw new FormatException("a mapping is a rule or a list of rules, each with an op and a key");
+      throw new FormatException(
+          "a mapping is a rule or a list of rules, each with an op and a key");
     }
     rules = all.stream().map(rule -> rule((ObjectNode) rule)).toList();
     keys = all.stream().map(rule -> rule.path("key")).distinct().toList();
@@ -81,12 +86,19 @@ public final class Mapping {
     JsonNode when = Objects.requireNonNullElseGet(json.remove("when"), Fields.NODES::objectNode);
     JsonNode each = json.remove("each");
     if (!when.isObject() || (each != null && !each.isString())) {
-      throw new FormatException("\"when\" gives fields and their values, and \"each\" names a field");
+      throw new FormatException(
+          "\"when\" gives fields and their values, and \"each\" names a field");
     }
     var conditions = new ArrayList<Condition>();
     when.forEachEntry((field, value) ->
-        conditions.add(new Condition(Fields.Name.of(field), value.isArray() ? value.valueStream().toList() : List.of(value))));
-    return new Rule(conditions, each == null ? null : Fields.Name.of(each.asString()), Template.of(json, _ -> {}));
+        conditions.add(
+            new Condition(
+                Fields.Name.of(field),
+                value.isArray() ? value.valueStream().toList() : List.of(value))));
+    return new Rule(
+        conditions,
+        each == null ? null : Fields.Name.of(each.asString()),
+        Template.of(json, _ -> {}));
   }
 
   /** The changes as a list in JSON, or null if no rule is for this record. */

@@ -2,13 +2,11 @@ package io.tidemark.kafka.records;
 
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Change;
-import io.tidemark.core.Limits;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.JsonStreams;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 

@@ -1,15 +1,16 @@
 package io.tidemark.kafka.records;
 
-import io.tidemark.formats.BytesJson;
-import java.io.IOException;
-import java.util.List;
-import tools.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
+import io.tidemark.formats.BytesJson;
+import java.io.IOException;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+
 /**
  * A Protobuf message, under its fields' own names. Unlike in Protobuf's JSON, every field is there,
  * as null if it is unset, and bytes are spelled as in a change.
@@ -33,7 +34,8 @@ record ProtobufDecoder(Descriptor type) implements ValueDecoder {
     out.writeEndObject();
   }
 
-  private static void field(Message message, FieldDescriptor field, JsonGenerator out) throws IOException {
+  private static void field(Message message, FieldDescriptor field, JsonGenerator out)
+      throws IOException {
     // Protobuf would give the default for it.
     if (message.getUnknownFields().hasField(field.getNumber())) {
       throw new IOException(field.getName() + " holds a value of another type");
@@ -61,7 +63,8 @@ record ProtobufDecoder(Descriptor type) implements ValueDecoder {
     }
   }
 
-  private static void single(FieldDescriptor field, Object value, JsonGenerator out) throws IOException {
+  private static void single(FieldDescriptor field, Object value, JsonGenerator out)
+      throws IOException {
     switch (value) {
       case Message message -> message(message, out);
       case ByteString bytes -> BytesJson.write(out, bytes.toByteArray());

@@ -1,11 +1,5 @@
 package io.tidemark.kafka.records;
 
-import io.tidemark.formats.FormatException;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 import com.google.protobuf.AnyProto;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DescriptorProtos;
@@ -19,6 +13,13 @@ import com.google.protobuf.FieldMaskProto;
 import com.google.protobuf.StructProto;
 import com.google.protobuf.TimestampProto;
 import com.google.protobuf.WrappersProto;
+import io.tidemark.formats.FormatException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Compiled {@code .proto} files, linked to each other and to the well-known types. */
 final class ProtobufFiles {
   private final List<FileDescriptor> files =
@@ -52,12 +53,19 @@ final class ProtobufFiles {
         .filter(type -> type.getFullName().equals(name))
         .findAny()
         .map(ProtobufDecoder::new)
-        .orElseThrow(() -> new FormatException("it has no message %s. Its last file has %s".formatted(name,
-            files.getLast().getMessageTypes().stream().map(Descriptor::getFullName).toList())));
+        .orElseThrow(() ->
+            new FormatException(
+                "it has no message %s. Its last file has %s"
+                    .formatted(
+                        name,
+                        files.getLast().getMessageTypes().stream()
+                            .map(Descriptor::getFullName)
+                            .toList())));
   }
 
   private static Stream<Descriptor> withNested(List<Descriptor> types) {
-    return types.stream().flatMap(type -> Stream.concat(Stream.of(type), withNested(type.getNestedTypes())));
+    return types.stream()
+        .flatMap(type -> Stream.concat(Stream.of(type), withNested(type.getNestedTypes())));
   }
 
   /** For a record that begins with the path to its message in the last file, as a registry's do. */
@@ -73,6 +81,7 @@ final class ProtobufFiles {
     } catch (IOException | IndexOutOfBoundsException e) {
       throw new FormatException("the record names no message of its schema", e);
     }
-    return new ProtobufDecoder(type).toJson(Arrays.copyOfRange(bytes, in.getTotalBytesRead(), bytes.length));
+    return new ProtobufDecoder(type)
+        .toJson(Arrays.copyOfRange(bytes, in.getTotalBytesRead(), bytes.length));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.kafka.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
@@ -11,8 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import tools.jackson.databind.JsonNode;
+
 /** Reads one record at a time as changes. Safe on any thread. */
 public final class RecordReader {
   /** What {@code tidemark sources} counts such records as. */
@@ -40,12 +42,18 @@ public final class RecordReader {
 
   /** With nulls, values are changes in JSON, and a record with none is unusable. */
   public RecordReader(
-      @Nullable ValueDecoder decoder, @Nullable KeyFormat keyFormat, @Nullable Mapping mapping, @Nullable Tombstones tombstones) {
+      @Nullable ValueDecoder decoder,
+      @Nullable KeyFormat keyFormat,
+      @Nullable Mapping mapping,
+      @Nullable Tombstones tombstones) {
     this.decoder = decoder;
     this.keyFormat = keyFormat;
     this.mapping = mapping;
     this.tombstones = tombstones;
-    deletedKey = mapping != null && tombstones == Tombstones.DELETE ? mapping.tombstoneKey() : fields -> fields.key().get();
+    deletedKey =
+        mapping != null && tombstones == Tombstones.DELETE
+            ? mapping.tombstoneKey()
+            : fields -> fields.key().get();
   }
 
   /** Throws {@link IllegalArgumentException} unless the record could be one write. */
@@ -65,7 +73,8 @@ public final class RecordReader {
     }
     Parsed parsed = Parsed.of(changes);
     if (!parsed.passedOver().isEmpty()) {
-      throw new FormatException("the mapping has a field that no change has: " + parsed.passedOver().getFirst());
+      throw new FormatException(
+          "the mapping has a field that no change has: " + parsed.passedOver().getFirst());
     }
     return parsed;
   }
@@ -77,7 +86,9 @@ public final class RecordReader {
   }
 
   private static byte @Nullable [] decodedIn(byte[] copy) {
-    return Arrays.mismatch(copy, DECODED) == DECODED.length ? Arrays.copyOfRange(copy, DECODED.length, copy.length - 1) : null;
+    return Arrays.mismatch(copy, DECODED) == DECODED.length
+        ? Arrays.copyOfRange(copy, DECODED.length, copy.length - 1)
+        : null;
   }
 
   public byte[] copyOfKey(byte[] key) {
@@ -86,7 +97,9 @@ public final class RecordReader {
 
   /** A value to set aside. It is decoded, so that people can read it and erasure finds its keys. */
   public byte[] copy(byte[] value) {
-    return decoder == null ? value : new Encoder(value.length).raw(DECODED).raw(toJson(value)).raw(new byte[] {'}'}).toBytes();
+    return decoder == null
+        ? value
+        : new Encoder(value.length).raw(DECODED).raw(toJson(value)).raw(new byte[] {'}'}).toBytes();
   }
 
   public byte[] toJson(byte[] value) {
@@ -96,7 +109,8 @@ public final class RecordReader {
 
   private List<Change> tombstone(byte @Nullable [] key) {
     if (tombstones == null) {
-      throw new FormatException("the record has no value: say what that means with --tombstones delete|ignore");
+      throw new FormatException(
+          "the record has no value: say what that means with --tombstones delete|ignore");
     } else if (tombstones == Tombstones.IGNORE) {
       return List.of();
     } else if (key == null) {
@@ -108,15 +122,21 @@ public final class RecordReader {
   }
 
   private Fields fields(byte @Nullable [] key, JsonNode value) {
-    return new Fields(value, () -> key == null ? Fields.NODES.nullNode() : Fields.parse(keyAsJson(key)), Fields.NODES.missingNode());
+    return new Fields(
+        value,
+        () -> key == null ? Fields.NODES.nullNode() : Fields.parse(keyAsJson(key)),
+        Fields.NODES.missingNode());
   }
 
   private byte[] keyAsJson(byte[] key) {
     byte[] json = decodedIn(key);
- if (json != null) {
- return json;
- } else if (keyFormat == null && decoder instanceof SchemaRegistry && SchemaRegistry.isFramed(key)) {
-      throw new FormatException("the key may begin with a schema's id: give --key-format registry|raw");
+    if (json != null) {
+      return json;
+    } else if (keyFormat == null
+        && decoder instanceof SchemaRegistry
+        && SchemaRegistry.isFramed(key)) {
+      throw new FormatException(
+          "the key may begin with a schema's id: give --key-format registry|raw");
     }
     return switch (Objects.requireNonNullElse(keyFormat, KeyFormat.RAW)) {
       case RAW -> BoundedJson.of(out -> BytesJson.write(out, key));

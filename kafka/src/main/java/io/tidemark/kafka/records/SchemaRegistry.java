@@ -1,10 +1,17 @@
 package io.tidemark.kafka.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,27 +25,24 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
-import java.net.http.HttpClient;
-import org.apache.avro.AvroRuntimeException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import io.tidemark.transfer.Failure;
+
 /**
  * Decodes records that begin with a zero byte and the id of their schema, which it asks of a
- * registry that has Confluent's API. While that cannot answer, it throws what Kafka calls retriable.
+ * registry that has Confluent's API. While that cannot answer, it throws what Kafka calls
+ * retriable.
  */
 public final class SchemaRegistry implements ValueDecoder {
   private static final int HEADER_BYTES = 5;
   private static final int NO_SUCH_SCHEMA = 40403;
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Map<Integer, ValueDecoder> decoders = new ConcurrentHashMap<>();
   private final List<String> urls;
   private final @Nullable String authorization;
@@ -48,9 +52,12 @@ public final class SchemaRegistry implements ValueDecoder {
 
   /** The login is taken from the properties that Confluent's clients use. */
   public SchemaRegistry(String urls, Properties properties) {
-    this.urls = Stream.of(urls.split(",", -1)).map(url -> url.strip().replaceFirst("/+$", "")).toList();
-    if (!this.urls.stream().allMatch(url -> url.matches("https?://[-.:\\[\\]\\p{Alnum}]+(/[-./\\w]*)?"))) {
-      throw new Failure("a schema registry's URL is http://HOST:PORT or https://HOST:PORT. Put a login in --config, as basic.auth.user.info");
+    this.urls =
+        Stream.of(urls.split(",", -1)).map(url -> url.strip().replaceFirst("/+$", "")).toList();
+    if (!this.urls.stream()
+        .allMatch(url -> url.matches("https?://[-.:\\[\\]\\p{Alnum}]+(/[-./\\w]*)?"))) {
+      throw new Failure(
+          "a schema registry's URL is http://HOST:PORT or https://HOST:PORT. Put a login in --config, as basic.auth.user.info");
     }
     String user = properties.getProperty("basic.auth.user.info");
     String token = properties.getProperty("bearer.auth.token");
@@ -80,7 +87,10 @@ public final class SchemaRegistry implements ValueDecoder {
 
   private ValueDecoder fetch(int id) {
     Miss miss = lastMiss;
-    if (id >= 0 && (miss == null || miss.id != id || System.nanoTime() - miss.atNanos > TimeUnit.SECONDS.toNanos(1))) {
+    if (id >= 0
+        && (miss == null
+            || miss.id != id
+            || System.nanoTime() - miss.atNanos > TimeUnit.SECONDS.toNanos(1))) {
       JsonNode schema = get("/schemas/ids/" + id);
       if (schema.has("schema")) {
         return compile(id, schema);
@@ -108,14 +118,16 @@ public final class SchemaRegistry implements ValueDecoder {
           var files = new ArrayList<FileDescriptorProto>();
           for (var text : texts.entrySet()) {
             byte[] compiled = Base64.getDecoder().decode(text.getValue());
-            files.add(FileDescriptorProto.parseFrom(compiled).toBuilder().setName(text.getKey()).build());
+            files.add(
+                FileDescriptorProto.parseFrom(compiled).toBuilder().setName(text.getKey()).build());
           }
           return new ProtobufFiles(files)::indexedToJson;
         }
         default -> throw new FormatException("its type is unknown");
       }
     } catch (IOException | IllegalArgumentException | AvroRuntimeException e) {
-      throw new Failure("the registry's %s schema %d cannot be used: %s".formatted(type, id, e.getMessage()), e);
+      throw new Failure(
+          "the registry's %s schema %d cannot be used: %s".formatted(type, id, e.getMessage()), e);
     }
   }
 
@@ -124,8 +136,10 @@ public final class SchemaRegistry implements ValueDecoder {
     for (JsonNode reference : schema.path("references")) {
       String other = reference.path("name").asString();
       if (!texts.containsKey(other)) {
-        String subject = URLEncoder.encode(reference.path("subject").asString(), UTF_8).replace("+", "%20");
-        String path = "/subjects/%s/versions/%d".formatted(subject, reference.path("version").asInt());
+        String subject =
+            URLEncoder.encode(reference.path("subject").asString(), UTF_8).replace("+", "%20");
+        String path =
+            "/subjects/%s/versions/%d".formatted(subject, reference.path("version").asInt());
         collect(other, get(path + query), query, texts);
       }
     }
@@ -156,7 +170,9 @@ public final class SchemaRegistry implements ValueDecoder {
   }
 
   private static JsonNode answer(String url, int status, String body) {
-    String problem = "%s answers HTTP %d with no schema: check the schema registry's URL and login".formatted(url, status);
+    String problem =
+        "%s answers HTTP %d with no schema: check the schema registry's URL and login"
+            .formatted(url, status);
     try {
       JsonNode answer = Json.mapper().readTree(body);
       if (answer.has("schema") || answer.path("error_code").asInt(0) == NO_SUCH_SCHEMA) {

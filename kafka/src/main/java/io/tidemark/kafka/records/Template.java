@@ -3,9 +3,10 @@ package io.tidemark.kafka.records;
 import io.tidemark.formats.FormatException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
-import java.util.regex.MatchResult;
+
 /** JSON whose strings may hold <code>${field}</code> or <code>${field:-default}</code>. */
 interface Template {
   Pattern PART = Pattern.compile("\\$\\$|\\$\\{([^}]*?)(?::-([^}]*))?}|\\$\\{|\\$|[^$]+");
@@ -18,7 +19,8 @@ interface Template {
       return ofText(json.asString(), named);
     } else if (json.isArray()) {
       List<Template> items = json.valueStream().map(item -> of(item, named)).toList();
-      return fields -> Fields.NODES.arrayNode().addAll(items.stream().map(item -> item.fill(fields)).toList());
+      return fields ->
+          Fields.NODES.arrayNode().addAll(items.stream().map(item -> item.fill(fields)).toList());
     }
     return json.isObject() ? ofObject(json, named) : _ -> json;
   }
@@ -27,12 +29,16 @@ interface Template {
   private static Template ofObject(JsonNode json, Consumer<Fields.Name> named) {
     record Entry(String source, Template name, Template value) {}
     List<Entry> entries =
-        json.propertyStream().map(each -> new Entry(each.getKey(), ofText(each.getKey(), named), of(each.getValue(), named))).toList();
+        json.propertyStream()
+            .map(each ->
+                new Entry(each.getKey(), ofText(each.getKey(), named), of(each.getValue(), named)))
+            .toList();
     return fields -> {
       var object = Fields.NODES.objectNode();
       for (Entry entry : entries) {
         JsonNode value = entry.value.fill(fields);
-        if (!value.isNull() && object.replace(text(entry.name, fields, entry.source), value) != null) {
+        if (!value.isNull()
+            && object.replace(text(entry.name, fields, entry.source), value) != null) {
           throw new FormatException("\"%s\" gives a name twice".formatted(entry.source));
         }
       }
@@ -75,7 +81,8 @@ interface Template {
   private static String text(Template part, Fields fields, String source) {
     String text = Fields.text(part.fill(fields));
     if (text == null) {
-      throw new FormatException("a field in \"%s\" is null, or is no text or number".formatted(source));
+      throw new FormatException(
+          "a field in \"%s\" is null, or is no text or number".formatted(source));
     }
     return text;
   }

@@ -1,4 +1,6 @@
-/** Turns a Kafka record into changes: a decoder gives its fields as JSON, and a mapping uses them. */
+/**
+ * Turns a Kafka record into changes: a decoder gives its fields as JSON, and a mapping uses them.
+ */
 @NullMarked
 package io.tidemark.kafka.records;
 

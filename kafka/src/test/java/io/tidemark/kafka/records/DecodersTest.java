@@ -1,5 +1,12 @@
 package io.tidemark.kafka.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.TextFormat;
 import io.tidemark.core.Encoder;
 import io.tidemark.formats.Json;
 import java.io.ByteArrayOutputStream;
@@ -7,19 +14,12 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
-import com.google.protobuf.DynamicMessage;
-import com.google.protobuf.TextFormat;
 import org.apache.avro.Schema;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
-import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.avro.util.RandomData;
+import org.junit.jupiter.api.Test;
+
 class DecodersTest {
   private static final long SEED = 20270108;
   private static final String AVRO =
@@ -62,9 +62,11 @@ class DecodersTest {
     var random = new Random(SEED);
     for (Object datum : new RandomData(schema, 500, SEED)) {
       byte[] bytes = avro(schema, datum);
-      assertThat(Json.mapper().readTree(decoder.toJson(bytes))).isEqualTo(Json.mapper().readTree(datum.toString()));
+      assertThat(Json.mapper().readTree(decoder.toJson(bytes)))
+          .isEqualTo(Json.mapper().readTree(datum.toString()));
       for (int length : List.of(bytes.length - 1, bytes.length + 1)) {
-        assertThatThrownBy(() -> decoder.toJson(Arrays.copyOf(bytes, length))).isInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> decoder.toJson(Arrays.copyOf(bytes, length)))
+            .isInstanceOf(IllegalArgumentException.class);
       }
       damage(bytes, decoder, random, 20);
     }
@@ -85,14 +87,19 @@ class DecodersTest {
   @Test
   void aFewBytesCannotFillTheHeapOrTheStack() {
     var nulls = new AvroDecoder(List.of("{\"type\": \"array\", \"items\": \"null\"}"));
-    assertThatThrownBy(() -> nulls.toJson(new byte[] {-2, -1, -1, -1, 7, 0})).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> nulls.toJson(new byte[] {-2, -1, -1, -1, 7, 0}))
+        .isInstanceOf(IllegalArgumentException.class);
     byte[] nested = "\0\0\0\0\0\2".repeat(100_000).getBytes(UTF_8);
-    assertThatThrownBy(() -> new AvroDecoder(List.of(AVRO)).toJson(nested)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> new AvroDecoder(List.of(AVRO)).toJson(nested))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test
   void anAvroDecimalIsANumber() {
-    var decoder = new AvroDecoder(List.of("{\"type\": \"bytes\", \"logicalType\": \"decimal\", \"precision\": 5, \"scale\": 2}"));
+    var decoder =
+        new AvroDecoder(
+            List.of(
+                "{\"type\": \"bytes\", \"logicalType\": \"decimal\", \"precision\": 5, \"scale\": 2}"));
     assertThat(decoder.toJson(new byte[] {2, 110})).asString(UTF_8).isEqualTo("1.10");
   }
 
@@ -101,17 +108,24 @@ class DecodersTest {
     var files = new ProtobufFiles(List.of(TextFormat.parse(PROTO, FileDescriptorProto.class)));
     var decoder = (ProtobufDecoder) files.decoder("ads.Outer.Event");
     var event = DynamicMessage.newBuilder(decoder.type());
-    TextFormat.merge("user_id: 18446744073709551615 raw: ['a', '\\377'] city { value: 'Oslo' } s { key: 7 value: 0.1 }", event);
+    TextFormat.merge(
+        "user_id: 18446744073709551615 raw: ['a', '\\377'] city { value: 'Oslo' } s { key: 7 value: 0.1 }",
+        event);
     byte[] bytes = event.build().toByteArray();
     byte[] indexed = new Encoder(0).raw(new byte[] {4, 2, 0}).raw(bytes).toBytes();
 
-    assertThat(decoder.toJson(bytes)).isEqualTo(files.indexedToJson(indexed)).asString(UTF_8).isEqualTo(
+    assertThat(decoder.toJson(bytes))
+        .isEqualTo(files.indexedToJson(indexed))
+        .asString(UTF_8)
+        .isEqualTo(
             """
             {"user_id":18446744073709551615,"kind":"ADD","raw":["a",{"base64":"/w=="}],"city":"Oslo","first":null,"s":{"7":0.1}}\
             """);
     assertThat(files.indexedToJson(new byte[] {0})).asString(UTF_8).isEqualTo("{}");
-    assertThatThrownBy(() -> decoder.toJson(new byte[] {16, 9})).hasMessageContaining("kind has no value 9");
-    assertThatThrownBy(() -> decoder.toJson(new byte[] {10, 0})).hasMessageContaining("user_id holds a value of another type");
+    assertThatThrownBy(() -> decoder.toJson(new byte[] {16, 9}))
+        .hasMessageContaining("kind has no value 9");
+    assertThatThrownBy(() -> decoder.toJson(new byte[] {10, 0}))
+        .hasMessageContaining("user_id holds a value of another type");
     damage(indexed, files::indexedToJson, new Random(SEED), 5_000);
   }
 }

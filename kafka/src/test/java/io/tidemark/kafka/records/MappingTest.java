@@ -1,15 +1,17 @@
 package io.tidemark.kafka.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.core.Change;
+import io.tidemark.kafka.records.RecordReader.KeyFormat;
+import io.tidemark.kafka.records.RecordReader.Tombstones;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.kafka.records.RecordReader.KeyFormat;
-import io.tidemark.kafka.records.RecordReader.Tombstones;
+
 class MappingTest {
   private static byte[] json(String text) {
     return text.replace('\'', '"').getBytes(UTF_8);
@@ -20,7 +22,8 @@ class MappingTest {
   }
 
   private static void gives(String mapping, String value, String changes) {
-    assertThat(reader(mapping).read(json("k"), json(value)).changes()).isEqualTo(Parsed.of(json(changes)).changes());
+    assertThat(reader(mapping).read(json("k"), json(value)).changes())
+        .isEqualTo(Parsed.of(json(changes)).changes());
   }
 
   @Test
@@ -33,13 +36,17 @@ class MappingTest {
 
   @Test
   void aFieldThatStandsAloneKeepsItsType() {
-    gives("{'op': 'put', 'key': '${id}', 'tags': '${all}'}", "{'id': {'base64': '/w=='}, 'all': {'a': 1}}",
+    gives(
+        "{'op': 'put', 'key': '${id}', 'tags': '${all}'}",
+        "{'id': {'base64': '/w=='}, 'all': {'a': 1}}",
         "{'op': 'put', 'key': {'base64': '/w=='}, 'tags': {'a': '1'}}");
   }
 
   @Test
   void aNullTagIsLeftOutUnlessItHasADefault() {
-    gives("{'op': 'put', 'key': 'k', 'tags': {'a': '${geo.city}', 'b': '${geo:-none}', 'c': '${absent:-}'}}", "{'geo': null}",
+    gives(
+        "{'op': 'put', 'key': 'k', 'tags': {'a': '${geo.city}', 'b': '${geo:-none}', 'c': '${absent:-}'}}",
+        "{'geo': null}",
         "{'op': 'put', 'key': 'k', 'tags': {'b': 'none', 'c': ''}}");
   }
 
@@ -48,40 +55,55 @@ class MappingTest {
     String mapping =
         "[{'when': {'kind': ['a', 7], '@item.on': true}, 'each': 'ads', 'op': 'increment', 'key': 'k', 'name': '${@item.id}', 'by': 1},"
             + "{'when': {'kind': null}, 'op': 'delete', 'key': 'k'}]";
-    gives(mapping, "{'kind': 7, 'ads': [{'id': 'x', 'on': true}, {'id': 'y', 'on': false}]}", "{'op': 'increment', 'key': 'k', 'name': 'x', 'by': 1}");
+    gives(
+        mapping,
+        "{'kind': 7, 'ads': [{'id': 'x', 'on': true}, {'id': 'y', 'on': false}]}",
+        "{'op': 'increment', 'key': 'k', 'name': 'x', 'by': 1}");
     gives(mapping, "{'kind': null}", "{'op': 'delete', 'key': 'k'}");
-    assertThat(reader(mapping).read(null, json("{'kind': 'b'}"))).isEqualTo(new Parsed(List.of(), List.of(RecordReader.NO_RULE)));
+    assertThat(reader(mapping).read(null, json("{'kind': 'b'}")))
+        .isEqualTo(new Parsed(List.of(), List.of(RecordReader.NO_RULE)));
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', value = {
-    "{'op': 'delete', 'key': '${idd}'} | no field idd",
-    "{'op': 'delete', 'key': 'u-${id}'} | is null",
-    "{'op': 'delete', 'key': 'k', 'when': {'knd': 1}} | no field knd",
-    "{'op': 'delete', 'key': 'k', 'whn': {'id': 1}} | no change has: whn",
-    "{'op': 'delete', 'key': 'k', 'each': 'n'} | n is not a list",
-    "{'op': 'put', 'key': 'k', 'tags': {'1': 'a', '${n}': 'b'}} | a name twice",
-    "{'op': 'delete', 'key': '${id'} | not closed",
-    "{'op': 'delete', 'key': '${}'} | not the name",
-    "[] | a list of rules",
-    "[1] | a list of rules"
-  })
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'op': 'delete', 'key': '${idd}'} | no field idd",
+        "{'op': 'delete', 'key': 'u-${id}'} | is null",
+        "{'op': 'delete', 'key': 'k', 'when': {'knd': 1}} | no field knd",
+        "{'op': 'delete', 'key': 'k', 'whn': {'id': 1}} | no change has: whn",
+        "{'op': 'delete', 'key': 'k', 'each': 'n'} | n is not a list",
+        "{'op': 'put', 'key': 'k', 'tags': {'1': 'a', '${n}': 'b'}} | a name twice",
+        "{'op': 'delete', 'key': '${id'} | not closed",
+        "{'op': 'delete', 'key': '${}'} | not the name",
+        "[] | a list of rules",
+        "[1] | a list of rules"
+      })
   void aMistakeIsNamed(String mapping, String message) {
     assertThatThrownBy(() -> reader(mapping).read(null, json("{'id': null, 'n': 1}")))
-        .isInstanceOf(IllegalArgumentException.class).hasMessageContaining(message);
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(message);
   }
 
   @Test
   void aTombstoneDeletesTheRowThatTheRulesWrite() {
     var mapping = new Mapping(json("{'op': 'put', 'key': 'user-${@key.id}', 'tags': '${@value}'}"));
-    assertThat(new RecordReader(null, KeyFormat.JSON, mapping, Tombstones.DELETE).read(json("{'id': 7}"), null).changes())
+    assertThat(
+            new RecordReader(null, KeyFormat.JSON, mapping, Tombstones.DELETE)
+                .read(json("{'id': 7}"), null)
+                .changes())
         .containsExactly(Change.delete("user-7"));
     var byValue = new Mapping(json("{'op': 'put', 'key': '${id}', 'tags': {}}"));
-    assertThatThrownBy(() -> new RecordReader(null, null, byValue, Tombstones.DELETE)).hasMessageContaining("made from ${@key}");
+    assertThatThrownBy(() -> new RecordReader(null, null, byValue, Tombstones.DELETE))
+        .hasMessageContaining("made from ${@key}");
   }
 
   @Test
   void aFileMayHaveAByteOrderMarkAndWindowsLineEnds() {
-    gives("\uFEFF{'op': 'delete',\r\n'key': '${id}'}\r\n", "{'id': 1}", "{'op': 'delete', 'key': '1'}");
+    gives(
+        "\uFEFF{'op': 'delete',\r\n'key': '${id}'}\r\n",
+        "{'id': 1}",
+        "{'op': 'delete', 'key': '1'}");
   }
 }

@@ -2,8 +2,6 @@ package io.tidemark.transfer.backup;
 
 import static io.tidemark.transfer.DurableFiles.sync;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import io.tidemark.api.erasure.ErasureList;
@@ -13,13 +11,14 @@ import io.tidemark.core.TableName;
 import io.tidemark.formats.CountedLines;
 import io.tidemark.formats.Json;
 import io.tidemark.net.OwnerOnly;
+import io.tidemark.s3.S3Path;
+import io.tidemark.transfer.DurableFiles;
+import io.tidemark.transfer.DurableFiles.Content;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
@@ -30,7 +29,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -65,10 +63,6 @@ public final class BackupFolder {
   public record Checked(
       Backup backup, Path rows, @Nullable ErasureList erasures, String checksum) {}
 
-  private interface Content {
-    void writeTo(OutputStream out) throws IOException;
-  }
-
   private final Path dir;
 
   /** The files that were made here, with their checksums once they are whole. */
@@ -79,13 +73,15 @@ public final class BackupFolder {
   /** Takes a folder that is new or empty, to write a backup to. */
   public BackupFolder(Path dir) throws IOException {
     this.dir = dir;
-    Files.createDirectories(dir, OwnerOnly.FOLDER);
+    DurableFiles.makeFolder(dir, OwnerOnly.FOLDER);
     try (var entries = Files.list(dir)) {
       if (entries.findAny().isPresent()) {
         throw new Failure(dir + " is not empty: each backup needs a folder of its own");
       }
     }
-    OwnerOnly.restrict(dir);
+    if (!(dir instanceof S3Path)) {
+      OwnerOnly.restrict(dir);
+    }
   }
 
   /** Stores rows that come as JSON Lines, and returns how many there were. */
@@ -149,11 +145,8 @@ public final class BackupFolder {
   private void write(String name, Content content) throws IOException {
     Path path = dir.resolve(name);
     MessageDigest digest = sha256();
-    try (var file = FileChannel.open(path, Set.of(CREATE_NEW, WRITE), OwnerOnly.FILE)) {
-      written.put(name, "");
-      content.writeTo(new DigestOutputStream(Channels.newOutputStream(file), digest));
-    }
-    sync(path);
+    DurableFiles.create(
+        path, out -> content.writeTo(new DigestOutputStream(out, digest)), OwnerOnly.FILE);
     written.put(name, HexFormat.of().formatHex(digest.digest()));
   }
 

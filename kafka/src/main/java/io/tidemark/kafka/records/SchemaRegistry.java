@@ -104,13 +104,11 @@ public final class SchemaRegistry implements ValueDecoder {
     String type = schema.path("schemaType").asString("AVRO");
     var texts = new LinkedHashMap<String, String>();
     try {
-      switch (type) {
-        case "JSON" -> {
-          return json -> json;
-        }
+      return switch (type) {
+        case "JSON" -> json -> json;
         case "AVRO" -> {
           collect("", schema, "", texts);
-          return new AvroDecoder(List.copyOf(texts.values()));
+          yield new AvroDecoder(List.copyOf(texts.values()));
         }
         case "PROTOBUF" -> {
           String query = "?format=serialized";
@@ -121,10 +119,10 @@ public final class SchemaRegistry implements ValueDecoder {
             files.add(
                 FileDescriptorProto.parseFrom(compiled).toBuilder().setName(text.getKey()).build());
           }
-          return new ProtobufFiles(files)::indexedToJson;
+          yield new ProtobufFiles(files)::indexedToJson;
         }
         default -> throw new FormatException("its type is unknown");
-      }
+      };
     } catch (IOException | IllegalArgumentException | AvroRuntimeException e) {
       throw new Failure(
           "the registry's %s schema %d cannot be used: %s".formatted(type, id, e.getMessage()), e);

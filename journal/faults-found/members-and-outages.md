@@ -41,6 +41,11 @@ Under load, the origins die with changes past their last tick and their last dig
 For the first, the host's own head and chain are not enough: its disk may hold a history that the parent lacks. Making it ready without a tick would have left its staleness unknown.
 `SubscriberStoriesTest.withEveryOriginDown…` has a test for each.
 
+**The second is not wholly cured.** With both cures, on ce3ce5dd, one of 11 hosts in `no-origins` 910 staged the delta and waited 30 s. It was on an old disk, the origins were frozen,
+and its primary was a relay that had restarted in the round before. It never changed to the snapshot, as a host beside killed origins did in the next round. The cause is not known:
+a guess is that `nothingFresherInReach` stayed false. In that run a host with an empty disk also vetoed its wave's version, and took the live one only once the origins were back.
+`members` 900 passed on that commit, and `power` 1 and `no-origins` 800 with the first cure alone.
+
 ## Not checked
 
 - Clusters of one, six or seven origins, and two changes of members asked for at once.

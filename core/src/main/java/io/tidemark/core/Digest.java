@@ -3,6 +3,7 @@ package io.tidemark.core;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.HexFormat;
 
 /** The 128-bit sum of the hashes of some rows. Order does not matter, and rows can be taken out. */
 public record Digest(long high, long low) {
@@ -114,6 +115,12 @@ public record Digest(long high, long low) {
 
   public static Digest decode(Decoder in) {
     return new Digest(in.i64(), in.i64());
+  }
+
+  /** From {@link #toString}. */
+  public static Digest parse(String text) {
+    return new Digest(
+        HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
   }
 
   @Override

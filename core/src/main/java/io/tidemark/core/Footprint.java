@@ -63,7 +63,8 @@ public final class Footprint {
     return snapshot.table() == null ? 0 : snapshot.table().rows();
   }
 
-  private static long compactBytes(Manifest snapshot) {
+  /** What the rows of a snapshot take as a node holds them. */
+  public static long compactBytes(Manifest snapshot) {
     return snapshot.chunks().stream().mapToLong(Manifest.Chunk::rawBytes).sum();
   }
 

@@ -36,6 +36,11 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
       Digest digest,
       long rows,
       long rowBytes) {
+    /** The same state, as a rollback reaches it by an empty delta from the version restored. */
+    public Table restoredAs(long rollback, long restored) {
+      return new Table(logId, rollback, restored, position, chain, digest, rows, rowBytes);
+    }
+
     /** Reserved: 9 for the table's name, 10 for its groups' digests, 11 for its horizons. */
     void write(FieldWriter out) {
       out.uuid(1, logId).uint(2, version).uint(3, base).uint(4, position).fixed(5, chain);

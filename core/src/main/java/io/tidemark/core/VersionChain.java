@@ -46,6 +46,11 @@ public record VersionChain(Transfer snapshot, List<Transfer> deltas) {
     return links().stream().mapToLong(Transfer::bytes).sum();
   }
 
+  /** Whether a delta from its version can follow. */
+  public boolean canTake(Transfer delta) {
+    return deltas.size() < MAX_DELTAS && last().position() <= delta.position();
+  }
+
   public VersionChain plus(Transfer delta) {
     return new VersionChain(snapshot, Stream.concat(deltas.stream(), Stream.of(delta)).toList());
   }

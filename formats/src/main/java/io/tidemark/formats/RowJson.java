@@ -27,7 +27,16 @@ public final class RowJson {
    * leaves the field out and pandas writes null: both are a row with no tags.
    */
   public static byte[] readRow(JsonParser in, RowBuilder tags) {
+    return readLine(in, tags, /* deletions= */ false).key();
+  }
+
+  /** A row's key, and whether the row is to go. */
+  public record Line(byte[] key, boolean deleted) {}
+
+  /** As {@link #readRow}. With {@code deletions} it also takes the field "deleted". */
+  public static Line readLine(JsonParser in, RowBuilder tags, boolean deletions) {
     JsonStreams.expect(in, JsonToken.START_OBJECT, ROW_SHAPE);
+    JsonToken deleted = null;
     byte[] key = null;
     boolean tagged = false;
     tags.clear();
@@ -40,6 +49,11 @@ public final class RowJson {
           readTags(in, tags);
         }
         tagged = true;
+      } else if (field.equals("deleted") && deletions && deleted == null) {
+        deleted = in.currentToken();
+        if (!deleted.isBoolean() && deleted != JsonToken.VALUE_NULL) {
+          throw new FormatException("\"deleted\" must be true or false");
+        }
       } else {
         throw new FormatException(
             "unexpected field " + BytesJson.quote(field.getBytes(UTF_8)) + ": " + ROW_SHAPE);
@@ -47,8 +61,10 @@ public final class RowJson {
     }
     if (key == null) {
       throw new FormatException("no key: " + ROW_SHAPE);
+    } else if (deleted == JsonToken.VALUE_TRUE && !tags.tags().equals(Tags.EMPTY)) {
+      throw new FormatException("a row that is deleted has no tags");
     }
-    return key;
+    return new Line(key, deleted == JsonToken.VALUE_TRUE);
   }
 
   public static Tags readTags(JsonParser in) {

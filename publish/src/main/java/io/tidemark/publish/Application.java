@@ -8,6 +8,7 @@ import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.publish.build.BuildSite;
@@ -73,6 +74,22 @@ final class Application {
     return oldest;
   }
 
+  /** Changed rows say nothing of what another version has changed since their cut. */
+  void checkBase(VersionHistory history) {
+    long newest = history.next() - 1;
+    if (!request.changedOnly() || history.withId(request.id()).isPresent()) {
+      return;
+    } else if (newest == 0) {
+      throw new RefusedException(
+          "no_version", "--changed-only needs a table to change: publish a whole one first");
+    } else if (read != newest) {
+      throw new RefusedException(
+          "base_replaced",
+          "--changed-only needs the stamp of a cut of the newest version, and this one may be from before version %d was live. Build again from a `cut --stamp` that is taken once it is, or publish the whole table"
+              .formatted(newest));
+    }
+  }
+
   /**
    * Refuses what the commit would refuse now.
    *
@@ -88,7 +105,7 @@ final class Application {
   }
 
   long commit(Draft draft, Basis basis) throws IOException {
-    Published version = draft.commit(terms(basis), premises(draft.position()));
+    Published version = draft.commit(terms(basis), premises(draft.measures().position()));
     // Another publish may have taken the id meanwhile.
     Provenance.checkRetry(version, request, basis.files());
     return version.number();

@@ -1,29 +1,27 @@
 package io.tidemark.publish;
 
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.bulk.Chunks;
-import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.net.Urgency;
-import io.tidemark.origin.control.Published;
 import io.tidemark.publish.build.Baseline;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.KnownRows;
 import io.tidemark.publish.build.Received;
 import io.tidemark.publish.build.RollForward;
-import io.tidemark.publish.build.RolledSnapshot;
 import io.tidemark.publish.build.Seam;
-import io.tidemark.publish.build.Spill;
-import io.tidemark.publish.export.Export;
+import io.tidemark.publish.build.Weight;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,108 +39,119 @@ final class Groundwork implements Closeable {
 
   private static final long[] NONE = {};
 
+  /** Finds or starts the baseline at a position; null for none. */
+  interface Baselines {
+    @Nullable Baseline at(long position) throws IOException;
+  }
+
   private final BuildSite site;
   private final Received received;
   private final Job printing = new Job();
   private final Job sorting = new Job();
-  private final List<CompletableFuture<long[]>> prints =
+
+  /** For each partition, the prints of the rows that earlier attempts sent. */
+  private final List<CompletableFuture<long[]>> earlier =
       Stream.generate(CompletableFuture<long[]>::new).limit(Partitions.COUNT).toList();
+
   private final CompletableFuture<Void> done;
 
-  // Written by the thread of the work, and read by others once it is done.
-  private @Nullable RolledSnapshot table;
-  private @Nullable Baseline baseline;
-  private @Nullable RollForward log;
-  private int printed;
+  /** Set before any of {@link #earlier} completes. */
+  private volatile @Nullable Baseline baseline;
 
-  /** Starts at once. {@code job} is the publish's, which goes on reading the known rows. */
-  Groundwork(BuildSite site, Received received, long head, Function<Job, Seam> locate, Job job) {
+  private volatile @Nullable RollForward log;
+
+  /** Starts at once. */
+  Groundwork(
+      BuildSite site,
+      Received received,
+      long head,
+      Function<Job, Seam> locate,
+      Baselines baselines) {
     this.site = site;
     this.received = received;
     done =
         CompletableFuture.runAsync(
-            () -> work(head, locate, job),
+            () -> work(head, locate, baselines),
             task -> Urgency.BULK.threads("groundwork-").newThread(task).start());
   }
 
-  private void work(long head, Function<Job, Seam> locate, Job job) {
+  private void work(long head, Function<Job, Seam> locate, Baselines baselines) {
     try {
-      long first = locate.apply(printing).first();
+      long first = locate.apply(sorting).first();
+      baseline = baselines.at(first);
       try {
-        print(first, job);
+        printEarlier();
+        if (baseline != null) {
+          printing.await(baseline.done());
+        }
       } catch (CancellationException e) {
         // The upload has ended first.
       }
-      log = new RollForward(site, first);
-      log.extend(head, sorting);
+      var sorted = new RollForward(site, first);
+      log = sorted;
+      sorted.extend(head, sorting);
     } catch (IOException | RuntimeException e) {
       LOG.debug("a publish goes on without its groundwork", e);
     } finally {
-      prints.forEach(partition -> partition.complete(NONE));
+      earlier.forEach(partition -> partition.complete(NONE));
     }
   }
 
-  /**
-   * A job reads the table as it stood at the stamp. The live table would serve worse: after six
-   * hours of changes, most of its rows differ from those.
-   */
-  private void print(long position, Job job) throws IOException {
-    Transfer snapshot =
-        Export.find(position, site.versions())
-            .map(Export::snapshot)
-            .or(() -> site.versions().history().live().map(Published::snapshot))
-            .orElse(null);
-    if (snapshot != null) {
-      // A new table may be the cure for a lost snapshot, so this must not wait for one.
-      table = new RolledSnapshot(site, snapshot, Chunks.Fetch.LOCAL, job);
-      table.rollTo(position, printing);
-      baseline = new Baseline(table, new Spill(site.scratch()));
+  private void printEarlier() {
+    long bytes = received.spill().earlierRawBytes();
+    if (bytes > 0) {
+      var next = earlier.iterator();
+      site.workers()
+          .<long[]>eachPartition(
+              printing,
+              "printing",
+              Partitions.COUNT,
+              new Weight(bytes, 0).copies(2),
+              partition -> () -> known().earlierPrints(partition),
+              prints -> next.next().complete(prints));
     }
-    var known = new KnownRows(received, baseline);
-    site.workers()
-        .eachPartition(
-            printing,
-            "printing",
-            Partitions.COUNT,
-            2 * known.bytes() / Partitions.COUNT,
-            partition -> () -> known.prints(partition),
-            this::offer);
-  }
-
-  private void offer(long[] found) {
-    prints.get(printed++).complete(found);
-    if (baseline != null) {
-      baseline.flush();
-    }
+    earlier.forEach(partition -> partition.complete(NONE));
   }
 
   /** The prints of some partitions from this one on; of none, if none is ready in time. */
   List<long[]> prints(int first, Duration patience) {
-    prints
-        .get(first)
-        .copy()
-        .completeOnTimeout(NONE, patience.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+    settled(first).completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
     var ready = new ArrayList<long[]>();
     for (int next = first, count = 0;
-        next < Partitions.COUNT && count < PRINTS_AT_ONCE && prints.get(next).isDone();
+        next < Partitions.COUNT && count < PRINTS_AT_ONCE && settled(next).isDone();
         next++) {
-      ready.add(prints.get(next).join());
+      ready.add(
+          LongStream.concat(known().baselinePrints(next), Arrays.stream(earlier.get(next).join()))
+              .toArray());
       count += ready.getLast().length;
     }
     return ready;
   }
 
+  private CompletableFuture<Boolean> settled(int partition) {
+    return earlier
+        .get(partition)
+        .thenCompose(_ ->
+            baseline == null
+                ? CompletableFuture.completedFuture(true)
+                : baseline.settled(partition).thenApply(_ -> true));
+  }
+
   /** Gives out no more prints, and waits for the rest of the work. */
   void finish(Job job) {
     printing.cancel();
+    Optional.ofNullable(baseline).ifPresent(Baseline::stop);
     job.report("reading the log", 0);
     job.await(done);
+    if (baseline != null) {
+      baseline.stop();
+      job.await(baseline.done());
+    }
   }
 
-  /** After {@link #finish}: the rows that any print may stand for. */
+  /** The rows that any print may stand for. */
   KnownRows known() {
-    return new KnownRows(received, printed == 0 ? null : baseline);
+    return new KnownRows(received, baseline);
   }
 
   /** After {@link #finish}: the log as far as it has been sorted. */
@@ -155,8 +164,7 @@ final class Groundwork implements Closeable {
     printing.cancel();
     sorting.cancel();
     done.handle((_, _) -> true).join();
-    try (Closeable _ = table;
-        Closeable _ = baseline;
+    try (Closeable _ = baseline;
         Closeable _ = log) {
       // Each is closed, even if the other fails to.
     }

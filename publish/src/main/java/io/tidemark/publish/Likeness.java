@@ -4,10 +4,10 @@ import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.TagCursor;
 import io.tidemark.origin.control.RefusedException;
-import io.tidemark.publish.build.Draft;
 import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
+import io.tidemark.publish.build.Measures;
 import io.tidemark.publish.build.UploadedRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -17,7 +17,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** Checks that a build is like the version that it follows: in size, keys and tag names. */
-record Likeness(Draft draft, long base) {
+record Likeness(Measures draft, long base) {
   private static final double MAX_SHRINKAGE = 0.3;
   private static final double MAX_GROWTH = 0.7;
 
@@ -27,8 +27,8 @@ record Likeness(Draft draft, long base) {
   private static final int SAMPLED_ROWS = 1_000;
 
   void checkSize() {
-    checkSize("rows", draft.totals().rows(), draft.totalsOf(base).rows());
-    checkSize("bytes", draft.totals().bytes(), draft.totalsOf(base).bytes());
+    checkSize("rows", draft.totals().rows(), draft.base().rows());
+    checkSize("bytes", draft.totals().bytes(), draft.base().bytes());
   }
 
   private void checkSize(String unit, long next, long old) {
@@ -50,8 +50,8 @@ record Likeness(Draft draft, long base) {
 
   /** Counted against the smaller table, so that growing or shrinking is the size check's affair. */
   void checkKeys() {
-    long old = draft.totalsOf(base).rows();
-    long shared = old - draft.differenceFrom(base).removed();
+    long old = draft.base().rows();
+    long shared = old - draft.difference().removed();
     long smaller = Math.min(old, draft.totals().rows());
     if (smaller >= MIN_ROWS && shared < smaller / 2) {
       throw another(

@@ -5,6 +5,7 @@ import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadNames;
+import io.tidemark.core.Digest;
 import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
@@ -14,14 +15,16 @@ import io.tidemark.publish.audit.Rivals;
 import io.tidemark.publish.audit.SeamAudit;
 import io.tidemark.publish.audit.Verdict;
 import io.tidemark.publish.audit.WrongStampException;
+import io.tidemark.publish.build.Baseline;
 import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.BuildTotals;
 import io.tidemark.publish.build.Draft;
 import io.tidemark.publish.build.ErasedRows;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.LogLease;
+import io.tidemark.publish.build.Plan;
 import io.tidemark.publish.build.Received;
-import io.tidemark.publish.build.Results;
 import io.tidemark.publish.build.Seam;
 import io.tidemark.publish.build.Spill;
 import io.tidemark.publish.build.Stamp;
@@ -42,7 +45,7 @@ public final class Publication implements Closeable {
   /**
    * Another publish or a rollback may take the version's number, which the chunks' manifests name.
    */
-  private static final int ATTEMPTS = 3;
+  static final int ATTEMPTS = 3;
 
   /** Kept free beyond what the snapshot will take, so that a publish never stops writes. */
   private static final long SPARE_DISK_BYTES = 256 << 20;
@@ -61,12 +64,16 @@ public final class Publication implements Closeable {
 
   /** Refuses a stamp that cannot be used before any rows are sent. */
   public Publication(BuildSite site, PublishRequest request, Job job) throws IOException {
-    this(site, request, job, () -> null);
+    this(site, request, job, () -> null, new Preparation(site));
   }
 
   /** {@code earlier} may hand over what {@link #interrupt} gave. It is not asked on a refusal. */
   public Publication(
-      BuildSite site, PublishRequest request, Job job, Supplier<@Nullable Received> earlier)
+      BuildSite site,
+      PublishRequest request,
+      Job job,
+      Supplier<@Nullable Received> earlier,
+      Preparation preparation)
       throws IOException {
     this.site = site;
     this.request = request;
@@ -84,14 +91,31 @@ public final class Publication implements Closeable {
       Seam.check(Stamp.of(request), lease.after(), head, standing);
       application = new Application(site, request, standing);
       application.trial(head, null, job);
+      application.checkBase(site.versions().history());
       Received kept = earlier.get();
       received = kept == null ? new Received(new Spill(site.scratch())) : kept;
       received.spill().startAgain();
-      groundwork = new Groundwork(site, received, head, own -> locate(head, own), job);
+      groundwork =
+          new Groundwork(
+              site,
+              received,
+              head,
+              own -> locate(head, own),
+              position -> baseline(position, preparation));
     } catch (IOException | RuntimeException e) {
       lease.close();
       throw e;
     }
+  }
+
+  private @Nullable Baseline baseline(long position, Preparation preparation) throws IOException {
+    if (request.changedOnly()) {
+      return null;
+    }
+    Baseline prepared = preparation.share(request.cut());
+    return prepared != null
+        ? prepared
+        : Baseline.start(site, position, /* withLines= */ false, job);
   }
 
   private Seam locate(long head, Job own) {
@@ -166,9 +190,9 @@ public final class Publication implements Closeable {
   /**
    * Checks the build, and unless this is a dry run, publishes it.
    *
-   * @param files the digest of the rows that were sent
+   * @param sent the sum of the hashes of what was sent
    */
-  public PublishResult finish(long sentRows, String files) throws IOException {
+  public PublishResult finish(long sentRows, String sent) throws IOException {
     Long expected = request.expectRows();
     if (expected != null && expected != sentRows) {
       throw new RefusedException(
@@ -177,7 +201,9 @@ public final class Publication implements Closeable {
               .formatted(sentRows, expected));
     }
     groundwork.finish(job);
-    var rows = new UploadedRows(groundwork.known(), request.files());
+    var rows =
+        new UploadedRows(groundwork.known(), request.files(), sentRows, request.changedOnly());
+    String files = rows.ofRows(Digest.parse(sent), site.workers(), job).toString();
     long head = job.await(site.versions().sync());
     Seam seam = locate(head, job);
     var basis = new Basis(request.at(), request.offsets(), seam.first(), files);
@@ -232,7 +258,8 @@ public final class Publication implements Closeable {
     if (verdict.wrong()) {
       throw new WrongStampException(verdict);
     }
-    return verdict.confirmed() ? "confirmed" : "could_not_tell";
+    // The changes next to the stamp may all be to rows that were left out.
+    return verdict.confirmed() && !request.changedOnly() ? "confirmed" : "could_not_tell";
   }
 
   private PublishResult build(
@@ -241,24 +268,35 @@ public final class Publication implements Closeable {
     job.await(site.versions().sync());
     VersionHistory history = site.versions().history();
     long base = history.latest().map(Published::number).orElse(0L);
+    application.checkBase(history);
+    Baseline baseline = groundwork.known().baseline();
+    Plan.Kin kin =
+        request.changedOnly() ? new Plan.Kin(base, null) : baseline == null ? null : baseline.kin();
     var plan =
-        new Draft.Plan(
-            history.next(), rows, seam, history.bases(false), !request.dryRun(), groundwork.log());
-    try (Draft draft = Draft.build(site, plan, job)) {
-      if (draft.givenRows() != sentRows) {
-        throw new IOException(sentRows + " rows were sent, but " + draft.givenRows() + " arrived");
-      } else if (!rows.digest().toString().equals(basis.files())) {
+        new Plan(
+            history.next(),
+            rows,
+            seam,
+            kin,
+            /* restores= */ false,
+            !request.dryRun(),
+            groundwork.log());
+    try (Draft draft = Draft.build(site, plan, history.bases(false), job)) {
+      BuildTotals arrived = rows.totals();
+      if (arrived.rows() != sentRows) {
+        throw new IOException(sentRows + " rows were sent, but " + arrived.rows() + " arrived");
+      } else if (!arrived.digest().toString().equals(basis.files())) {
         throw new IOException("the rows that arrived are not those that were read");
       }
-      byte[] overfull = draft.newlyOverfull();
+      byte[] overfull = draft.findings().newlyOverfull();
       if (overfull != null && !request.forces(Guess.SIZE)) {
         throw rows.tooLarge(overfull);
       }
-      String misfit = draft.misfit();
+      String misfit = draft.findings().misfit();
       if (misfit != null) {
         throw new RefusedException("change_does_not_fit", misfit);
       }
-      var likeness = new Likeness(draft, base);
+      var likeness = new Likeness(draft.measures(), base);
       if (base != 0 && !request.forces(Guess.TABLE)) {
         likeness.checkKeys();
         likeness.checkNames(rows, site.live(), job);
@@ -269,10 +307,10 @@ public final class Publication implements Closeable {
         likeness.checkSize();
       }
       if (request.dryRun()) {
-        application.trial(draft.position(), basis.files(), job);
+        application.trial(draft.measures().position(), basis.files(), job);
       }
       Long version = request.dryRun() ? null : application.commit(draft, basis);
-      return Results.of(version, draft, base, verdict, uploadedBytes.get());
+      return draft.measures().result(version, base, verdict, uploadedBytes.get());
     }
   }
 

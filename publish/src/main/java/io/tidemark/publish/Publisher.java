@@ -2,7 +2,7 @@ package io.tidemark.publish;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Batch;
-import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.VersionChain;
 import io.tidemark.net.FileTrees;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Published;
@@ -12,14 +12,12 @@ import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Draft;
 import io.tidemark.publish.build.ErasureLedger;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.LogLease;
-import io.tidemark.publish.build.Seam;
+import io.tidemark.publish.build.Rollback;
 import io.tidemark.publish.build.SourceLedger;
-import io.tidemark.publish.build.StoredSnapshot;
 import io.tidemark.publish.build.ViewedRows;
 import io.tidemark.publish.build.Workers;
 import io.tidemark.store.TableView;
@@ -27,7 +25,6 @@ import io.tidemark.stream.OriginFeed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -80,28 +77,31 @@ public final class Publisher implements Rebuilder, AutoCloseable {
   @Override
   public Published rebuild(long number, Terms terms, Consent consent) throws IOException {
     var job = new Job(consent);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return rollBack(number, terms, job);
+      } catch (RefusedException e) {
+        // With its number still free, a version that it read has been replaced or stored afresh.
+        if (!e.code().equals("version_moved")
+            || site.versions().history().next() != number
+            || attempt == Publication.ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Published rollBack(long number, Terms terms, Job job) throws IOException {
     job.await(site.versions().sync());
     try (var lease = new LogLease(site, job)) {
       VersionHistory history = site.versions().history();
-      Transfer snapshot = history.get(terms.rollbackOf()).map(Published::snapshot).orElse(null);
-      if (snapshot == null || snapshot.position() < lease.after()) {
+      VersionChain chain = history.get(terms.rollbackOf()).map(Published::chain).orElse(null);
+      if (chain == null || chain.snapshot().position() < lease.after()) {
         throw new RefusedException(
             "version_gone",
             "version " + terms.rollbackOf() + " is no longer kept: publish its table again");
       }
-      // A version that cannot be loaded gives no delta, and must not prevent leaving it.
-      List<Long> bases =
-          history.bases(true).stream()
-              .filter(base -> !site.versions().hasLostSnapshot(base))
-              .toList();
-      try (var rows = new StoredSnapshot(site, snapshot.manifest(), job);
-          Draft draft =
-              Draft.build(
-                  site,
-                  new Draft.Plan(number, rows, Seam.at(snapshot.position()), bases, true, null),
-                  job)) {
-        return draft.commit(terms, null);
-      }
+      return new Rollback(site, number, terms, chain, job).commit();
     }
   }
 

@@ -38,6 +38,9 @@ class ErasedRowsTest {
   private TestOrigin origin;
   private List<Logged> log;
 
+  /** Rows that nothing changes. With enough of them, versions are stored as deltas. */
+  private int ballast;
+
   @BeforeEach
   void start() {
     origin = new TestOrigin(scratch);
@@ -72,31 +75,45 @@ class ErasedRowsTest {
         int target = random.nextInt(models.size());
         new Publisher(origin.site)
             .rebuild(version, new Terms("", target + 1, false, false), Consent.ASSUMED);
-        rolled = models.get(target).between(log, positions.get(target), log.size());
+        rolled =
+            withErasures(models.get(target).between(log, positions.get(target), log.size()), log);
       } else {
         rolled = publish();
       }
-      models.add(withErasures(rolled));
+      models.add(rolled);
       positions.add(log.size());
       assertThat(origin.table(version).digest()).isEqualTo(models.getLast().digest());
     }
   }
 
-  /** Returns the build rolled forward, as if no key were erased. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soItDoesInAChain(long seed) throws IOException {
+    ballast = 1000;
+    anErasedKeyHoldsExactlyWhatWasLoggedSinceThroughEveryBuildAndRollback(seed);
+    assertThat(origin.history().live().orElseThrow().chain().deltas()).isNotEmpty();
+  }
+
+  /** Returns the build rolled forward. */
   private Model publish() throws IOException {
     Model build = Model.empty();
     IntStream.range(0, KEYS)
         .filter(_ -> random.nextInt(4) > 0)
         .forEach(key -> build.row("u" + key).put("t" + random.nextInt(3), value()));
+    IntStream.range(0, ballast)
+        .forEach(key ->
+            build.row("b" + key).put("b", Long.toString(new SplittableRandom(key).nextLong())));
     long at = random.nextBoolean() ? log.size() : random.nextLong(log.size() + 1);
     var offsets = new HashMap<String, Long>();
     origin.log.sources.forEach((name, last) -> offsets.put(name, random.nextLong(-1, last + 1)));
     var stamp = new Stamp(at, random.nextBoolean() ? offsets : null);
-    origin.publish(build, TestOrigin.request(stamp, true, false));
-    return build.rolled(log, stamp::lacks);
+    int builtAt = (int) origin.publish(build, TestOrigin.request(stamp, true, false)).position();
+    List<Logged> before = log.subList(0, builtAt);
+    return withErasures(build.rolled(before, stamp::lacks), before)
+        .between(log, builtAt, log.size());
   }
 
-  private Model withErasures(Model rolled) {
+  private static Model withErasures(Model rolled, List<Logged> log) {
     var erasedAt = new HashMap<String, Long>();
     for (Logged logged : log) {
       String key = new String(logged.change().key(), UTF_8);

@@ -70,7 +70,11 @@ class KnownRowsTest {
 
   private Publication open(Received earlier) throws IOException {
     return new Publication(
-        origin.site, TestOrigin.request(Stamp.at(0), true, false), new Job(), () -> earlier);
+        origin.site,
+        TestOrigin.request(Stamp.at(0), true, false),
+        new Job(),
+        () -> earlier,
+        new Preparation(origin.site));
   }
 
   /** Sends these keys' rows as lines 1 and on, and returns their digest. */

@@ -9,6 +9,7 @@ import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.VersionChain;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Terms;
@@ -79,9 +80,13 @@ class LostSnapshotTest {
   }
 
   @Test
-  void aRollbackIsRefused() {
+  void aRollbackIsRefused() throws IOException {
+    var damage = origin.chunks.neverComes;
+    origin.chunks.neverComes = (_, _) -> false;
+    publishOneRow();
+    origin.chunks.neverComes = damage;
     var terms = new Terms("", 1, false, false);
-    assertThatThrownBy(() -> new Publisher(origin.site).rebuild(2, terms, Consent.ASSUMED))
+    assertThatThrownBy(() -> new Publisher(origin.site).rebuild(3, terms, Consent.ASSUMED))
         .hasMessageContaining("damaged on every origin");
   }
 
@@ -121,7 +126,8 @@ class LostSnapshotTest {
   void anExportGoesOnFromAnotherSnapshotWithEachRowOnce() throws IOException {
     var other = new Transfer(ChunkId.of(new byte[1]), 0, 0, snapshot.bytes());
     origin.chunks.manifests.put(other.manifest(), manifest);
-    origin.holds.add(new Hold("cut", Hold.Kind.CUT, 0, 1, other, List.of(), 0, 1));
+    origin.holds.add(
+        new Hold("cut", Hold.Kind.CUT, 0, 1, new VersionChain(other), List.of(), 0, 1));
     assertThat(export()).isEqualTo(rows);
     assertThat(origin.isLost(snapshot.manifest())).isTrue();
   }
@@ -129,7 +135,8 @@ class LostSnapshotTest {
   @Test
   void anOlderVersionsCutAtTheSamePositionIsNoSubstitute() throws IOException {
     origin.chunks.neverComes = (_, _) -> false;
-    origin.holds.add(new Hold("cut", Hold.Kind.CUT, 0, 1, snapshot, List.of(), 0, 1));
+    origin.holds.add(
+        new Hold("cut", Hold.Kind.CUT, 0, 1, new VersionChain(snapshot), List.of(), 0, 1));
     publishOneRow();
     origin.lost = origin.history().live().orElseThrow().snapshot().manifest()::equals;
 
@@ -139,7 +146,8 @@ class LostSnapshotTest {
   @Test
   void anOlderVersionsCutIsStillExportedIfTheLostOneStartsAfterIt() throws IOException {
     origin.chunks.neverComes = (_, _) -> false;
-    origin.holds.add(new Hold("cut", Hold.Kind.CUT, 0, 1, snapshot, List.of(), 0, 1));
+    origin.holds.add(
+        new Hold("cut", Hold.Kind.CUT, 0, 1, new VersionChain(snapshot), List.of(), 0, 1));
     origin.write(Change.put("u1", Map.of("v", "later")));
     publishOneRow();
     origin.lost = origin.history().live().orElseThrow().snapshot().manifest()::equals;

@@ -16,11 +16,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Chunks in memory, which are handed out in reverse to show that no order is relied on. */
 final class MemoryChunks implements Chunks {
   final Map<ChunkId, Manifest> manifests = new ConcurrentHashMap<>();
   final AtomicInteger openWriters = new AtomicInteger();
+  UnaryOperator<UnpackedChunk> tamper = rows -> rows;
   BiPredicate<ChunkId, Manifest.Chunk> neverComes = (_, _) -> false;
   private final Map<ChunkId, byte[]> chunks = new ConcurrentHashMap<>();
 
@@ -75,7 +77,7 @@ final class MemoryChunks implements Chunks {
 
       @Override
       public Manifest.Chunk add(UnpackedChunk rows) {
-        byte[] packed = rows.pack();
+        byte[] packed = tamper.apply(rows).pack();
         Manifest.Chunk chunk = rows.describe(packed);
         add(chunk, packed);
         return chunk;

@@ -150,14 +150,14 @@ class PublicationTest {
 
     origin.spareBytes = 10;
     assertRefused(table(100, 12), Stamp.at(0), "above its reserve");
-    assertThatThrownBy(() -> new Publisher(origin.site).rebuild(3, rollback, Consent.ASSUMED))
-        .hasMessageContaining("above its reserve");
+    assertThat(new Publisher(origin.site).rebuild(3, rollback, Consent.ASSUMED).chain().snapshot())
+        .as("a rollback stores no table")
+        .isEqualTo(origin.history().get(1).orElseThrow().snapshot());
     assertThat(origin.chunks.openWriters).hasValue(0);
 
     origin.spareBytes = 0;
-    assertThat(new Publisher(origin.site).rebuild(3, rollback, Consent.ASSUMED).number())
-        .as("writes have stopped anyway")
-        .isEqualTo(3);
+    publish(table(100, 12), Stamp.at(0));
+    assertThat(origin.history().all()).as("writes have stopped anyway").hasSize(4);
   }
 
   @Test
@@ -286,7 +286,7 @@ class PublicationTest {
       }
       block.add(0, 7, row, row.length);
       publication.add(block.pack().getFirst());
-      assertThatThrownBy(() -> publication.finish(3, ""))
+      assertThatThrownBy(() -> publication.finish(3, Digest.ZERO.toString()))
           .hasMessageStartingWith(
               "duplicate key \"u\\n1\", at a.csv line 7 and at b.parquet row 3");
     }
@@ -324,7 +324,8 @@ class PublicationTest {
     origin.meanwhile = job::cancel;
     try (var publication =
         new Publication(origin.site, TestOrigin.request(Stamp.at(0), true, false), job)) {
-      assertThatThrownBy(() -> publication.finish(0, "")).isInstanceOf(CancellationException.class);
+      assertThatThrownBy(() -> publication.finish(0, Digest.ZERO.toString()))
+          .isInstanceOf(CancellationException.class);
     }
     assertThat(origin.history().all()).hasSize(1);
   }

@@ -9,6 +9,7 @@ import io.tidemark.api.publish.PublishResult;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.Write;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.Lines;
@@ -57,6 +58,9 @@ class SeamPropertyTest {
   private TestOrigin origin;
   private List<Logged> log;
 
+  /** Whether the table is so large that no version but the first gets a snapshot. */
+  private boolean chained;
+
   /** Megabytes that change nothing, to be logged now and then. */
   private @Nullable Change filler;
 
@@ -64,6 +68,10 @@ class SeamPropertyTest {
   private final List<Model> models = new ArrayList<>();
 
   private final List<Long> positions = new ArrayList<>();
+
+  static LongStream fewerSeeds() {
+    return seeds().limit(seeds().count() / 3);
+  }
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 24)).map(n -> n + Long.getLong("seed", 0));
@@ -80,6 +88,13 @@ class SeamPropertyTest {
   @MethodSource("seeds")
   void anyBuildWithAnyStampTakesExactlyTheChangesThatItLacked(long seed) throws IOException {
     nights(seed, this::publishAnything);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("fewerSeeds")
+  void soDoesEachOfAChainOfSmallBuildsAndRollbacks(long seed) throws IOException {
+    chained = true;
+    nights(seed, seed % 3 == 0 ? this::publish : this::publishFewChanges);
   }
 
   /** A real night's log is read in many pieces, and a row's changes lie in several. */
@@ -106,7 +121,8 @@ class SeamPropertyTest {
       origin = own;
       log = origin.log.changes;
       origin.meanwhile = () -> traffic(3);
-      for (int night = 0; night < 4; night++) {
+      origin.whileStaging = () -> traffic(chained ? 3 : 0);
+      for (int night = 0; night < (chained ? 8 : 4); night++) {
         traffic(20);
         Hold cut =
             night == 0
@@ -163,19 +179,50 @@ class SeamPropertyTest {
       addCorrections(expected, build, since, read);
     }
     expect(expected);
-    assertThat(result.rows()).isEqualTo(models.getLast().rows().size());
+    assertThat(result.rows()).isEqualTo(export(result.position()).rows().size());
   }
 
   /** The job drops rows, and removes and adds tags. Its stamp may lie before earlier versions. */
   private void publishAnything() throws IOException {
     Model build = models.isEmpty() ? ballast() : state(models.size(), log.size());
     build.rows().keySet().removeIf(_ -> random.nextInt(8) == 0);
-    for (int left = 15; left > 0; left--) {
+    alter(build, 15);
+    publishAnyhow(build, random.nextLong(log.size() + 1));
+  }
+
+  private void alter(Model build, int rows) {
+    for (int left = rows; left > 0; left--) {
       Map<String, String> row = build.row(key());
       row.remove(name());
       row.putAll(Map.of("t" + left % 6, value(), "ballast", "x".repeat(200)));
     }
-    long at = random.nextLong(log.size() + 1);
+  }
+
+  /** Most rows are those of some cut, perhaps of an earlier version, and so come as prints. */
+  private void publishFewChanges() throws IOException {
+    if (models.isEmpty()) {
+      publishAnything();
+      return;
+    }
+    Hold cut =
+        random.nextBoolean()
+            ? origin.holds.getLast()
+            : origin.holds.get(random.nextInt(origin.holds.size()));
+    long at = random.nextBoolean() ? cut.position() : positions.get((int) cut.version() - 1);
+    Model read = state(cut.version(), at);
+    Model build = read.copy();
+    build.rows().remove(key());
+    build.rows().remove("c" + random.nextInt(600));
+    alter(build, 3);
+    if (cut.version() == models.size() && at == cut.position() && random.nextBoolean()) {
+      origin.publishChanges(read, build, at);
+      expect(build.rolled(log, change -> change.position() > at));
+    } else {
+      publishAnyhow(build, at);
+    }
+  }
+
+  private void publishAnyhow(Model build, long at) throws IOException {
     var offsets = new HashMap<String, Long>();
     origin.log.sources.forEach(
         (source, stands) -> offsets.put(source, random.nextLong(-1, stands + 1)));
@@ -190,13 +237,15 @@ class SeamPropertyTest {
                 (byOffsets && !change.source().isEmpty())
                     ? change.offset() > offsets.getOrDefault(change.source(), -1L)
                     : change.position() > at));
-    assertThat(result.rows()).isEqualTo(models.getLast().rows().size());
+    assertThat(result.rows()).isEqualTo(export(result.position()).rows().size());
   }
 
   /** Rows that no change names, which make a delta pay. */
-  private static Model ballast() {
+  private Model ballast() {
     Model rows = Model.empty();
     IntStream.range(0, 60).forEach(i -> rows.row("b" + i).put("ballast", "x".repeat(200) + i));
+    IntStream.range(0, chained ? 600 : 0)
+        .forEach(i -> rows.row("c" + i).put("ballast", Long.toString(random.nextLong(), 36)));
     return rows;
   }
 
@@ -234,40 +283,41 @@ class SeamPropertyTest {
 
   private void rollBack() throws IOException {
     long target = 1L + random.nextInt(models.size() - 1);
+    origin.keepsPrevious = chained && random.nextBoolean();
     new Publisher(origin.site)
         .rebuild(models.size() + 1, new Terms("", target, false, false), Consent.ASSUMED);
     expect(state(target, log.size()));
   }
 
-  private void expect(Model model) {
+  private void expect(Model model) throws IOException {
     models.add(model);
     positions.add((long) log.size());
-    Manifest.Table stated =
-        origin
-            .chunks
-            .manifests
-            .get(origin.history().live().orElseThrow().snapshot().manifest())
-            .table();
-    assertThat(origin.table(models.size()).digest())
-        .isEqualTo(model.digest())
+    VersionChain chain = origin.history().live().orElseThrow().chain();
+    Manifest.Table stated = origin.chunks.manifests.get(chain.last().manifest()).table();
+    assertThat(origin.table(models.size()).digest()).isEqualTo(model.digest());
+    assertThat(export(new Export(models.size(), chain, stated.position())).digest())
         .isEqualTo(stated.digest());
+    assertThat(export(log.size())).isEqualTo(model);
     assertThat(stated.chain())
-        .isEqualTo(origin.log.range(log.size() - 1, log.size()).next().chain());
+        .isEqualTo(origin.log.range(stated.position() - 1, stated.position()).next().chain());
+    if (chained) {
+      assertThat(chain.deltas().isEmpty()).isEqualTo(models.size() == 1);
+    }
   }
 
   /** A subscriber of the old version, now past the delta's position, must reach the new one. */
   private void checkDelta() {
-    int after = log.size();
     traffic(5);
-    List<Change> since = log.subList(after, log.size()).stream().map(Logged::change).toList();
-    Table subscriber = origin.table(models.size() - 1);
-    subscriber.apply(since, log.size());
+
     Catalog.Transfer delta =
         origin.history().live().orElseThrow().deltas().stream().findAny().orElse(null);
-    if (delta != null) {
+    if (delta == null) {
+      return;
+    }
+    try (Table subscriber = origin.load(origin.history().get(delta.base()).orElseThrow().chain())) {
       Stage stage = subscriber.stage(models.size(), delta.position());
       origin.chunks.read(delta.manifest()).forEach(stage::overlay);
-      stage.replay(since, log.size());
+      stage.replay(log.stream().skip(delta.position()).map(Logged::change).toList(), log.size());
       TestOrigin.switchOver(stage);
       assertThat(subscriber.digest()).isEqualTo(state(models.size(), log.size()).digest());
     }
@@ -278,8 +328,12 @@ class SeamPropertyTest {
   }
 
   private Model export(long position) throws IOException {
+    return export(Export.at(position, log.size(), origin));
+  }
+
+  private Model export(Export state) throws IOException {
     var out = new ByteArrayOutputStream();
-    Export.at(position, log.size(), origin).writeTo(out, origin.site, new Job());
+    state.writeTo(out, origin.site, new Job());
     Model rows = Model.empty();
     var tags = new RowBuilder();
     Lines.forEach(

@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.api.publish.Fingerprints;
@@ -14,6 +15,8 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Point;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.Write;
 import io.tidemark.net.SystemClock;
 import io.tidemark.origin.control.Erasures;
@@ -59,8 +62,14 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   /** Runs after each scan begins, so that changes arrive in the middle of a publish. */
   Runnable meanwhile = () -> {};
 
+  /** Runs between a delta's build and its witness. */
+  Runnable whileStaging = () -> {};
+
   /** Those of the latest commit, which a real ledger would have judged. */
   Premises premises;
+
+  /** Whether the version before the newest counts as being in memory. */
+  boolean keepsPrevious;
 
   long spareBytes = Long.MAX_VALUE;
   Predicate<ChunkId> lost = _ -> false;
@@ -93,7 +102,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
               erasures.list(), erasures.keys(), erasures.listedAt(), batch.through(), List.of());
     }
     if (!tables.isEmpty()) {
-      tables.getLast().apply(batch.changes(), batch.through());
+      tables.forEach(table -> table.apply(batch.changes(), batch.through()));
     }
   }
 
@@ -138,13 +147,53 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
         false);
   }
 
+  /** Publishes just the rows in which a build differs from what it read at a position. */
+  PublishResult publishChanges(Model read, Model build, long at) throws IOException {
+    return publishChanges(read, build, at, EnumSet.allOf(Guess.class));
+  }
+
+  PublishResult publishChanges(Model read, Model build, long at, Set<Guess> force)
+      throws IOException {
+    Model changed = build.copy();
+    changed.rows().entrySet().removeAll(read.rows().entrySet());
+    return publish(
+        changed,
+        read.rows().keySet().stream().filter(key -> !build.rows().containsKey(key)).toList(),
+        new PublishRequest(
+            "",
+            at,
+            null,
+            null,
+            List.of("t.jsonl line"),
+            null,
+            force,
+            false,
+            false,
+            false,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            true));
+  }
+
   PublishResult publish(Model build, PublishRequest request) throws IOException {
+    return publish(build, List.of(), request);
+  }
+
+  private PublishResult publish(Model build, List<String> deleted, PublishRequest request)
+      throws IOException {
     try (var publication = new Publication(site, request, new Job())) {
       var block = new UploadBlock(prints(publication), names(publication));
       long line = 0;
       for (var row : build.rows().entrySet()) {
         byte[] encoded = Model.encode(row.getKey(), row.getValue());
         block.add(0, ++line, encoded, encoded.length);
+      }
+      for (String key : deleted) {
+        block.addDeletion(0, ++line, key.getBytes(UTF_8));
       }
       for (byte[] slice : block.pack()) {
         publication.add(slice);
@@ -174,7 +223,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
     return prints;
   }
 
-  /** The table of a version, which takes changes for as long as it is the newest. */
+  /** The table of a version. */
   Table table(long version) {
     return tables.get((int) version - 1);
   }
@@ -197,7 +246,9 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
                 version(
                     one.number(),
                     one.terms(),
-                    one.snapshot(),
+                    one.position(),
+                    one.rows(),
+                    one.chain(),
                     one.deltas(),
                     one.number() == published.size()))
             .toList());
@@ -206,7 +257,9 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   private static Published version(
       long number,
       Terms terms,
-      Catalog.Transfer snapshot,
+      long position,
+      long rows,
+      VersionChain chain,
       List<Catalog.Transfer> deltas,
       boolean live) {
     return new Published(
@@ -214,9 +267,10 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
         terms,
         Point.NONE,
         0,
+        position,
+        rows,
         0,
-        0,
-        snapshot,
+        chain,
         deltas,
         live ? Published.Status.LIVE : Published.Status.RETIRED,
         0,
@@ -233,7 +287,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
             kind,
             position == Hold.HEAD ? log.head() : position,
             live == null ? 0 : live.number(),
-            live == null ? null : live.snapshot(),
+            live == null ? null : live.chain(),
             List.of(),
             0,
             0);
@@ -280,7 +334,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Scan> scan(long version) {
+  public CompletableFuture<Scan> scan(long version, long atLeast) {
     Scan scan = table(version).scan();
     meanwhile.run();
     return completedFuture(scan);
@@ -292,7 +346,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests) {
+  public CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests, long base) {
     return completedFuture(null);
   }
 
@@ -312,14 +366,65 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
     if (version.number() != published.size() + 1) {
       return CompletableFuture.failedFuture(new RefusedException("version_moved", "moved"));
     }
-    var table = new Table(TableSettings.defaults(), SystemClock.INSTANCE);
-    Stage stage = table.stage(version.number(), version.snapshot().position());
-    chunks.read(version.snapshot().manifest()).forEach(stage::replace);
-    switchOver(stage);
-    tables.add(table);
+    VersionChain chain = chainOf(version.link());
+    tables.add(load(chain));
     published.add(
-        version(version.number(), version.terms(), version.snapshot(), version.deltas(), true));
+        version(
+            version.number(),
+            version.terms(),
+            version.position(),
+            version.rows(),
+            chain,
+            version.deltas(),
+            true));
     return completedFuture(published.getLast());
+  }
+
+  @Override
+  public boolean canExtend(long version) {
+    return !hasLostChain(version)
+        && history().get(version).orElseThrow().chain().deltas().size() < VersionChain.MAX_DELTAS;
+  }
+
+  @Override
+  public boolean isInMemory(long version) {
+    return version >= published.size() - (keepsPrevious ? 1 : 0);
+  }
+
+  @Override
+  public CompletableFuture<Staged> staged(long number, Catalog.Transfer delta) {
+    whileStaging.run();
+    try (Table next = load(chainOf(delta))) {
+      var digest = new StateDigest(number, next.position(), next.digest());
+      return completedFuture(new Staged(digest, table(delta.base()).digest()));
+    }
+  }
+
+  private VersionChain chainOf(Catalog.Transfer link) {
+    return link.base() == 0
+        ? new VersionChain(link)
+        : history().get(link.base()).orElseThrow().chain().plus(link);
+  }
+
+  /** By the store's own staging, up to the head. */
+  Table load(VersionChain chain) {
+    var table = new Table(TableSettings.defaults(), SystemClock.INSTANCE);
+    for (Catalog.Transfer link : chain.links()) {
+      if (link.base() != 0) {
+        follow(table, link.position());
+      }
+      Stage stage =
+          table.stage(chunks.manifests.get(link.manifest()).table().version(), link.position());
+      chunks.read(link.manifest()).forEach(link.base() == 0 ? stage::replace : stage::overlay);
+      switchOver(stage);
+    }
+    follow(table, log.head());
+    return table;
+  }
+
+  private void follow(Table table, long through) {
+    log.range(table.position(), through)
+        .forEachRemaining(batch -> table.apply(batch.changes(), batch.through()));
   }
 
   static void switchOver(Stage stage) {

@@ -26,7 +26,7 @@ public final class Block {
   /** A packed block comes in slices of about this size, which take a link for 2 ms at 1 Gbit/s. */
   private static final int SLICE_BYTES = 240 << 10;
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /** Where one partition's packed records lie in a slice. */
   public record Segment(int partition, int rawBytes, int offset, int length) {}
@@ -57,8 +57,7 @@ public final class Block {
     for (int partition = 0; partition < records.length; partition++) {
       Encoder raw = records[partition];
       if (raw.length() > 0) {
-        segment.length(0).i64(Shards.hash(raw.array(), 0, raw.length()));
-        Compression.pack(raw.array(), raw.length(), segment);
+        pack(raw, segment.length(0));
         if (out.length() > 1 && out.length() + segment.length() > SLICE_BYTES) {
           slices.add(out.toBytes());
           out.length(1);
@@ -75,6 +74,19 @@ public final class Block {
       slices.add(out.toBytes());
     }
     return slices;
+  }
+
+  private static Encoder pack(Encoder raw, Encoder segment) {
+    segment.i64(Shards.hash(raw.array(), 0, raw.length()));
+    Compression.pack(raw.array(), raw.length(), segment);
+    return segment;
+  }
+
+  /** A slice with the records of one partition. */
+  public static byte[] slice(int partition, Encoder raw) {
+    Encoder segment = pack(raw, new Encoder());
+    var out = new Encoder(segment.length() + 16).u8(FORMAT).varint(partition).varint(raw.length());
+    return out.bytes(segment.array(), 0, segment.length()).toBytes();
   }
 
   public static List<Segment> segments(byte[] slice) {

@@ -20,6 +20,10 @@ public final class Fingerprints {
   /** Published ids are kept with the sum of these hashes, so it is part of a stored format. */
   private static final Hasher128 HASHER = Hashing.xxh3_128();
 
+  // With seeds of their own, so that no row, line and deletion can stand in for one another.
+  private static final Hasher128 LINES = Hashing.xxh3_128(1);
+  private static final Hasher128 DELETIONS = Hashing.xxh3_128(2);
+
   /** For each partition, a table with a third of its places empty, which is 0. */
   private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(Partitions.COUNT);
 
@@ -27,7 +31,20 @@ public final class Fingerprints {
 
   /** The hash of a row as it is uploaded. */
   public static Digest hash(byte[] row, int offset, int length) {
-    var hash = HASHER.hashBytesTo128Bits(row, offset, length);
+    return hash(HASHER, row, offset, length);
+  }
+
+  /** The hash of a line of JSON, without its end. */
+  public static Digest hashLine(byte[] line, int offset, int length) {
+    return hash(LINES, line, offset, length);
+  }
+
+  public static Digest hashDeletion(byte[] key) {
+    return hash(DELETIONS, key, 0, key.length);
+  }
+
+  private static Digest hash(Hasher128 hasher, byte[] bytes, int offset, int length) {
+    var hash = hasher.hashBytesTo128Bits(bytes, offset, length);
     return new Digest(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.core.Limits;
 import io.tidemark.core.Point;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param ageMs how long ago the table was built, if another cluster has served it
  * @param cut the name of the cut at {@code at}, if a stamp file gives it
  * @param point that at which the cut was taken, if a stamp file gives it
+ * @param partial whether the rows are only those that differ from the version that was read
  */
 public record PublishRequest(
     String id,
@@ -38,7 +40,8 @@ public record PublishRequest(
     @Nullable Map<String, Integer> epochs,
     @Nullable Long ageMs,
     @Nullable String cut,
-    @Nullable String point) {
+    @Nullable String point,
+    @Nullable Boolean partial) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -89,6 +92,7 @@ public record PublishRequest(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -110,7 +114,8 @@ public record PublishRequest(
         epochs,
         ageMs,
         cut,
-        point);
+        point,
+        partial);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */
@@ -138,7 +143,12 @@ public record PublishRequest(
         null,
         ageMs,
         null,
+        null,
         null);
+  }
+
+  public boolean changedOnly() {
+    return Objects.equals(partial, true);
   }
 
   public boolean forces(Guess guess) {

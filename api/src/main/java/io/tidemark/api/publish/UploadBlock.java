@@ -1,19 +1,33 @@
 package io.tidemark.api.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.RowPacker;
 import io.tidemark.core.Shards;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Collects rows into the blocks of an upload. One thread.
  *
- * <p>A record is a row's file and line, and then the compact row behind its length, or a length of
- * 0 and its print.
+ * <p>A record is a row's file and line, its {@link Kind}, and what that calls for.
  */
 public final class UploadBlock {
+  /** What a record gives. */
+  public enum Kind {
+    /** The compact row, behind its length. */
+    ROW,
+    /** The print of a row that the origin has, or of its line. */
+    PRINT,
+    /** The key of a row that is to go. */
+    DELETION
+  }
+
+  private static final byte[] LINE_START = "{\"key\":\"".getBytes(UTF_8);
+
   private final Block block = new Block();
   private final Fingerprints known;
   private final UploadNames names;
@@ -40,21 +54,51 @@ public final class UploadBlock {
     int keyLength = in.count();
     int partition = Partitions.of(Shards.hash(row, in.offset(), keyLength));
     Digest hash = Fingerprints.hash(row, 0, length);
+    if (!addPrint(file, line, partition, hash)) {
+      RowPacker.Ids ids = finder.start(row, in.offset() + keyLength, length);
+      packer.pack(row, 0, length, ids, null, compact.length(0));
+      start(file, line, partition, hash, Kind.ROW).bytes(compact.array(), 0, compact.length());
+      block.expands(partition, Math.max(0, length - compact.length()));
+      bytes += Integer.BYTES + Math.max(length, compact.length());
+    }
+  }
+
+  /** Adds a line of JSON unparsed if the origin knows it, and says whether it does. */
+  public boolean addIfKnown(int file, long line, byte[] text, int offset, int length) {
+    int key = offset + LINE_START.length;
+    int end = offset + length;
+    if (key > end || !Arrays.equals(text, offset, key, LINE_START, 0, LINE_START.length)) {
+      return false;
+    }
+    // A key with an escape leads to some other partition, which does not know the line.
+    int keyEnd = key;
+    while (keyEnd < end && text[keyEnd] != '"') {
+      keyEnd++;
+    }
+    int partition = Partitions.of(Shards.hash(text, key, keyEnd - key));
+    return addPrint(file, line, partition, Fingerprints.hashLine(text, offset, length));
+  }
+
+  public void addDeletion(int file, long line, byte[] key) {
+    start(file, line, Partitions.of(key), Fingerprints.hashDeletion(key), Kind.DELETION).bytes(key);
+    bytes += Integer.BYTES + key.length;
+  }
+
+  private boolean addPrint(int file, long line, int partition, Digest hash) {
+    boolean isKnown = known.contains(partition, Fingerprints.of(hash));
+    if (isKnown) {
+      start(file, line, partition, hash, Kind.PRINT).i64(Fingerprints.of(hash));
+      bytes += Long.BYTES;
+    }
+    return isKnown;
+  }
+
+  private Encoder start(int file, long line, int partition, Digest hash, Kind kind) {
     digest = digest.plus(hash);
     Encoder records = block.records(partition);
     int before = records.length();
-    records.varint(file).varint(line);
-    if (known.contains(partition, Fingerprints.of(hash))) {
-      records.varint(0).i64(Fingerprints.of(hash));
-    } else {
-      RowPacker.Ids ids = finder.start(row, in.offset() + keyLength, length);
-      packer.pack(row, 0, length, ids, null, compact.length(0));
-      records.bytes(compact.array(), 0, compact.length());
-      int saved = Math.max(0, length - compact.length());
-      block.expands(partition, saved);
-      bytes += saved;
-    }
-    bytes += records.length() - before;
+    bytes += records.varint(file).varint(line).constant(kind).length() - before;
+    return records;
   }
 
   public boolean isFull() {

@@ -2,7 +2,10 @@ package io.tidemark.cli.pipeline;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
 import io.tidemark.transfer.upload.StampFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -69,8 +72,21 @@ public final class CutCommand extends Action {
               Map.of(),
               null)
           .writeInto(stamp);
+      prepare(cut.path("name").asString());
     }
     return result(cut, quiet ? cut.path("position").toString() : "Cut at " + describe(cut));
+  }
+
+  /** Has an origin work out the cut's prints while the job runs. That only saves time. */
+  private void prepare(String cut) throws IOException {
+    try (Origins origins = cluster.connect()) {
+      origins.call(
+          Call.post("/v1/cuts/" + cut + "/prepare")
+              .query("follower", origins.urls().size() > 1)
+              .retryFor(Duration.ZERO));
+    } catch (UnavailableException | RefusedException e) {
+      // The publish works them out instead.
+    }
   }
 
   private static String describe(JsonNode cut) {

@@ -45,6 +45,7 @@ import tools.jackson.databind.JsonNode;
       "Examples:",
       "  tidemark publish first.jsonl --at 0 --wait",
       "  cp input/_stamp.json build/ && tidemark publish build/ --id nightly-2027-01-05",
+      "  tidemark publish changed.jsonl --changed-only --stamp input/",
       "  tidemark publish build/ --at-offsets offsets.json --tags-column tags --dry-run"
     })
 public final class PublishCommand extends Action {
@@ -73,6 +74,12 @@ public final class PublishCommand extends Action {
       description =
           "A JSON object with each source's last offset in the build. --at then covers only changes with no source, and defaults to 0.")
   @Nullable Path offsets;
+
+  @Option(
+      names = "--changed-only",
+      description =
+          "The files hold only the rows that differ from the stamp's cut. The line {\"key\": K, \"deleted\": true} removes one.")
+  boolean changedOnly;
 
   @Option(
       names = "--wait",
@@ -159,7 +166,8 @@ public final class PublishCommand extends Action {
       String advice = "Run it again with --id " + id + ", which publishes it at most once";
       var upload = new Upload(origins, timeout, advice, this::progress);
       JsonNode outcome =
-          upload.publish(request, files, new TableOptions(keyColumn, tagsColumn, nameField));
+          upload.publish(
+              request, files, new TableOptions(keyColumn, tagsColumn, nameField, changedOnly));
       long version;
       Object forPrograms;
       String forPeople;
@@ -237,7 +245,8 @@ public final class PublishCommand extends Action {
         stamp.epochs(),
         null,
         stamp.cut(),
-        stamp.point());
+        stamp.point(),
+        changedOnly ? true : null);
   }
 
   /** Keeps a bare {@code --force} from taking the file after it for its value. */

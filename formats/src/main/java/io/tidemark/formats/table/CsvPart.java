@@ -70,6 +70,7 @@ final class CsvPart implements Part {
                 + " has spaces around it, which no reader of the tag would expect");
       }
     }
+    options.checkColumns(names);
     int key =
         TableOptions.indexOf(
             options.keyColumn(),

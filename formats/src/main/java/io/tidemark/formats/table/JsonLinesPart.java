@@ -12,7 +12,10 @@ final class JsonLinesPart implements Part {
   private final InputStream in;
   private final Lines lines;
 
-  JsonLinesPart(InputStream in) {
+  private final boolean deletions;
+
+  JsonLinesPart(InputStream in, TableOptions options) {
+    deletions = options.deletions();
     this.in = in;
     lines = Lines.ofTable(in, PIECE_BYTES);
   }
@@ -23,14 +26,25 @@ final class JsonLinesPart implements Part {
     return block == null ? null : out -> read(block, out);
   }
 
-  private static void read(Lines.Block block, Output out) {
+  private void read(Lines.Block block, Output out) {
     var plain = new PlainRow(block.bytes());
     block.forEach((number, bytes, offset, length) -> {
-      byte[] key = plain.read(offset, length, out.tags());
-      if (key == null) {
-        key = JsonStreams.whole(bytes, offset, length, json -> RowJson.readRow(json, out.tags()));
+      if (out.takesUnparsed(number, bytes, offset, length)) {
+        return;
       }
-      out.row(number, key);
+      byte[] key = plain.read(offset, length, out.tags());
+      if (key != null) {
+        out.row(number, key);
+        return;
+      }
+      RowJson.Line line =
+          JsonStreams.whole(
+              bytes, offset, length, json -> RowJson.readLine(json, out.tags(), deletions));
+      if (line.deleted()) {
+        out.deletion(number, line.key());
+      } else {
+        out.row(number, line.key());
+      }
     });
   }
 

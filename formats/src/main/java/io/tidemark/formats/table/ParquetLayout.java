@@ -28,6 +28,7 @@ final class ParquetLayout {
   ParquetLayout(List<SchemaNode> columns, FileMetaData footer, TableOptions options) {
     Map<String, String> notes = footer.keyValueMetadata();
     List<String> names = columns.stream().map(SchemaNode::name).toList();
+    options.checkColumns(names);
     keyColumn =
         columns.get(TableOptions.indexOf(options.keyColumn(), names, "--key-column picks the key"));
     if (ParquetValues.of(keyColumn) == ParquetValues.FLOATING) {

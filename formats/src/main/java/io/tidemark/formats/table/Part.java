@@ -22,6 +22,11 @@ interface Part extends Closeable {
 
     /** Ends the row whose tags are in the builder. */
     void row(long place, byte[] key);
+
+    /** See {@link RowSink#takesUnparsed}. */
+    boolean takesUnparsed(long place, byte[] line, int offset, int length);
+
+    void deletion(long place, byte[] key);
   }
 
   /** The next piece, or null after the last. Pieces stay readable after the part is closed. */

@@ -26,7 +26,7 @@ final class PartOpener implements Closeable {
       throw new FormatException("--tags-column is for Parquet; in CSV every other column is a tag");
     }
     return switch (file.format()) {
-      case JSONL -> new JsonLinesPart(file.open(progress));
+      case JSONL -> new JsonLinesPart(file.open(progress), options);
       case CSV -> new CsvPart(file.open(progress), options);
       case PARQUET -> new ParquetPart(plain(file), options, file.bytes(), progress);
     };

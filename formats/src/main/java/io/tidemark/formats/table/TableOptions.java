@@ -14,15 +14,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tagsColumn a nested Parquet column that holds all tags; null if every column is a tag
  * @param nameField the field that is the tag's name, where that column is a list of pairs
+ * @param deletions whether a line of JSON may delete its key's row
  */
 public record TableOptions(
-    String keyColumn, @Nullable String tagsColumn, @Nullable String nameField) {
+    String keyColumn, @Nullable String tagsColumn, @Nullable String nameField, boolean deletions) {
   public static final TableOptions DEFAULTS = new TableOptions("key", null);
 
   private static final int NAMES_SHOWN = 8;
 
   public TableOptions(String keyColumn, @Nullable String tagsColumn) {
     this(keyColumn, tagsColumn, null);
+  }
+
+  public TableOptions(String keyColumn, @Nullable String tagsColumn, @Nullable String nameField) {
+    this(keyColumn, tagsColumn, nameField, false);
+  }
+
+  /** Refuses a column that its author may well expect to delete rows. */
+  void checkColumns(List<String> columns) {
+    if (deletions && columns.contains("deleted")) {
+      throw new FormatException(
+          "a column named \"deleted\" deletes no row: give deletions, and rows with such a tag, as JSON Lines");
+    }
   }
 
   /** Where a column is, given the names of all, which must differ. */

@@ -181,5 +181,17 @@ public final class TableReader {
       tags.writeRow(key, row.length(0));
       sink.row(file, place, row.array(), row.length());
     }
+
+    @Override
+    public boolean takesUnparsed(long place, byte[] line, int offset, int length) {
+      return sink.takesUnparsed(file, place, line, offset, length);
+    }
+
+    @Override
+    public void deletion(long place, byte[] key) {
+      // For its check of the key.
+      tags.writeRow(key, row.length(0));
+      sink.deletion(file, place, key);
+    }
   }
 }

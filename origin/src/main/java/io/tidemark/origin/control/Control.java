@@ -9,6 +9,7 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Invitation;
 import io.tidemark.core.Point;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.VersionId;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import java.util.HashSet;
@@ -74,7 +75,7 @@ public record Control(
       case Command.Release c -> with(holds.without(hold -> hold.name().equals(c.name())));
       case Command.Commit c -> {
         Point commit = context.point().hasEpoch() ? context.point() : VersionId.committedAt(now);
-        Releases next = releases.commit(c.version(), commit, now);
+        Releases next = releases.commit(c.version(), () -> chainOf(c.version()), commit, now);
         if (next.equals(releases)) {
           yield this;
         }
@@ -82,7 +83,7 @@ public record Control(
         if (c.premises() != null) {
           next = new Releases(next.history().folded(), next.wave());
         }
-        Control added = adding(c.version().snapshot(), next, now);
+        Control added = adding(c.version().link(), next, now);
         // Last, as the ledger then changes.
         new Entrance(history(), context.gate()).pass(c);
         yield added;
@@ -111,6 +112,31 @@ public record Control(
       case Command.Adopt c -> with(adoption.moved(c));
       case Command.ListErasures c -> listing(c, context);
     };
+  }
+
+  /** A delta extends the chain that its hold has kept, or a fresher one that it can follow. */
+  private VersionChain chainOf(NewVersion version) {
+    Transfer link = version.link();
+    if (link.base() == 0) {
+      return new VersionChain(link);
+    }
+    Decoder.require(
+        version.witness() != null || version.terms().rollbackOf() == link.base(),
+        "a build with no snapshot has no witness");
+    return Stream.concat(
+            history().get(link.base()).map(Published::chain).stream(),
+            holds.all().stream()
+                .filter(carrying(link))
+                .filter(hold -> hold.version() == link.base())
+                .map(Hold::chain)
+                .filter(Objects::nonNull))
+        .filter(chain -> chain.canTake(link))
+        .findFirst()
+        .orElseThrow(() ->
+            new RefusedException(
+                "version_moved",
+                "version %d was stored afresh meanwhile: try again".formatted(link.base())))
+        .plus(link);
   }
 
   /** The hold that carried new chunks to a majority ends as the version takes them over. */
@@ -166,7 +192,7 @@ public record Control(
   private static Set<Transfer> transfers(List<Catalog.Version> versions) {
     var transfers = new LinkedHashSet<Transfer>();
     for (Catalog.Version version : versions) {
-      Optional.ofNullable(version.snapshot()).ifPresent(transfers::add);
+      Optional.ofNullable(version.chain()).map(VersionChain::links).ifPresent(transfers::addAll);
       transfers.addAll(version.deltas());
     }
     return transfers;
@@ -176,14 +202,8 @@ public record Control(
   public Set<ChunkId> committedManifests() {
     var manifests = new HashSet<ChunkId>();
     transfers(releases.offered()).forEach(transfer -> manifests.add(transfer.manifest()));
-    history().all().stream()
-        .map(Published::snapshot)
-        .filter(Objects::nonNull)
-        .forEach(snapshot -> manifests.add(snapshot.manifest()));
-    holds.all().stream()
-        .map(Hold::snapshot)
-        .filter(Objects::nonNull)
-        .forEach(snapshot -> manifests.add(snapshot.manifest()));
+    history().all().forEach(version -> manifests.addAll(version.manifests()));
+    holds.all().forEach(hold -> manifests.addAll(hold.versionManifests()));
     Optional.ofNullable(erasures.list()).ifPresent(list -> manifests.add(list.manifest()));
     return manifests;
   }

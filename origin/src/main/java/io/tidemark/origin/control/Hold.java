@@ -5,14 +5,15 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.VersionChain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An expiring lease that keeps the log after a position, and perhaps some chunks, on every origin.
  *
- * @param version whose snapshot it keeps; 0 if none
- * @param snapshot the version's snapshot when the hold was taken, so never past a cut
+ * @param version whose chain it keeps; 0 if none
+ * @param chain the version's when the hold was taken, so never past a cut
  * @param manifests others that it keeps
  */
 public record Hold(
@@ -20,7 +21,7 @@ public record Hold(
     Kind kind,
     long position,
     long version,
-    @Nullable Transfer snapshot,
+    @Nullable VersionChain chain,
     List<ChunkId> manifests,
     long takenMillis,
     long expiresMillis) {
@@ -39,7 +40,7 @@ public record Hold(
     PUBLISH,
     /** Subscribers that are still loading what the catalog no longer offers. */
     DOWNLOAD,
-    /** Chunks on their way to a majority. */
+    /** Chunks on their way to a majority. It keeps the version whose chain they extend, if any. */
     REPLICATION,
     /** Marks a cut whose rows or changes have been read. It ends with the cut. */
     READ
@@ -56,16 +57,22 @@ public record Hold(
 
   /** The position after which it keeps the log. */
   public long logAfter() {
-    return snapshot == null ? position : Math.min(position, snapshot.position());
+    return chain == null ? position : Math.min(position, chain.snapshot().position());
+  }
+
+  /** The manifests of the version that it keeps. */
+  public List<ChunkId> versionManifests() {
+    return chain == null ? List.of() : chain.manifests();
   }
 
   Hold until(long millis) {
-    return new Hold(name, kind, position, version, snapshot, manifests, takenMillis, millis);
+    return new Hold(name, kind, position, version, chain, manifests, takenMillis, millis);
   }
 
   void write(FieldWriter out) {
     out.string(1, name).constant(2, kind).uint(3, position).uint(4, version);
-    out.message(5, snapshot, Transfer::write).values(6, manifests, ChunkId::encode);
+    VersionChain.write(chain, out, 5, 9);
+    out.values(6, manifests, ChunkId::encode);
     out.uint(7, takenMillis).uint(8, expiresMillis);
   }
 
@@ -75,7 +82,7 @@ public record Hold(
         in.constant(2, Kind.values()),
         in.uint(3),
         in.uint(4),
-        in.optionalMessage(5, Transfer::read),
+        VersionChain.read(in, 5, 9),
         in.values(6, ChunkId::decode),
         in.uint(7),
         in.uint(8));
@@ -88,7 +95,7 @@ public record Hold(
         in.constant(Kind.values()),
         in.varint(),
         in.varint(),
-        in.optional(Transfer::decode),
+        VersionChain.ofNullable(in.optional(Transfer::decode)),
         in.list(ChunkId::decode),
         in.varint(),
         in.varint());

@@ -59,7 +59,7 @@ public record Holds(List<Hold> all) {
             wanted.kind(),
             position,
             version == null ? 0 : version.number(),
-            version == null ? null : version.snapshot(),
+            version == null ? null : version.chain(),
             wanted.manifests(),
             now,
             expires));

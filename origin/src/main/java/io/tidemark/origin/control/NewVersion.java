@@ -4,19 +4,41 @@ import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.StateDigest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A version whose chunks have been written.
  *
+ * @param link its snapshot, or else the delta by which it extends the chain of that delta's base
  * @param deltas from any of {@link VersionHistory#bases}
+ * @param position see {@link Published#position}
+ * @param witness for a build with no snapshot: a digest that was worked out from its whole rows,
+ *     and that a majority of the origins then reached by the delta
  */
 public record NewVersion(
-    long number, Transfer snapshot, List<Transfer> deltas, long rows, long rowBytes, Terms terms) {
-  /** Field 7 is reserved for the digest of a version that is committed with no snapshot. */
+    long number,
+    Transfer link,
+    List<Transfer> deltas,
+    long rows,
+    long rowBytes,
+    Terms terms,
+    long position,
+    @Nullable StateDigest witness) {
+  public NewVersion(
+      long number, Transfer link, List<Transfer> deltas, long rows, long rowBytes, Terms terms) {
+    this(number, link, deltas, rows, rowBytes, terms, 0, null);
+  }
+
+  public NewVersion witnessed(StateDigest digest) {
+    return new NewVersion(number, link, deltas, rows, rowBytes, terms, position, digest);
+  }
+
   void write(FieldWriter out) {
-    out.uint(1, number).message(2, snapshot, Transfer::write).messages(3, deltas, Transfer::write);
+    out.uint(1, number).message(2, link, Transfer::write).messages(3, deltas, Transfer::write);
     out.uint(4, rows).uint(5, rowBytes).message(6, terms, Terms::write);
+    out.message(7, witness, StateDigest::write).uint(8, position);
   }
 
   static NewVersion read(FieldReader in) {
@@ -26,7 +48,9 @@ public record NewVersion(
         in.messages(3, Transfer::read),
         in.uint(4),
         in.uint(5),
-        in.message(6, Terms::read));
+        in.message(6, Terms::read),
+        in.uint(8),
+        in.optionalMessage(7, StateDigest::read));
   }
 
   /** As releases up to 0.3.0 stored it. */

@@ -1,10 +1,12 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.VersionId;
 import io.tidemark.core.VersionState;
 import java.util.List;
@@ -15,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * One version and what has become of it.
  *
  * @param commit see {@link VersionId}
+ * @param position that at which it was built, if its chain ends before that, as a rollback's does;
+ *     or 0
  * @param rows at the time of publishing, as is {@code rowBytes}
- * @param snapshot its newest; null once it has been cleaned up
+ * @param chain how it is stored; null once it has been cleaned up
  * @param note why it was halted, or why the leader has paused it; otherwise empty
  * @param statusMillis when it took its present status
  */
@@ -25,9 +29,10 @@ public record Published(
     Terms terms,
     Point commit,
     long publishedMillis,
+    long position,
     long rows,
     long rowBytes,
-    @Nullable Transfer snapshot,
+    @Nullable VersionChain chain,
     List<Transfer> deltas,
     Status status,
     long statusMillis,
@@ -70,30 +75,42 @@ public record Published(
     }
   }
 
+  /** The one that its chain starts from, which may be an earlier version's. */
+  public @Nullable Transfer snapshot() {
+    return chain == null ? null : chain.snapshot();
+  }
+
+  /** Those of its chain. */
+  public List<ChunkId> manifests() {
+    return chain == null ? List.of() : chain.manifests();
+  }
+
   Published with(Status newStatus, long nowMillis, String newNote) {
     return new Published(
         number,
         terms,
         commit,
         publishedMillis,
+        position,
         rows,
         rowBytes,
-        snapshot,
+        chain,
         deltas,
         newStatus,
         nowMillis,
         newNote);
   }
 
-  Published with(@Nullable Transfer newSnapshot, List<Transfer> newDeltas) {
+  Published with(@Nullable VersionChain newChain, List<Transfer> newDeltas) {
     return new Published(
         number,
         terms,
         commit,
         publishedMillis,
+        position,
         rows,
         rowBytes,
-        newSnapshot,
+        newChain,
         newDeltas,
         status,
         statusMillis,
@@ -106,9 +123,10 @@ public record Published(
         terms.with(basis),
         commit,
         publishedMillis,
+        position,
         rows,
         rowBytes,
-        snapshot,
+        chain,
         deltas,
         status,
         statusMillis,
@@ -117,9 +135,10 @@ public record Published(
 
   void write(FieldWriter out) {
     out.uint(1, number).message(2, terms, Terms::write).uint(3, publishedMillis);
-    out.uint(4, rows).uint(5, rowBytes).message(6, snapshot, Transfer::write);
+    out.uint(4, rows).uint(5, rowBytes);
+    VersionChain.write(chain, out, 6, 12);
     out.messages(7, deltas, Transfer::write).constant(8, status).uint(9, statusMillis);
-    out.string(10, note).message(11, commit::write);
+    out.string(10, note).message(11, commit::write).uint(13, position);
   }
 
   static Published read(FieldReader in) {
@@ -128,9 +147,10 @@ public record Published(
         in.message(2, Terms::read),
         in.message(11, Point::read),
         in.uint(3),
+        in.uint(13),
         in.uint(4),
         in.uint(5),
-        in.optionalMessage(6, Transfer::read),
+        VersionChain.read(in, 6, 12),
         in.messages(7, Transfer::read),
         in.constant(8, Status.values()),
         in.uint(9),
@@ -147,9 +167,10 @@ public record Published(
         terms,
         VersionId.committedAt(publishedMillis),
         publishedMillis,
+        0,
         in.varint(),
         in.varint(),
-        in.optional(Transfer::decode),
+        VersionChain.ofNullable(in.optional(Transfer::decode)),
         in.list(Transfer::decode),
         in.constant(Status.values()),
         in.varint(),

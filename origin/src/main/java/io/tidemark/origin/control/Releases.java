@@ -7,6 +7,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.VersionState;
 import io.tidemark.core.VersionStates;
 import io.tidemark.origin.control.Published.Status;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +32,12 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
    */
   static final String AFTER_HALT = "halt@";
 
-  Releases commit(NewVersion version, Point commit, long nowMillis) {
+  /** {@code chain} is asked only if the version is new and may be committed. */
+  Releases commit(NewVersion version, Supplier<VersionChain> chain, Point commit, long nowMillis) {
     boolean again =
         history
             .get(version.number())
-            .filter(known -> version.snapshot().equals(known.snapshot()))
+            .filter(known -> known.manifests().contains(version.link().manifest()))
             .isPresent();
     if (again || history.withId(version.terms().id()).isPresent()) {
       return this;
@@ -57,9 +60,10 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
             version.terms(),
             commit,
             nowMillis,
+            version.position(),
             version.rows(),
             version.rowBytes(),
-            version.snapshot(),
+            chain.get(),
             version.deltas(),
             history.live().isEmpty() ? Status.LIVE : Status.QUEUED,
             nowMillis,
@@ -204,24 +208,36 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
         from.steered(pause));
   }
 
-  /** Takes a newer snapshot of a version that is still in service, or if asked one as new. */
+  /**
+   * Takes a newer snapshot of a version that is still in service, or if asked one as new. A version
+   * that has none of its own takes it even once retired. Later chains then start from it too.
+   */
   Releases addSnapshot(long number, Transfer snapshot, boolean orAsNew) {
-    long latestReplaced = orAsNew ? snapshot.position() : snapshot.position() - 1;
-    return history
-        .get(number)
-        .filter(version -> version.status().inService())
-        .filter(version ->
-            version.snapshot() == null || version.snapshot().position() <= latestReplaced)
-        .map(version ->
-            new Releases(history.replace(version.with(snapshot, version.deltas())), wave))
-        .orElse(this);
+    Published version = history.get(number).orElse(null);
+    VersionChain old = version == null ? null : version.chain();
+    if (version == null || old == null) {
+      return this;
+    }
+    boolean first = !old.deltas().isEmpty();
+    long latestReplaced = orAsNew || first ? snapshot.position() : snapshot.position() - 1;
+    if (!(first || version.status().inService()) || old.last().position() > latestReplaced) {
+      return this;
+    }
+    return new Releases(
+        history
+            .replace(version.with(new VersionChain(snapshot), version.deltas()))
+            .map(later ->
+                later.chain() == null
+                    ? later
+                    : later.with(later.chain().rebased(number, snapshot), later.deltas())),
+        wave);
   }
 
   Releases dropDelta(ChunkId manifest) {
     return new Releases(
         history.map(version ->
             version.with(
-                version.snapshot(),
+                version.chain(),
                 version.deltas().stream()
                     .filter(delta -> !delta.manifest().equals(manifest))
                     .toList())),
@@ -314,7 +330,12 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
       if (status.inService()) {
         List<Transfer> deltas = status.stopped() ? List.of() : version.deltas();
         offered.add(
-            new Catalog.Version(version.number(), version.snapshot(), deltas, version.commit()));
+            new Catalog.Version(
+                version.number(),
+                version.chain(),
+                deltas,
+                version.commit(),
+                version.terms().rollbackOf()));
       } else if (!status.stopped() && !version.deltas().isEmpty() && version.number() <= restored) {
         // A chain serves each step briefly, so it must not lead through a table rolled back from.
         offered.add(

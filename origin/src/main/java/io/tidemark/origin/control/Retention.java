@@ -85,7 +85,7 @@ final class Retention {
           keepDeltas
               ? version.deltas().stream().filter(delta -> delta.position() >= logAfter).toList()
               : List.of();
-      trimmed.add(version.with(keepSnapshot ? version.snapshot() : null, deltas));
+      trimmed.add(version.with(keepSnapshot ? version.chain() : null, deltas));
     }
     return new VersionHistory(List.copyOf(trimmed.reversed()));
   }

@@ -91,13 +91,12 @@ final class RolloutPilot implements Decider {
         : Optional.empty();
   }
 
-  /** Subscribers can switch by a delta, but origins and newcomers need the snapshot. */
+  /** Subscribers can switch by a delta, but origins and newcomers need its whole chain. */
   private boolean canBeLoaded(Control control) {
     return control
         .releases()
         .rolling()
-        .map(Published::snapshot)
-        .filter(snapshot -> isWhole.test(snapshot.manifest()))
+        .filter(version -> version.manifests().stream().allMatch(isWhole))
         .isPresent();
   }
 

@@ -6,10 +6,21 @@ import java.util.random.RandomGenerator;
 /**
  * One table's way to the other origins, under {@link Hold.Kind#REPLICATION} holds that are named
  * after it. While the table is built, a series of holds lists its snapshot's instalments so far.
- * The last hold lists the finished manifests, the snapshot first.
+ * The last hold lists the finished manifests, the version's own link first.
  */
 public record Shipment(String name) {
   private static final String AHEAD = "/ahead-";
+
+  private static final String ROLLBACK = "rollback-";
+
+  /** That of a rollback with no snapshot, which no origin loads before it commits. */
+  public Shipment forRollback() {
+    return new Shipment(ROLLBACK + name);
+  }
+
+  public boolean isRollback() {
+    return name.startsWith(ROLLBACK);
+  }
 
   public static Shipment draw(RandomGenerator random) {
     return new Shipment("copy-" + new UUID(random.nextLong(), random.nextLong()));

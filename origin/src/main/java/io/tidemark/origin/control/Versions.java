@@ -1,12 +1,16 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Digest;
+import io.tidemark.core.StateDigest;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.store.Scan;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +36,7 @@ public interface Versions {
    * Takes a hold, or renews the one of that name, which keeps its position.
    *
    * @param position from where to keep the log, or {@link Hold#HEAD}; refused if it is dropped
-   * @param version whose snapshot to keep too, with the log since: a number, {@link Hold#LIVE} or
+   * @param version whose chain to keep too, with the log since: a number, {@link Hold#LIVE} or
    *     {@link Hold#NO_VERSION}
    */
   CompletableFuture<Hold> hold(
@@ -48,29 +52,60 @@ public interface Versions {
   /** Whether no origin has this manifest whole, so that a read of it would never end. */
   boolean isLost(ChunkId manifest);
 
-  /** Whether the version's own snapshot {@link #isLost}. */
-  default boolean hasLostSnapshot(long version) {
-    return history()
-        .get(version)
-        .map(Published::snapshot)
-        .filter(snapshot -> isLost(snapshot.manifest()))
-        .isPresent();
+  /** Whether any link of the version's chain {@link #isLost}. */
+  default boolean hasLostChain(long version) {
+    return history().get(version).stream()
+        .flatMap(known -> known.manifests().stream())
+        .anyMatch(this::isLost);
   }
+
+  /**
+   * Whether a new version may be stored as this one's chain and a delta. That takes a chain that is
+   * whole and has room, and whose snapshot holds no row that is due to leave the disks.
+   */
+  boolean canExtend(long version);
+
+  /** Whether a {@link #scan} of it need not wait for a load. A retired version may be kept too. */
+  boolean isInMemory(long version);
 
   /** What a majority of the origins has free on disk above its reserve. */
   long spareBytes();
 
   /**
-   * The exact current state of a version in service, once it is loaded here and a majority of the
-   * origins has the same digest for it. The caller closes it.
+   * The exact state of a version at or past a position, once it is loaded here and a majority of
+   * the origins has the same digest for it. The caller closes it.
    */
-  CompletableFuture<Scan> scan(long version);
+  CompletableFuture<Scan> scan(long version, long atLeast);
+
+  /** The digests of a version that has yet to commit, and of its base, at one position. */
+  record Staged(StateDigest next, Digest base) {}
+
+  /** Completes once a majority has reached the same state by a replicated delta from this base. */
+  CompletableFuture<Staged> staged(long number, Transfer delta);
 
   /**
    * Completes once a majority has these manifests and their chunks on disk, where they stay for ten
    * minutes unless committed. Keep their writers open until then.
+   *
+   * @param base the version whose chain the first of them extends, which is kept and awaited too
    */
-  CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests);
+  CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests, long base);
+
+  /** The same for a version's whole chain, and its deltas. */
+  default CompletableFuture<Void> replicate(Shipment shipment, NewVersion version) {
+    long base = version.link().base();
+    return replicate(
+        base != 0 && version.terms().rollbackOf() != 0 ? shipment.forRollback() : shipment,
+        Stream.concat(Stream.of(version.link()), version.deltas().stream())
+            .map(Transfer::manifest)
+            .distinct()
+            .toList(),
+        base);
+  }
+
+  default CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests) {
+    return replicate(shipment, manifests, Hold.NO_VERSION);
+  }
 
   /**
    * Has the other origins start on a snapshot that is still being written.

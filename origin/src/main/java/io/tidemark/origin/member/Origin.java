@@ -19,6 +19,7 @@ import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.DeciderRunner;
+import io.tidemark.origin.control.ErasureTimes;
 import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.GapCloser;
 import io.tidemark.origin.control.Rollbacks;
@@ -178,7 +179,16 @@ public final class Origin {
     features =
         new FeatureGate(state, watch::survey, () -> consensus.members().names(), peers::standing);
     versions =
-        new OriginVersions(state, proposer, tables, bulk, peers, member.lost(), loops.control);
+        new OriginVersions(
+            state,
+            proposer,
+            tables,
+            bulk,
+            peers,
+            member.lost(),
+            new ErasureTimes(settings.control.logRetention()),
+            consensus::wallMillis,
+            loops.control);
     var room =
         new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::cutBytes);
     cutter =
@@ -235,10 +245,7 @@ public final class Origin {
         OFTEN,
         "roll back a halted version",
         tableChores.rollback(asLeader(() -> rollbacks.afterHalt(random))));
-    chores.repeat(
-        SELDOM,
-        "cut a fresh snapshot",
-        tableChores.snapshot(asLeader(() -> cutter.cutIfDue(consensus.wallMillis()))));
+    chores.repeat(SELDOM, "cut a fresh snapshot", this::cutSnapshot);
     chores.every(
         Duration.ofMinutes(1),
         "prune reports",
@@ -276,12 +283,24 @@ public final class Origin {
     return Optional.ofNullable(peers.standing(origin)).filter(OriginStanding::ready);
   }
 
+  private Map<String, OriginStanding> readyVoters() {
+    var ready = new TreeMap<String, OriginStanding>();
+    for (String origin : consensus.members().voters()) {
+      ifReady(origin).ifPresent(standing -> ready.put(origin, standing));
+    }
+    return ready;
+  }
+
   private Map<String, Long> spareBytes() {
     var spare = new TreeMap<String, Long>();
-    for (String origin : consensus.members().voters()) {
-      ifReady(origin).ifPresent(standing -> spare.put(origin, standing.spareBytes()));
-    }
+    readyVoters().forEach((origin, standing) -> spare.put(origin, standing.spareBytes()));
     return spare;
+  }
+
+  private CompletableFuture<?> cutSnapshot() {
+    return consensus.caughtUp()
+        ? cutter.cutIfDue(SnapshotCutter.turn(self.name(), readyVoters()))
+        : NOTHING;
   }
 
   private void listenToFeed() {

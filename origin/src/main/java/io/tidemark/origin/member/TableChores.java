@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches the chores in which a leader writes a table. Nobody else does them, so one whose disk
+ * Watches the rollback after a halt, which a leader writes. Nobody else does it, so one whose disk
  * cannot take it makes way for the origin with most room. Safe on any thread.
  */
 final class TableChores {
@@ -41,10 +41,6 @@ final class TableChores {
     this.spareBytes = spareBytes;
     this.handOver = handOver;
     restUntilNanos = clock.nanos();
-  }
-
-  Supplier<CompletableFuture<?>> snapshot(Supplier<CompletableFuture<?>> chore) {
-    return () -> run(chore);
   }
 
   /** Hosts serve a bad build until this one succeeds, so its failure is also a problem. */

@@ -7,15 +7,18 @@ import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Holds;
+import io.tidemark.origin.control.Shipment;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -28,12 +31,14 @@ public final class ChunkKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkKeeper.class);
   private static final Duration RETRY = Duration.ofSeconds(2);
 
+  private record Described(long version, Transfer transfer) {}
+
   private final Env env;
   private final Bulk chunks;
   private final SnapshotPrefetch prefetch;
   private final Map<ChunkId, Download> fetching = new HashMap<>();
   private final Set<ChunkId> stored = ConcurrentHashMap.newKeySet();
-  private final Map<ChunkId, Version> snapshots = new HashMap<>();
+  private final Map<ChunkId, Described> described = new HashMap<>();
   private @Nullable Set<ChunkId> wanted;
 
   public ChunkKeeper(Env env, Bulk chunks) {
@@ -60,7 +65,7 @@ public final class ChunkKeeper {
     }
     wanted = manifests;
     stored.retainAll(manifests);
-    snapshots.keySet().retainAll(manifests);
+    described.keySet().retainAll(manifests);
     chunks.retain(Bulk.VERSIONS_OWNER, manifests);
     for (ChunkId manifest : List.copyOf(fetching.keySet())) {
       if (!manifests.contains(manifest)) {
@@ -101,20 +106,36 @@ public final class ChunkKeeper {
 
   private void describe(ChunkId id, Manifest manifest) {
     Manifest.Table table = manifest.table();
-    if (table != null && table.base() == 0) {
-      var snapshot = new Transfer(id, 0, table.position(), manifest.bytes());
-      snapshots.put(id, new Version(table.version(), snapshot, List.of()));
+    if (table != null) {
+      described.put(
+          id,
+          new Described(
+              table.version(), new Transfer(id, table.base(), table.position(), manifest.bytes())));
     }
   }
 
-  /** The snapshots that these holds carry to a majority, as far as their manifests have come. */
+  /** The builds that these holds carry to a majority, as far as their manifests have come. */
   public List<Version> arriving(Holds holds) {
     return holds.all().stream()
-        .filter(hold -> hold.kind() == Hold.Kind.REPLICATION)
-        .flatMap(hold -> hold.manifests().stream())
-        .map(snapshots::get)
-        .filter(Objects::nonNull)
+        .filter(hold -> hold.kind() == Hold.Kind.REPLICATION && !hold.manifests().isEmpty())
+        .filter(hold -> !Shipment.of(hold).isRollback())
+        .flatMap(hold -> carriedBy(hold).stream())
         .toList();
+  }
+
+  private Optional<Version> carriedBy(Hold hold) {
+    Described first = described.get(hold.manifests().getFirst());
+    if (first == null) {
+      return Optional.empty();
+    }
+    Transfer link = first.transfer();
+    Optional<VersionChain> chain =
+        link.base() == 0
+            ? Optional.of(new VersionChain(link))
+            : Optional.ofNullable(hold.chain())
+                .filter(base -> base.canTake(link))
+                .map(base -> base.plus(link));
+    return chain.map(whole -> OriginTables.toLoad(first.version(), whole, 0));
   }
 
   /** The manifests whose chunks are all durable here. Safe on any thread. */

@@ -10,10 +10,8 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Control;
-import io.tidemark.origin.control.Published;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -33,7 +31,7 @@ public record ChunkScrubber(
 
   private static final long BYTES_PER_SECOND = 4 << 20;
 
-  /** Reads the snapshots of the versions in service, and the list of erased keys, once. */
+  /** Reads the chains of the versions in service, and the list of erased keys, once. */
   public CompletableFuture<?> pass() {
     CompletableFuture<?> pass = completedFuture(null);
     for (ChunkId manifest : vital()) {
@@ -45,9 +43,9 @@ public record ChunkScrubber(
   private List<ChunkId> vital() {
     Control now = control.get();
     return Stream.concat(
-            Stream.ofNullable(now.erasures().list()),
-            now.history().inService().stream().map(Published::snapshot).filter(Objects::nonNull))
-        .map(Transfer::manifest)
+            Stream.ofNullable(now.erasures().list()).map(Transfer::manifest),
+            now.history().inService().stream().flatMap(version -> version.manifests().stream()))
+        .distinct()
         .toList();
   }
 

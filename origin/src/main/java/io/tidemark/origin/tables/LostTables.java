@@ -7,6 +7,7 @@ import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Control;
+import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.fleet.Sighting;
 import java.time.Duration;
@@ -89,7 +90,7 @@ public final class LostTables {
     }
     List<Published> versions =
         control.history().all().reversed().stream()
-            .filter(version -> contains(version.snapshot()))
+            .filter(version -> version.manifests().stream().anyMatch(this::contains))
             .toList();
     return versions.stream()
         .filter(version -> version.status().inService())
@@ -110,7 +111,9 @@ public final class LostTables {
                         .formatted(version.number(), damaged)))
         .or(() ->
             control.holds().all().stream()
-                .filter(hold -> contains(hold.snapshot()))
+                .filter(hold ->
+                    hold.kind() == Hold.Kind.CUT
+                        && hold.versionManifests().stream().anyMatch(this::contains))
                 .findFirst()
                 .map(hold ->
                     "the snapshot of cut %s%s: release it, and take a new cut"

@@ -1,18 +1,23 @@
 package io.tidemark.origin.tables;
 
 import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.Health;
+import io.tidemark.core.Point;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.StateDigest;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.Versions.Staged;
 import io.tidemark.origin.writes.TableChecks;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.OriginReplica;
 import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Scan;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
@@ -60,7 +65,7 @@ public final class OriginTables implements TableChecks {
   /**
    * Loads and drops versions to match the control state.
    *
-   * @param arriving snapshots that are on their way to a majority, oldest first
+   * @param arriving builds that are on their way to a majority, oldest first
    */
   public void reconcile(List<Version> arriving) {
     env.loop().execute(() -> reconcileOnLoop(arriving));
@@ -79,7 +84,7 @@ public final class OriginTables implements TableChecks {
             .findFirst()
             .orElse(null);
     Version before = candidate;
-    if (before != null && !before.equals(next) && !before.equals(wanted.get(before.number()))) {
+    if (before != null && !before.equals(next) && !isCommitted(before, now)) {
       // A rival may have its number, and must inherit none of its rows.
       arrange(wanted.headMap(before.number(), false), now);
     }
@@ -96,9 +101,8 @@ public final class OriginTables implements TableChecks {
   }
 
   /**
-   * Each comes from its snapshot and never from a delta, so that the digests which subscribers
-   * compare with owe nothing to the way that they took. Of a long queue only two are kept: the
-   * first goes out next, and the last is a delta's base, unless another needs a fresh snapshot.
+   * Of a long queue only two are kept: the first goes out next, and the last is a delta's base,
+   * unless another needs a fresh snapshot.
    */
   private static NavigableMap<Long, Version> wanted(Control control) {
     List<Published> queued = control.releases().queued();
@@ -107,10 +111,24 @@ public final class OriginTables implements TableChecks {
     for (Published version : control.history().inService()) {
       int place = queued.indexOf(version);
       if (place <= 0 || place == second) {
-        wanted.put(version.number(), new Version(version.number(), version.snapshot(), List.of()));
+        wanted.put(
+            version.number(),
+            toLoad(
+                version.number(),
+                Objects.requireNonNull(version.chain()),
+                version.terms().rollbackOf()));
       }
     }
     return wanted;
+  }
+
+  /**
+   * An origin takes no delta but those of the chain, each of which has passed its witness. So the
+   * digests which subscribers compare with owe nothing to the way that they took.
+   */
+  static Version toLoad(long number, VersionChain chain, long restores) {
+    List<Transfer> deltas = chain.deltas().isEmpty() ? List.of() : List.of(chain.last());
+    return new Version(number, chain, deltas, Point.NONE, restores);
   }
 
   /**
@@ -139,13 +157,42 @@ public final class OriginTables implements TableChecks {
   /** Whether what is held under this number is what was published under it. */
   private boolean published(long number, Control now) {
     Version unsure = candidate;
+    return (unsure != null && unsure.number() == number)
+        ? isCommitted(unsure, now)
+        : now.history().get(number).isPresent();
+  }
+
+  private static boolean isCommitted(Version candidate, Control now) {
     return now.history()
-        .get(number)
-        .filter(version ->
-            unsure == null
-                || unsure.number() != number
-                || Objects.equals(version.snapshot(), unsure.snapshot()))
+        .get(candidate.number())
+        .map(Published::chain)
+        .filter(chain -> endsWith(candidate, chain.last()))
         .isPresent();
+  }
+
+  private static boolean endsWith(@Nullable Version version, Transfer link) {
+    return version != null && version.chain() != null && version.chain().last().equals(link);
+  }
+
+  /** The candidate's digest beside its base's, once it has been reached by this very delta. */
+  CompletableFuture<Optional<Staged>> staged(long number, Transfer delta) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            endsWith(candidate, delta)
+                ? fromAny(replica -> replica.scan(number))
+                    .flatMap(state -> beside(state, delta.base()))
+                : Optional.empty(),
+        env.loop());
+  }
+
+  private Optional<Staged> beside(ExactState state, long base) {
+    try (Scan scan = state.scan()) {
+      var next = new StateDigest(scan.version(), scan.position(), scan.digest());
+      return digestsAt(scan.position()).stream()
+          .filter(digest -> digest.version() == base)
+          .findAny()
+          .map(digest -> new Staged(next, digest.digest()));
+    }
   }
 
   private static long live(Control now) {

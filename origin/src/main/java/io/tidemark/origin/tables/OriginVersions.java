@@ -4,13 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Failures;
 import io.tidemark.core.StateDigest;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.ErasureTimes;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
@@ -27,16 +30,21 @@ import io.tidemark.store.Scan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** {@link Versions} on a real origin. */
+/**
+ * {@link Versions} on a real origin.
+ *
+ * @param wallMillis the log's clock
+ */
 public record OriginVersions(
     ControlState state,
     CommandSender proposer,
@@ -44,13 +52,12 @@ public record OriginVersions(
     Bulk bulk,
     Peers peers,
     LostTables lost,
+    ErasureTimes erasureTimes,
+    LongSupplier wallMillis,
     Env env)
     implements Versions {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration REPLICATION_LIFETIME = Duration.ofMinutes(10);
-
-  private static final Duration CONFIRMATION = Duration.ofMillis(200);
-  private static final int MAX_WAITS = 15;
 
   /** The longest that a commit waits for the first table to load: well inside its chunks' hold. */
   private static final Duration FIRST_LOAD = REPLICATION_LIFETIME.dividedBy(2);
@@ -118,54 +125,102 @@ public record OriginVersions(
   }
 
   @Override
-  public CompletableFuture<Scan> scan(long version) {
-    return exactState(version).thenApply(ExactState::scan);
+  public boolean canExtend(long version) {
+    return !hasLostChain(version)
+        && history()
+            .get(version)
+            .map(Published::chain)
+            .filter(chain ->
+                chain.deltas().size() < VersionChain.MAX_DELTAS && !holdsErased(chain.snapshot()))
+            .isPresent();
   }
 
-  CompletableFuture<ExactState> exactState(long version) {
-    var attempts = new AtomicInteger();
+  /** A version may yet be retired, and is then kept for a whole retention with this snapshot. */
+  boolean holdsErased(Transfer snapshot) {
+    long now = wallMillis.getAsLong();
+    long since = state.control().erasures().firstAfter(snapshot.position()).orElse(now);
+    return now - since > erasureTimes.snapshot().toMillis();
+  }
+
+  @Override
+  public boolean isInMemory(long version) {
+    return tables.hasLoaded(version);
+  }
+
+  @Override
+  public CompletableFuture<Scan> scan(long version, long atLeast) {
+    return exactState(version, atLeast).thenApply(ExactState::scan);
+  }
+
+  CompletableFuture<ExactState> exactState(long version, long atLeast) {
+    var confirmation =
+        new Confirmation<ExactState>(
+            peers, Peers.Quorum.MAJORITY, env, exact -> exact.scan().close());
     return poll(
-        "version " + version + " to load and be confirmed by a majority",
-        () -> {
-          if (history().get(version).filter(known -> known.status().inService()).isEmpty()) {
-            throw new RefusedException(
-                "version_moved",
-                "version %d is no longer in service: try again".formatted(version));
-          }
-          return confirmedState(version, Peers.Quorum.MAJORITY, attempts);
-        });
+            "version " + version + " to load and be confirmed by a majority",
+            () -> {
+              if (history().get(version).filter(known -> known.status().inService()).isEmpty()
+                  && !isInMemory(version)) {
+                throw moved("version %d is no longer in service".formatted(version));
+              }
+              return confirmation.attempt(
+                  () -> pinned(version),
+                  exact ->
+                      Optional.of(digestOf(exact)).filter(digest -> digest.position() >= atLeast));
+            })
+        .whenComplete((_, _) -> confirmation.close());
   }
 
-  /**
-   * A peer that applied several batches at once has no digest between them, so another position is
-   * soon tried. One that lags needs longer, so each attempt waits more than the last.
-   */
-  private CompletableFuture<Optional<ExactState>> confirmedState(
-      long version, Peers.Quorum quorum, AtomicInteger attempts) {
+  private CompletableFuture<Optional<ExactState>> pinned(long version) {
     return tables
         .scan(version)
-        .thenCompose(exact -> {
+        .thenApply(exact -> {
           if (exact.isEmpty()) {
-            if (hasLostSnapshot(version)) {
-              throw new RefusedException(
-                  TABLE_LOST,
-                  "version %d cannot be loaded, as its snapshot is damaged on every origin that answers: see 'tidemark check', or roll back"
-                      .formatted(version));
-            }
-            return completedFuture(exact);
+            requireWhole(version);
           }
-          Scan scan = exact.get().scan();
-          var digest = new StateDigest(version, scan.position(), scan.digest());
-          int waits = Math.min(attempts.incrementAndGet(), MAX_WAITS);
-          return peers
-              .confirm(digest, quorum, CONFIRMATION.multipliedBy(waits))
-              .thenApply(confirmed -> {
-                if (!confirmed) {
-                  scan.close();
-                }
-                return exact.filter(_ -> confirmed);
-              });
+          return exact;
         });
+  }
+
+  private static StateDigest digestOf(ExactState exact) {
+    return new StateDigest(exact.scan().version(), exact.scan().position(), exact.scan().digest());
+  }
+
+  private void requireWhole(long version) {
+    if (hasLostChain(version)) {
+      throw new RefusedException(
+          TABLE_LOST,
+          "version %d cannot be loaded, as its snapshot is damaged on every origin that answers: see 'tidemark check', or roll back"
+              .formatted(version));
+    }
+  }
+
+  private static RefusedException moved(String what) {
+    return new RefusedException("version_moved", what + ": try again");
+  }
+
+  @Override
+  public CompletableFuture<Staged> staged(long number, Transfer delta) {
+    var confirmation = new Confirmation<Staged>(peers, Peers.Quorum.MAJORITY, env, _ -> {});
+    return poll(
+            "a majority of the origins to stage version " + number,
+            () -> {
+              if (history().next() != number) {
+                throw moved("version %d was published meanwhile".formatted(number));
+              } else if (holds().stream().noneMatch(hold -> carries(hold, delta))) {
+                throw moved("version %d was stored afresh meanwhile".formatted(delta.base()));
+              }
+              requireWhole(delta.base());
+              return confirmation.attempt(
+                  () -> tables.staged(number, delta), staged -> Optional.of(staged.next()));
+            })
+        .whenComplete((_, _) -> confirmation.close());
+  }
+
+  private static boolean carries(Hold hold, Transfer delta) {
+    return hold.manifests().contains(delta.manifest())
+        && hold.chain() != null
+        && hold.chain().canTake(delta);
   }
 
   @Override
@@ -174,7 +229,7 @@ public record OriginVersions(
     CompletableFuture<?> taken =
         instalments.isEmpty()
             ? completedFuture(null)
-            : proposer.propose(carrying(name, instalments));
+            : proposer.propose(carrying(name, instalments, Hold.NO_VERSION));
     return taken.thenCompose(_ ->
         CompletableFuture.allOf(
             holds().stream()
@@ -185,19 +240,14 @@ public record OriginVersions(
                 .toArray(CompletableFuture[]::new)));
   }
 
-  private static Command carrying(String name, List<ChunkId> manifests) {
+  private static Command carrying(String name, List<ChunkId> manifests, long base) {
     return new Command.TakeHold(
-        name,
-        Hold.Kind.REPLICATION,
-        Hold.HEAD,
-        Hold.NO_VERSION,
-        manifests,
-        REPLICATION_LIFETIME.toMillis());
+        name, Hold.Kind.REPLICATION, Hold.HEAD, base, manifests, REPLICATION_LIFETIME.toMillis());
   }
 
   @Override
-  public CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests) {
-    Command take = carrying(shipment.name(), manifests);
+  public CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests, long base) {
+    Command take = carrying(shipment.name(), manifests, base);
     var renewAt = new AtomicLong();
     var intactAt = new AtomicLong(nanos());
     return poll(
@@ -215,7 +265,16 @@ public record OriginVersions(
                 renewAt.set(nanos() + REPLICATION_LIFETIME.toNanos() / 10);
                 held = proposer.propose(take).thenCompose(_ -> sendAhead(shipment, List.of()));
               }
-              return held.thenApply(_ -> Optional.of(manifests).filter(peers::durable));
+              return held.thenApply(_ -> {
+                requireWhole(base);
+                var all = new ArrayList<>(manifests);
+                state
+                    .control()
+                    .holds()
+                    .get(shipment.name())
+                    .ifPresent(hold -> all.addAll(hold.versionManifests()));
+                return Optional.of(all).filter(peers::durable);
+              });
             })
         .thenAccept(_ -> {});
   }
@@ -244,7 +303,9 @@ public record OriginVersions(
       return completedFuture(null);
     }
     long deadline = nanos() + FIRST_LOAD.toNanos();
-    var attempts = new AtomicInteger();
+    var confirmation =
+        new Confirmation<ExactState>(
+            peers, Peers.Quorum.LEADER, env, exact -> exact.scan().close());
     return sync()
         .thenCompose(head ->
             poll(
@@ -253,12 +314,14 @@ public record OriginVersions(
                   if (head == position || history().live().isPresent() || nanos() > deadline) {
                     return completedFuture(Optional.of(number));
                   }
-                  return confirmedState(number, Peers.Quorum.LEADER, attempts)
+                  return confirmation
+                      .attempt(() -> pinned(number), exact -> Optional.of(digestOf(exact)))
                       .thenApply(loaded -> {
                         loaded.ifPresent(exact -> exact.scan().close());
                         return loaded.map(_ -> number);
                       });
-                }));
+                }))
+        .whenComplete((_, _) -> confirmation.close());
   }
 
   private long nanos() {

@@ -2,12 +2,13 @@ package io.tidemark.origin.tables;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.ControlSettings;
-import io.tidemark.origin.control.ErasureTimes;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Shipment;
+import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.SnapshotWriter;
 import io.tidemark.store.Table;
@@ -16,22 +17,31 @@ import io.tidemark.stream.history.LostLog;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Cuts a fresh snapshot of a version once the log since its last has grown long, which spares
- * newcomers the replay, or old, which lets it be dropped. It also does once the table has shrunk,
- * so that nobody needs the memory to replay its peak, and once no origin has the last whole. One
- * call at a time.
+ * Cuts a fresh snapshot of a version once the deltas and the log since its last have grown long,
+ * which spares newcomers the replay, or old, which lets it be dropped. It also does once the table
+ * has shrunk, so that nobody needs the memory to replay its peak, and once no origin has the last
+ * whole. One call at a time.
  */
 public final class SnapshotCutter {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCutter.class);
 
   /** The log may grow to this share of the snapshot's size. */
   private static final double SHARE = 0.25;
+
+  /** A delta's byte takes a newcomer several times as long as a snapshot's. */
+  private static final int DELTA_WEIGHT = 4;
+
+  /** A cut is expected to get through at least this much of the table in a second. */
+  private static final long SLOWEST_BYTES_PER_SECOND = 10 << 20;
 
   /** Rests this many times as long as a cut took, since every relay then fetches the result. */
   private static final int REST_FACTOR = 10;
@@ -45,6 +55,9 @@ public final class SnapshotCutter {
   private final Env env;
   private final ControlSettings settings;
   private volatile long restUntilNanos;
+  private volatile @Nullable Due due;
+
+  private record Due(Transfer snapshot, long sinceNanos) {}
 
   public SnapshotCutter(
       OriginVersions versions,
@@ -61,11 +74,13 @@ public final class SnapshotCutter {
     this.settings = settings;
   }
 
-  /** Cuts the snapshot that is due, if any. It reads the disk, so it is not for a loop. */
-  public CompletableFuture<?> cutIfDue(long wallMillis) {
-    if (env.clock().nanos() < restUntilNanos) {
-      return CompletableFuture.completedFuture(null);
-    }
+  /**
+   * Cuts the snapshot that is due, if any. It reads the disk, so it is not for a loop.
+   *
+   * @param turn how many origins get their time to do it first: see {@link #turn}
+   */
+  public CompletableFuture<?> cutIfDue(int turn) {
+    long wallMillis = versions.wallMillis().getAsLong();
     // Changes that are lost from the log are still in the table, until the next restart.
     LostLog lost = feed.lost();
     long oldThrough =
@@ -73,37 +88,64 @@ public final class SnapshotCutter {
             lost == null ? 0 : lost.through(),
             feed.positionAt(wallMillis - settings.logRetention().toMillis()));
     // The oldest goes first, as it holds back the log, and so that no version starves another.
-    return versions.history().inService().stream()
-        .filter(version -> isDue(version, oldThrough, wallMillis))
-        .min(Comparator.comparingLong(OriginTables::snapshotAt))
-        .<CompletableFuture<?>>map(version -> cut(version.number()))
-        .orElseGet(() -> CompletableFuture.completedFuture(null));
+    Published version =
+        versions.history().inService().stream()
+            .filter(each -> isDue(each, oldThrough))
+            .min(Comparator.comparingLong(OriginTables::snapshotAt))
+            .orElse(null);
+    if (version == null) {
+      due = null;
+      return CompletableFuture.completedFuture(null);
+    }
+    long now = env.clock().nanos();
+    Transfer stale = Objects.requireNonNull(version.snapshot());
+    Due known = due;
+    Due current = known != null && known.snapshot().equals(stale) ? known : new Due(stale, now);
+    due = current;
+    long turnNanos =
+        leastRestNanos()
+            + Duration.ofSeconds(version.rowBytes() / SLOWEST_BYTES_PER_SECOND).toNanos();
+    return now < restUntilNanos || now - current.sinceNanos() < turn * turnNanos
+        ? CompletableFuture.completedFuture(null)
+        : cut(version.number());
   }
 
-  private boolean isDue(Published version, long oldThrough, long wallMillis) {
-    Transfer snapshot = version.snapshot();
-    if (snapshot == null) {
-      return false;
-    }
-    boolean old = snapshot.position() < oldThrough || holdsErased(snapshot, wallMillis);
+  /**
+   * This origin's place among those that are ready, or after them. Every write waits for the
+   * leader, so that comes last. Publishes go to the first follower, so the last one cuts.
+   */
+  public static int turn(String self, Map<String, OriginStanding> ready) {
+    return (int)
+        ready.entrySet().stream()
+            .sorted(
+                Comparator.comparing((Map.Entry<String, OriginStanding> each) ->
+                        each.getValue().spareBytes() <= 0)
+                    .thenComparing(each -> each.getValue().leader())
+                    .thenComparing(Map.Entry::getKey, Comparator.reverseOrder()))
+            .map(Map.Entry::getKey)
+            .takeWhile(origin -> !origin.equals(self))
+            .count();
+  }
+
+  private long leastRestNanos() {
+    return Math.min(MIN_REST.toNanos(), settings.logRetention().toNanos());
+  }
+
+  private boolean isDue(Published version, long oldThrough) {
+    VersionChain chain = Objects.requireNonNull(version.chain());
+    Transfer snapshot = chain.snapshot();
+    boolean old = snapshot.position() < oldThrough || versions.holdsErased(snapshot);
     if (version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING) {
       return old
           || snapshot.position() < shrunkAt(version)
-          || versions.isLost(snapshot.manifest())
-          || outgrown(snapshot);
+          || versions.hasLostChain(version.number())
+          || outgrown(chain);
     }
     // No newcomer loads a queued or halted version, so only its age counts.
     return versions.tables().hasLoaded(version.number())
         && (old
             || OriginTables.awaitingSnapshot(versions.state().control())
                 .equals(Optional.of(version)));
-  }
-
-  /** The version may yet be retired, and is then kept for a whole retention with this snapshot. */
-  private boolean holdsErased(Transfer snapshot, long wallMillis) {
-    long since =
-        versions.state().control().erasures().firstAfter(snapshot.position()).orElse(wallMillis);
-    return wallMillis - since > new ErasureTimes(settings.logRetention()).snapshot().toMillis();
   }
 
   private long shrunkAt(Published version) {
@@ -113,16 +155,22 @@ public final class SnapshotCutter {
         .getOrDefault(Long.toString(version.number()), 0L);
   }
 
-  private boolean outgrown(Transfer snapshot) {
+  private boolean outgrown(VersionChain chain) {
+    Transfer snapshot = chain.snapshot();
     long head = feed.head();
     double bytesPerChange = (double) feed.bytes() / Math.max(1, head - feed.after());
-    return (head - snapshot.position()) * bytesPerChange
-        > Math.max(settings.snapshotFloorBytes(), (long) (SHARE * snapshot.bytes()));
+    double replayed =
+        (head - snapshot.position()) * bytesPerChange
+            + DELTA_WEIGHT * (chain.bytes() - snapshot.bytes());
+    return chain.deltas().size() >= VersionChain.MAX_DELTAS / 2
+        || replayed > Math.max(settings.snapshotFloorBytes(), (long) (SHARE * snapshot.bytes()));
   }
 
   /** Cuts a snapshot of this version, whether or not one is due. */
   public CompletableFuture<?> cut(long version) {
-    return versions.exactState(version).thenComposeAsync(state -> cut(version, state), env.loop());
+    return versions
+        .exactState(version, 0)
+        .thenComposeAsync(state -> cut(version, state), env.loop());
   }
 
   private CompletableFuture<?> cut(long version, ExactState state) {
@@ -138,14 +186,14 @@ public final class SnapshotCutter {
         .whenComplete((_, _) -> {
           state.scan().close();
           long now = env.clock().nanos();
-          long least = Math.min(MIN_REST.toNanos(), settings.logRetention().toNanos());
-          restUntilNanos = now + Math.max(least, REST_FACTOR * (now - started));
+
+          restUntilNanos = now + Math.max(leastRestNanos(), REST_FACTOR * (now - started));
         });
   }
 
   private CompletableFuture<?> add(long version, Shipment shipment, Transfer snapshot) {
     Command add =
-        versions.hasLostSnapshot(version)
+        versions.hasLostChain(version)
             ? new Command.ReplaceSnapshot(version, snapshot)
             : new Command.AddSnapshot(version, snapshot);
     return versions

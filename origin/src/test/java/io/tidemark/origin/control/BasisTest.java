@@ -30,7 +30,7 @@ class BasisTest {
   }
 
   private static Published version(long number, Terms terms, Published.Status status) {
-    return new Published(number, terms, Point.NONE, 0, 0, 0, null, List.of(), status, 0, "");
+    return new Published(number, terms, Point.NONE, 0, 0, 0, 0, null, List.of(), status, 0, "");
   }
 
   @Test

@@ -39,7 +39,7 @@ class TableChoresTest {
     rollbackFails(full);
     assertThat(offers).containsExactly(List.of("big"));
     sim.runFor(Duration.ofMinutes(1));
-    assertThat(chores.snapshot(() -> CompletableFuture.failedFuture(full)).get())
+    assertThat(chores.rollback(() -> CompletableFuture.failedFuture(full)).get())
         .isCompletedExceptionally();
     assertThat(offers).containsExactly(List.of("big"), List.of("big"));
   }
@@ -48,7 +48,7 @@ class TableChoresTest {
   void theRoomThatAnAttemptTookMakesNoEqualSeemBetter() {
     spare.keySet().retainAll(List.of("self", "like"));
     var attempt = new CompletableFuture<Void>();
-    CompletableFuture<?> watched = chores.snapshot(() -> attempt).get();
+    CompletableFuture<?> watched = chores.rollback(() -> attempt).get();
     spare.put("self", 0L);
     attempt.completeExceptionally(full);
     assertThat(watched).isCompletedExceptionally();

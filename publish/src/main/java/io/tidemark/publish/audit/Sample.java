@@ -99,7 +99,7 @@ final class Sample {
         job,
         "auditing the seam",
         partitions,
-        2 * build.bytes() / Partitions.COUNT,
+        build.weight().copies(2),
         partition ->
             () -> {
               List<EncodedRow> keys = wanted.get(partition);
@@ -110,7 +110,9 @@ final class Sample {
         found -> {
           for (EncodedRow key : found.keys()) {
             EncodedRow row = found.rows().get(key);
-            if (row != null) {
+            if (!found.rows().knows(key)) {
+              rows.remove(key);
+            } else if (row != null) {
               built.put(
                   key,
                   Arrays.copyOfRange(row.array(), row.tagsOffset(), row.offset() + row.length()));

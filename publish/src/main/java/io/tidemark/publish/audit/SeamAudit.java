@@ -107,7 +107,7 @@ public record SeamAudit(
   /** How many of the build's partitions a sample takes. */
   int partitions() {
     return Math.clamp(
-        Partitions.COUNT * READ_BYTES / Math.max(1, build.bytes()),
+        Partitions.COUNT * READ_BYTES / Math.max(1, build.weight().bytes()),
         Partitions.COUNT / 16,
         Partitions.COUNT);
   }

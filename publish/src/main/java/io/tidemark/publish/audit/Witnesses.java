@@ -149,7 +149,7 @@ final class Witnesses {
             audit.job(),
             "auditing the seam",
             partitions.size(),
-            2 * audit.build().bytes() / Partitions.COUNT,
+            audit.build().weight().copies(2),
             i ->
                 () ->
                     new Found(
@@ -158,6 +158,9 @@ final class Witnesses {
             found -> {
               odds.addReferences(found.rows());
               for (Trace trace : found.traces()) {
+                if (!found.rows().knows(trace.spot.key())) {
+                  traces.remove(trace.spot);
+                }
                 EncodedRow row = found.rows().get(trace.spot.key());
                 trace.built =
                     row == null

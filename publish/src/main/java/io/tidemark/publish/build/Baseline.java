@@ -1,80 +1,160 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.api.publish.Block;
-import io.tidemark.api.publish.Fingerprints;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
+import io.tidemark.api.publish.Partitions;
+import io.tidemark.bulk.Chunks;
+import io.tidemark.net.Urgency;
+import io.tidemark.publish.export.Export;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The table that a job is likely to have read, with each row's hash as an upload has it. That takes
- * the row's text, so it is worked out once and spilled. Safe on any thread.
+ * the row's text, so it is worked out once, in the background, and spilled. It only saves time, so
+ * a failure leaves the rest unprinted. Safe on any thread.
  */
 public final class Baseline implements Closeable {
-  private final RolledSnapshot table;
+  private static final Logger LOG = LoggerFactory.getLogger(Baseline.class);
+
+  private final Plan.Kin kin;
+  private final boolean withLines;
+  private final StoredChain table;
   private final Spill hashes;
+  private final Job printing = new Job();
+  private final List<CompletableFuture<Boolean>> printed =
+      Stream.generate(CompletableFuture<Boolean>::new).limit(Partitions.COUNT).toList();
+  private final CompletableFuture<Void> done;
+  private final AtomicInteger users = new AtomicInteger(1);
 
-  /** Takes over the spill, which is empty. The table must outlive this. */
-  public Baseline(RolledSnapshot table, Spill hashes) {
-    this.table = table;
-    this.hashes = hashes;
+  /**
+   * Starts on the table as it stood at a position; null if there is none. The live table would
+   * serve worse: after six hours of changes, most of its rows differ from those.
+   *
+   * @param withLines whether to hash each row's line in an export too
+   * @param job as part of which its rows are read later
+   */
+  public static @Nullable Baseline start(BuildSite site, long position, boolean withLines, Job job)
+      throws IOException {
+    Export state =
+        Export.find(position, site.versions())
+            .or(() ->
+                site.versions()
+                    .history()
+                    .live()
+                    .map(live ->
+                        new Export(live.number(), Objects.requireNonNull(live.chain()), position)))
+            .orElse(null);
+    return state == null ? null : new Baseline(site, state, withLines, job);
   }
 
-  /** Hashes a partition's rows, and gives their prints. */
-  long[] print(int partition) {
-    var block = new Block();
-    var text = new Encoder();
-    var rows = table.read(partition).all();
-    var prints = new long[rows.size()];
-    int count = 0;
-    for (EncodedRow row : rows) {
-      Digest hash = Fingerprints.hash(row.held().spell(text.length(0)).array(), 0, row.length());
-      hash.encode(block.records(partition).bytes(row.key()));
-      prints[count++] = Fingerprints.of(hash);
-    }
+  private Baseline(BuildSite site, Export state, boolean withLines, Job job) throws IOException {
+    this.withLines = withLines;
+    long position = Math.max(state.position(), state.chain().last().position());
+    kin = new Plan.Kin(state.version(), position);
+
+    // A new table may be the cure for a lost snapshot, so this must not wait for one.
+    table = new StoredChain(site, state.chain(), Chunks.Fetch.LOCAL, job);
     try {
-      for (byte[] slice : block.pack()) {
-        hashes.append(slice);
-      }
+      hashes = new Spill(site.scratch());
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      table.close();
+      throw e;
     }
-    return prints;
+    done =
+        CompletableFuture.runAsync(
+            () -> printAll(position, site.workers()),
+            task -> Urgency.BULK.threads("prints-").newThread(task).start());
   }
 
-  /** See {@link Spill#flush}. */
-  public void flush() {
+  private void printAll(long position, Workers workers) {
     try {
-      hashes.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      table.rollTo(position, printing);
+      workers.eachPartition(
+          printing,
+          "printing",
+          Partitions.COUNT,
+          table.weight().copies(2),
+          partition -> () -> print(partition),
+          partition -> {
+            hashes.flush();
+            printed.get(partition).complete(true);
+          });
+    } catch (RuntimeException e) {
+      LOG.debug("some rows are left without prints", e);
+    } finally {
+      printed.forEach(partition -> partition.complete(false));
     }
   }
 
-  /** Gives the rows of a partition with their hashes, if it has been printed. */
-  void read(int partition, BiConsumer<EncodedRow, Digest> reader) {
-    Rows rows = table.read(partition);
-    hashes.read(
-        partition,
-        records -> {
-          for (var in = new Decoder(records); in.hasMore(); ) {
-            reader.accept(
-                Objects.requireNonNull(rows.get(EncodedRow.ofKey(in.bytes()))), Digest.decode(in));
-          }
-        });
+  private int print(int partition) {
+    try (Spill.Appender out = hashes.appender(partition)) {
+      PrintedRows.write(table.read(partition, null).all(), withLines, out);
+    }
+    return partition;
   }
 
-  long bytes() {
-    return table.bytes();
+  public Plan.Kin kin() {
+    return kin;
+  }
+
+  boolean hasLines() {
+    return withLines;
+  }
+
+  /** Completes once a partition has been printed or given up. */
+  public CompletableFuture<?> settled(int partition) {
+    return printed.get(partition).copy();
+  }
+
+  /** Completes once no partition is still to be printed. */
+  public CompletableFuture<?> done() {
+    return done.copy();
+  }
+
+  /** Prints no more. */
+  public void stop() {
+    printing.cancel();
+  }
+
+  /** Null unless the partition has been printed. */
+  @Nullable PrintedRows printed(int partition) {
+    return printed.get(partition).getNow(false) ? new PrintedRows(hashes, partition) : null;
+  }
+
+  /** Whether every partition has been printed. */
+  public boolean isWhole() {
+    return printed.getLast().getNow(false);
+  }
+
+  Rows read(int partition, @Nullable Keys keys) {
+    return table.read(partition, keys);
+  }
+
+  Weight weight() {
+    return printed.getFirst().getNow(false) ? table.weight() : Weight.NONE;
+  }
+
+  /** Adds a user, who closes it too. */
+  public Baseline share() {
+    users.incrementAndGet();
+    return this;
   }
 
   @Override
   public void close() throws IOException {
-    hashes.close();
+    if (users.decrementAndGet() == 0) {
+      stop();
+      try (table;
+          hashes) {
+        done.handle((_, _) -> true).join();
+      }
+    }
   }
 }

@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Build implements AutoCloseable {
   /** Relays fetch a delta beside the snapshot, so one above this share of it does not pay. */
-  private static final double MAX_DELTA = 2.0 / 3;
+  static final double MAX_DELTA = 2.0 / 3;
 
   /** Partitions are random samples of the table, so this much of the snapshot shows the trend. */
   private static final long TELLING_BYTES = 16 << 20;
@@ -35,13 +33,12 @@ final class Build implements AutoCloseable {
   /** What one partition gave: the new version's first in each list, then each base's. */
   private record Part(
       int partition,
-      long given,
       List<BuildTotals> totals,
       List<Difference> differences,
       List<RowChunk> rests) {}
 
   private final List<Input> inputs;
-  private final ErasedRows erased;
+  private final Findings findings;
   private final List<ChunkOutput> outputs = new ArrayList<>();
   private final List<BuildTotals> totals;
   private final List<Difference> differences;
@@ -49,15 +46,10 @@ final class Build implements AutoCloseable {
   /** The indexes of the deltas that were given up on the way. */
   private final Set<Integer> abandoned = ConcurrentHashMap.newKeySet();
 
-  private final AtomicReference<byte @Nullable []> newlyOverfull = new AtomicReference<>();
-
-  private final AtomicReference<@Nullable String> misfit = new AtomicReference<>();
-
   /** For each base, what its sampled rows take as text and as a node holds them. */
   private final AtomicLongArray sampledBytes;
 
   private final AtomicLongArray sampledCompactBytes;
-  private long givenRows;
 
   /**
    * Prepares the pass.
@@ -65,8 +57,8 @@ final class Build implements AutoCloseable {
    * @param inputs the new version and then its bases, whose indexes the other methods take
    * @param chunks null to measure without storing
    */
-  Build(List<Input> inputs, ErasedRows erased, @Nullable Chunks chunks) {
-    this.erased = erased;
+  Build(List<Input> inputs, Findings findings, @Nullable Chunks chunks) {
+    this.findings = findings;
     this.inputs = inputs;
     sampledBytes = new AtomicLongArray(inputs.size());
     sampledCompactBytes = new AtomicLongArray(inputs.size());
@@ -78,17 +70,14 @@ final class Build implements AutoCloseable {
   /** {@code instalments} hears of the snapshot's chunks as they come on offer. */
   void run(
       RollForward log, Workers workers, DiskBudget room, Job job, Consumer<ChunkId> instalments) {
-    long bytes = inputs.stream().mapToLong(input -> input.rows().bytes()).sum();
+    Weight all =
+        inputs.stream().map(input -> input.rows().weight()).reduce(Weight.NONE, Weight::plus);
     workers.eachPartition(
         job,
         "building",
         Partitions.COUNT,
-        3 * bytes / Partitions.COUNT,
-        partition -> {
-          List<Supplier<Rows>> taken =
-              inputs.stream().map(in -> in.rows().take(partition)).toList();
-          return () -> write(partition, taken.stream().map(Supplier::get).toList(), log);
-        },
+        all.copies(3),
+        partition -> () -> write(partition, log),
         part -> {
           add(part);
           room.check(expectedBytes(part.partition() + 1));
@@ -106,20 +95,10 @@ final class Build implements AutoCloseable {
         + (telling ? snapshot / partitions * (Partitions.COUNT - partitions) : 0);
   }
 
-  private Part write(int partition, List<Rows> tables, RollForward log) {
+  private Part write(int partition, RollForward log) {
+    List<Rows> tables = inputs.stream().map(input -> input.rows().read(partition, null)).toList();
+    findings.roll(partition, tables, inputs.stream().map(Input::stamp).toList(), log);
     Rows next = tables.getFirst();
-    long given = next.all().size();
-    List<EncodedRow> overfull = next.all().stream().filter(Misfits::isOverfull).toList();
-    Misfits misfits = log.apply(partition, tables, inputs.stream().map(Input::stamp).toList());
-    Rows firstBase = tables.size() > 1 ? tables.get(1) : null;
-    erased.correct(partition, next, firstBase, log);
-    misfit.compareAndSet(null, misfits.first(next, firstBase, erased));
-    for (EncodedRow row : overfull) {
-      if (Misfits.isOverfull(next.get(row))
-          && tables.stream().skip(1).noneMatch(base -> Misfits.isOverfull(base.get(row)))) {
-        newlyOverfull.compareAndSet(null, row.key());
-      }
-    }
     List<List<EncodedRow>> news = next.byShard();
     var found = new ArrayList<>(Collections.nCopies(tables.size(), Difference.NONE));
     var rests = new ArrayList<RowChunk>();
@@ -141,7 +120,7 @@ final class Build implements AutoCloseable {
     }
     var sums = new ArrayList<>(List.of(BuildTotals.of(next.all())));
     tables.stream().skip(1).forEach(base -> sums.add(BuildTotals.sizeOf(base.all())));
-    return new Part(partition, given, sums, found, rests);
+    return new Part(partition, sums, found, rests);
   }
 
   /** Partitions are random samples, so the first few tell of all. */
@@ -159,7 +138,7 @@ final class Build implements AutoCloseable {
   }
 
   private void add(Part part) {
-    givenRows += part.given();
+
     for (int i = 0; i < inputs.size(); i++) {
       totals.set(i, totals.get(i).plus(part.totals().get(i)));
       differences.set(i, differences.get(i).plus(part.differences().get(i)));
@@ -175,21 +154,6 @@ final class Build implements AutoCloseable {
   /** Whether a delta is whole and small enough to publish, once its manifest has been made. */
   boolean pays(int index) {
     return !abandoned.contains(index) && output(index).bytes() <= MAX_DELTA * output(0).bytes();
-  }
-
-  /** The new version's rows before it was rolled forward. */
-  long givenRows() {
-    return givenRows;
-  }
-
-  /** The key of a row that came past the limit and stays so, though no base's is; or null. */
-  byte @Nullable [] newlyOverfull() {
-    return newlyOverfull.get();
-  }
-
-  /** In words, a logged change that does not fit the new version; or null. */
-  @Nullable String misfit() {
-    return misfit.get();
   }
 
   /** Only the new version's have a digest. */

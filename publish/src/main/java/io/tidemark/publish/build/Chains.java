@@ -1,9 +1,9 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.Manifest;
 import io.tidemark.origin.control.Published;
 import java.util.HexFormat;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +29,8 @@ public final class Chains {
         .map(Published::snapshot)
         .filter(transfer -> transfer != null && transfer.position() == position)
         .findAny()
-        .map(snapshot -> {
-          try (var stored = new StoredSnapshot(site, snapshot.manifest(), job)) {
-            return Objects.requireNonNull(stored.manifest().table()).chain();
-          }
-        });
+        .map(snapshot -> StoredChunks.manifest(site, snapshot.manifest(), job).table())
+        .map(Manifest.Table::chain);
   }
 
   /** As callers are given it. Null if the log has dropped the position and the change after it. */

@@ -2,7 +2,9 @@ package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldChunk;
 import io.tidemark.core.HeldRow;
@@ -152,8 +154,11 @@ final class ChunkOutput implements AutoCloseable {
   }
 
   /** Makes the manifest and its chunks durable here. */
-  ChunkId finish(Manifest manifest) throws IOException {
-    return Objects.requireNonNull(writer).finish(manifest);
+  Transfer finish(Manifest manifest, Cursors cursors) throws IOException {
+    Manifest.Table table = Objects.requireNonNull(manifest.table());
+    ChunkId id =
+        Objects.requireNonNull(writer).finish(new Manifest(table, manifest.chunks(), cursors));
+    return new Transfer(id, table.base(), table.position(), manifest.bytes());
   }
 
   @Override

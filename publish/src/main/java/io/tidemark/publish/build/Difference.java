@@ -50,6 +50,11 @@ public record Difference(long added, long removed, long changed, long stagedByte
     return new Difference(added, removed, changed, staged);
   }
 
+  /** How many entries the delta has. */
+  long rows() {
+    return added + removed + changed;
+  }
+
   Difference plus(Difference other) {
     return new Difference(
         added + other.added,

@@ -3,7 +3,7 @@ package io.tidemark.publish.build;
 import io.tidemark.origin.control.Terms;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The first and only version of a table that takes no builds. */
 public final class EmptyVersion {
@@ -15,9 +15,11 @@ public final class EmptyVersion {
   public static void publish(BuildSite site, Job job) throws IOException {
     job.await(site.versions().sync());
     if (site.versions().history().all().isEmpty()) {
-      var plan = new Draft.Plan(1, new NoRows(), Seam.at(0), List.of(), true, null);
+      var plan =
+          new Plan(
+              1, new NoRows(), Seam.at(0), null, /* restores= */ false, /* store= */ true, null);
       try (var _ = new LogLease(site, job);
-          Draft draft = Draft.build(site, plan, job)) {
+          Draft draft = Draft.build(site, plan, List.of(), job)) {
         draft.commit(TERMS, null);
       }
     }
@@ -25,13 +27,13 @@ public final class EmptyVersion {
 
   private record NoRows() implements RowSource {
     @Override
-    public Supplier<Rows> take(int partition) {
-      return Rows::new;
+    public Rows read(int partition, @Nullable Keys keys) {
+      return new Rows();
     }
 
     @Override
-    public long bytes() {
-      return 0;
+    public Weight weight() {
+      return Weight.NONE;
     }
   }
 }

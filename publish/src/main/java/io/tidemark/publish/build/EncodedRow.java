@@ -6,6 +6,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldRow;
 import io.tidemark.core.RowComparer;
 import io.tidemark.core.RowLayout;
+import io.tidemark.core.TagCursor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,10 @@ public final class EncodedRow {
 
   public int tagsLength() {
     return held.tagsLength();
+  }
+
+  public TagCursor tags() {
+    return new TagCursor().reset(array(), tagsOffset(), tagsLength());
   }
 
   /** The key's. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * however old the erasure is and wherever the stamp lies. Safe on any thread.
  */
 public final class ErasedRows {
+  /** Corrects nothing. */
+  static final ErasedRows NONE = new ErasedRows(null, 0);
+
   private final @Nullable ErasureList list;
 
   /** The position of the latest erasure that has been lifted; 0 if there is none. */

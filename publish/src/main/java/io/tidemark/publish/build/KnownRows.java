@@ -1,11 +1,10 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.Fingerprints;
+import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Digest;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,45 +19,34 @@ public record KnownRows(Received received, @Nullable Baseline baseline) {
   /** A row, and its hash as an upload has it. */
   record Known(EncodedRow row, Digest hash) {}
 
-  /** A partition's rows by their prints. */
-  Map<Long, Known> read(int partition) {
+  /** The rows that earlier attempts sent, by their prints. */
+  Map<Long, Known> earlier(int partition) {
     var rows = new HashMap<Long, Known>();
-    BiConsumer<EncodedRow, Digest> add =
-        (row, hash) -> rows.put(Fingerprints.of(hash), new Known(row, hash));
-    if (baseline != null) {
-      baseline.read(partition, add);
-    }
-    readEarlier(partition, add);
-    return rows;
-  }
-
-  private void readEarlier(int partition, BiConsumer<EncodedRow, Digest> reader) {
     received
         .spill()
         .readEarlier(
             partition,
             records -> {
               for (var record = received.records(records); record.next(); ) {
-                EncodedRow row = record.row();
-                if (row != null) {
-                  reader.accept(row, record.hash());
+                if (record.kind() == UploadBlock.Kind.ROW) {
+                  rows.put(Fingerprints.of(record.hash()), new Known(record.row(), record.hash()));
                 }
               }
             });
+    return rows;
   }
 
-  /** A partition's prints. Only rows whose prints were asked for can be read. */
-  public long[] prints(int partition) {
-    var prints = LongStream.builder();
-    if (baseline != null) {
-      Arrays.stream(baseline.print(partition)).forEach(prints);
-    }
-    readEarlier(partition, (_, hash) -> prints.add(Fingerprints.of(hash)));
-    return prints.build().toArray();
+  /** Null unless the baseline has this partition. */
+  @Nullable PrintedRows printed(int partition) {
+    return baseline == null ? null : baseline.printed(partition);
   }
 
-  /** About how large the rows are together. */
-  public long bytes() {
-    return received.spill().earlierRawBytes() + (baseline == null ? 0 : baseline.bytes());
+  public long[] earlierPrints(int partition) {
+    return earlier(partition).keySet().stream().mapToLong(Long::longValue).toArray();
+  }
+
+  public LongStream baselinePrints(int partition) {
+    PrintedRows printed = printed(partition);
+    return printed == null ? LongStream.empty() : printed.prints();
   }
 }

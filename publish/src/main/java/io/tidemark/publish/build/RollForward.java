@@ -12,7 +12,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings tables to one position, each by the changes that it lacks, in their place in the log's
@@ -47,6 +49,10 @@ public final class RollForward implements Closeable {
       through = position;
       torn = false;
     }
+  }
+
+  long after() {
+    return after;
   }
 
   /** Whether it can be extended to roll a table from the one position to exactly the other. */
@@ -96,8 +102,8 @@ public final class RollForward implements Closeable {
    */
   public Misfits apply(int partition, List<Rows> tables, List<Stamp> stamps) {
     var misfits = new Misfits();
-    Shortfall.Stretch stretch =
-        reader -> spill.read(partition, records -> reader.accept(decode(records)));
+    // The bases are read by the new version's scope, or whole.
+    Shortfall.Stretch stretch = stretch(partition, tables.getLast().scope());
     List<Shortfall> shortfalls =
         IntStream.range(0, tables.size())
             .mapToObj(i -> new Shortfall(stretch, stamps.get(i), doubts, tables.get(i)))
@@ -110,14 +116,33 @@ public final class RollForward implements Closeable {
     return misfits;
   }
 
-  private static List<Logged> decode(byte[] records) {
+  /** A partition's changes to some keys, or with null to all. */
+  Shortfall.Stretch stretch(int partition, @Nullable Keys keys) {
+    return keys != null && keys.isEmpty()
+        ? _ -> {}
+        : reader -> spill.read(partition, records -> reader.accept(decode(records, keys)));
+  }
+
+  /** Adds the keys of some of a partition's changes. */
+  void addKeys(int partition, Predicate<Logged> wanted, Keys keys) {
+    stretch(partition, null)
+        .forEachPiece(piece ->
+            piece.stream()
+                .filter(wanted)
+                .forEach(logged -> keys.add(EncodedRow.ofKey(logged.change().key()))));
+  }
+
+  private static List<Logged> decode(byte[] records, @Nullable Keys keys) {
     var changes = new ArrayList<Logged>();
     for (var in = new Decoder(records); in.hasMore(); ) {
       long position = in.varint();
       String source = in.string();
       long offset = source.isEmpty() ? position : in.varint();
       boolean late = !source.isEmpty() && in.bool();
-      changes.add(new Logged(position, source, offset, late, Change.decode(in)));
+      Change change = Change.decode(in);
+      if (keys == null || keys.contains(change.key(), 0, change.key().length)) {
+        changes.add(new Logged(position, source, offset, late, change));
+      }
     }
     return changes;
   }

@@ -16,19 +16,47 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's rows in memory. */
+/** One partition's rows in memory: all of them, or those of some keys. */
 public final class Rows {
   private final Map<EncodedRow, EncodedRow> rows = new HashMap<>();
   private final RowEditor editor = new RowEditor();
   private final RowComparer comparer = new RowComparer();
+
+  private @Nullable Keys scope;
+
+  public Rows() {
+    this(null);
+  }
+
+  /** It knows nothing of keys outside the scope, and passes over their changes. Null for all. */
+  Rows(@Nullable Keys scope) {
+    this.scope = scope;
+  }
+
+  @Nullable Keys scope() {
+    return scope;
+  }
+
+  /** Whether it has this key's row if there is one. */
+  public boolean knows(EncodedRow key) {
+    return scope == null || scope.contains(key);
+  }
+
+  /** Takes the rows outside its scope from a whole table at the same position. */
+  void widen(Rows whole) {
+    if (scope != null) {
+      whole.all().stream().filter(row -> !knows(row)).forEach(this::add);
+      scope = null;
+    }
+  }
 
   /**
    * Takes a partition's rows from snapshot chunks that may reach beyond it.
    *
    * @param inMemory whether their names are those of a table in service
    */
-  static Rows of(int partition, List<HeldChunk> chunks, boolean inMemory) {
-    var rows = new Rows();
+  static Rows of(int partition, List<HeldChunk> chunks, boolean inMemory, @Nullable Keys scope) {
+    var rows = new Rows(scope);
     for (HeldChunk chunk : chunks) {
       boolean narrow = chunk.endShard() - chunk.firstShard() <= Partitions.SHARDS;
       EncodedRow.Names names =
@@ -36,12 +64,15 @@ public final class Rows {
               ? EncodedRow.Names.LIVE
               : narrow ? EncodedRow.Names.OWN : EncodedRow.Names.SHARED;
       for (HeldRow held : chunk.rows()) {
-        var row = new EncodedRow(held, names);
-        int own = Partitions.of(row.hash());
+        long hash = held.keyHash();
+        int own = Partitions.of(hash);
         if (own > partition) {
           break;
-        } else if (own == partition) {
-          rows.add(row);
+        } else if (own == partition && (scope == null || scope.mayContain(hash))) {
+          var row = new EncodedRow(held, names);
+          if (rows.knows(row)) {
+            rows.add(row);
+          }
         }
       }
     }
@@ -83,6 +114,7 @@ public final class Rows {
     for (Change change : changes) {
       byKey.computeIfAbsent(EncodedRow.ofKey(change.key()), _ -> new ArrayList<>()).add(change);
     }
+    byKey.keySet().removeIf(key -> !knows(key));
     byKey.forEach((key, own) -> {
       EncodedRow old = rows.remove(key);
       if (old == null) {

@@ -1,20 +1,27 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.Partitions;
+import io.tidemark.core.HeldChunk;
 import io.tidemark.store.Scan;
 import java.util.List;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A version in service, as it stood when the scan began. */
+/** A version in memory, as it stood when the scan began. Each partition can be read once. */
 record ScannedRows(Scan scan) implements RowSource {
   @Override
-  public Supplier<Rows> take(int partition) {
+  public Rows read(int partition, @Nullable Keys keys) {
     int first = partition * Partitions.SHARDS;
-    return () -> Rows.of(partition, List.of(scan.hold(first, first + Partitions.SHARDS)), true);
+    int end = first + Partitions.SHARDS;
+    HeldChunk rows =
+        keys == null
+            ? scan.hold(first, end)
+            : new HeldChunk(
+                first, end, scan.find(keys.all().stream().map(EncodedRow::key).toList()));
+    return Rows.of(partition, List.of(rows), true, keys);
   }
 
   @Override
-  public long bytes() {
-    return scan.rowBytes();
+  public Weight weight() {
+    return new Weight(scan.rowBytes(), scan.rows());
   }
 }

@@ -31,6 +31,7 @@ public final class Spill implements Closeable {
   private static final int MAX_SEGMENTS = 1 << 24;
 
   private static final int FLUSH_BYTES = 4 << 20;
+  private static final int SEGMENT_BYTES = 1 << 20;
 
   private final Disk scratch;
   private final String name;
@@ -80,14 +81,51 @@ public final class Spill implements Closeable {
     }
   }
 
+  /** Appends records to one partition, the last of them when it is closed. One thread. */
+  final class Appender implements AutoCloseable {
+    private final int partition;
+    private final Encoder records = new Encoder();
+
+    private Appender(int partition) {
+      this.partition = partition;
+    }
+
+    Encoder nextRecord() {
+      if (records.length() >= SEGMENT_BYTES) {
+        close();
+      }
+      return records;
+    }
+
+    @Override
+    public void close() {
+      try {
+        if (records.length() > 0) {
+          append(Block.slice(partition, records));
+          records.length(0);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  Appender appender(int partition) {
+    return new Appender(partition);
+  }
+
   /**
    * Writes out what has gathered, if that is much. Left alone, the kernel would write gigabytes at
    * once, and the Raft log's syncs would wait behind them. For one thread, often.
    */
-  public void flush() throws IOException {
+  public void flush() {
     if (end - flushedEnd >= FLUSH_BYTES) {
       flushedEnd = end;
-      file.force(false);
+      try {
+        file.force(false);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 

@@ -12,10 +12,13 @@ import io.tidemark.core.NameTable;
 import io.tidemark.core.RowLayout;
 import io.tidemark.core.TagList;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Walks the records of one segment of an {@link UploadBlock}. */
 final class UploadRecords {
+  private static final UploadBlock.Kind[] KINDS = UploadBlock.Kind.values();
+
   private final byte[] records;
   private final Decoder in;
   private final NameTable names;
@@ -25,8 +28,9 @@ final class UploadRecords {
   private long textBytes;
   private int file;
   private long line;
-  private @Nullable EncodedRow row;
-  private Digest hash = Digest.ZERO;
+  private UploadBlock.Kind kind = UploadBlock.Kind.ROW;
+  private @Nullable HeldRow held;
+  private @Nullable Digest hash;
   private long print;
 
   UploadRecords(byte[] segment, NameTable names) {
@@ -41,21 +45,28 @@ final class UploadRecords {
     }
     file = in.upTo(Integer.MAX_VALUE);
     line = in.varint();
-    int length = in.count();
-    row = length == 0 ? null : unpack(in.skip(length), length);
-    print = length == 0 ? in.i64() : 0;
+    kind = in.constant(KINDS);
+    hash = null;
+    print = kind == UploadBlock.Kind.PRINT ? in.i64() : 0;
+    held =
+        switch (kind) {
+          case ROW -> hold(in.count());
+          case PRINT -> null;
+          case DELETION -> EncodedRow.ofKey(in.bytes()).held();
+        };
     return true;
   }
 
-  /** Checks the row, as the uploader is not trusted to have done so. */
-  private EncodedRow unpack(int offset, int length) {
-    var held = HeldRow.of(records, offset, length, names);
-    textBytes += held.length();
+  private HeldRow hold(int length) {
+    var row = HeldRow.of(records, in.skip(length), length, names);
+    textBytes += row.length();
     Decoder.require(textBytes <= Block.SEGMENT_BYTES, "a segment is too large");
-    Decoder.require(held.tagsLength() <= Limits.OVERFULL_ROW_BYTES, "a row is too large");
-    held.spellChecked(text.length(0), parts);
-    hash = Fingerprints.hash(text.array(), 0, text.length());
-    return new EncodedRow(held, EncodedRow.Names.SHARED);
+    Decoder.require(row.tagsLength() <= Limits.OVERFULL_ROW_BYTES, "a row is too large");
+    return row;
+  }
+
+  UploadBlock.Kind kind() {
+    return kind;
   }
 
   int file() {
@@ -66,13 +77,21 @@ final class UploadRecords {
     return line;
   }
 
-  /** Null if a print stands for it. */
-  @Nullable EncodedRow row() {
-    return row;
+  /** A deletion's has no tags, and a print has none. */
+  EncodedRow row() {
+    return new EncodedRow(Objects.requireNonNull(held), EncodedRow.Names.SHARED);
   }
 
-  /** The row's, if there is one. */
+  /** Of a row or deletion. Checks the row, as the uploader is not trusted to have done so. */
   Digest hash() {
+    if (hash == null) {
+      HeldRow row = Objects.requireNonNull(held);
+      row.spellChecked(text.length(0), parts);
+      hash =
+          kind == UploadBlock.Kind.DELETION
+              ? Fingerprints.hashDeletion(row.key())
+              : Fingerprints.hash(text.array(), 0, text.length());
+    }
     return hash;
   }
 

@@ -1,6 +1,8 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
+import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Limits;
@@ -8,127 +10,274 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.origin.control.RefusedException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A build as its {@link UploadBlock}s were spilled, with each print replaced by its row. */
 public final class UploadedRows implements RowSource {
   private record Place(int file, long line) {}
 
-  private record Printed(Place place, long print) {}
-
-  private interface Visitor {
-    void row(Place place, EncodedRow row, Digest hash);
-  }
-
   private final Spill spill;
   private final List<String> files;
   private final KnownRows known;
-  private final AtomicReferenceArray<Digest> digests = new AtomicReferenceArray<>(Partitions.COUNT);
+  private final long sentRows;
+  private final boolean changedOnly;
+  private final AtomicReferenceArray<BuildTotals> totals =
+      new AtomicReferenceArray<>(Partitions.COUNT);
 
-  /** For an upload without prints or ids of names. */
+  /** For a small upload without prints or ids of names. */
   public UploadedRows(Spill spill, List<String> files) {
-    this(new KnownRows(new Received(spill), null), files);
+    this(new KnownRows(new Received(spill), null), files, 0, false);
   }
 
-  /** {@code files} says how each file's places begin, such as "part-3.csv line". */
-  public UploadedRows(KnownRows known, List<String> files) {
+  /**
+   * @param files how each file's places begin, such as "part-3.csv line"
+   * @param changedOnly whether it knows only the keys that it names
+   */
+  public UploadedRows(KnownRows known, List<String> files, long sentRows, boolean changedOnly) {
     this.spill = known.received().spill();
     this.files = files;
     this.known = known;
+    this.sentRows = sentRows;
+    this.changedOnly = changedOnly;
   }
 
   @Override
-  public Supplier<Rows> take(int partition) {
-    return () -> read(partition);
+  public Weight weight() {
+    Baseline baseline = known.baseline();
+    var sent = new Weight(spill.rawBytes() + spill.earlierRawBytes(), sentRows);
+    return baseline == null ? sent : sent.plus(baseline.weight());
   }
 
   @Override
-  public long bytes() {
-    return spill.rawBytes() + known.bytes();
+  public Weight weightBeside(Weight base) {
+    Baseline baseline = known.baseline();
+    if (!changedOnly && (baseline == null || !baseline.isWhole())) {
+      return weight().plus(base);
+    }
+    long wholeBytes = spill.rawBytes() + spill.earlierRawBytes();
+    long rowBytes = Math.max(1, base.bytes() / Math.max(1, base.rows()));
+    long rows =
+        changedOnly
+            ? sentRows
+            : Math.min(sentRows, wholeBytes / rowBytes) + Math.max(0, base.rows() - sentRows);
+    return new Weight(2 * (wholeBytes + rows * rowBytes), 2 * rows);
   }
 
-  /** Reads a partition, checking each row, as the uploader is not trusted to have done so. */
   public Rows read(int partition) {
-    var rows = new Rows();
+    return read(partition, null);
+  }
+
+  /** Checks each row, as the uploader is not trusted to have done so. */
+  @Override
+  public Rows read(int partition, @Nullable Keys keys) {
+    var reading = new Reading(partition, keys);
+    forEach(partition, reading::take);
+    totals.set(partition, new BuildTotals(reading.count, 0, reading.sum));
+    return reading.finish();
+  }
+
+  /** One pass over a partition. A row that equals the baseline's costs it only a bit. */
+  private final class Reading {
+    private final int partition;
+    private final @Nullable PrintedRows baseline;
+    private final @Nullable Keys scope;
+    private final Rows rows;
+
+    /** The keys of {@link #rows} and of deletions, where something needs them. */
+    private final Keys named = new Keys();
+
+    private final BitSet unchanged = new BitSet();
+    private @Nullable Map<Long, KnownRows.Known> earlier;
+    private long count;
+    private Digest sum = Digest.ZERO;
+
+    Reading(int partition, @Nullable Keys wanted) {
+      this.partition = partition;
+      baseline = known.printed(partition);
+      scope = changedOnly ? named : baseline == null ? null : wanted;
+      rows = new Rows(scope);
+    }
+
+    void take(UploadRecords record) {
+      count++;
+      switch (record.kind()) {
+        case ROW -> takeRow(record.row(), record.hash());
+        case PRINT -> takePrint(record.print());
+        case DELETION -> {
+          Decoder.require(changedOnly, "a whole table deletes no row");
+          sum = sum.plus(record.hash());
+          name(record.row());
+        }
+      }
+    }
+
+    private void takeRow(EncodedRow row, Digest hash) {
+      int same = baseline == null ? -1 : baseline.find(Fingerprints.of(hash));
+      if (baseline != null && same >= 0 && !rows.knows(row) && baseline.hash(same).equals(hash)) {
+        takeUnchanged(baseline, same);
+      } else {
+        sum = sum.plus(hash);
+        name(row);
+        rows.add(row);
+      }
+    }
+
+    private void name(EncodedRow key) {
+      Decoder.require(Partitions.of(key.hash()) == partition, "a row is out of place");
+      if (rows.get(key) != null || named.contains(key)) {
+        throw duplicate(key);
+      } else if (changedOnly || baseline != null) {
+        named.add(key);
+      }
+    }
+
+    private void takePrint(long print) {
+      int same = baseline == null ? -1 : baseline.find(print);
+      if (baseline != null && same >= 0) {
+        takeUnchanged(baseline, same);
+        return;
+      }
+      earlier = earlier != null ? earlier : known.earlier(partition);
+      KnownRows.Known found = earlier.get(print);
+      if (found == null) {
+        throw new MalformedException("a print stands for no row that this origin has");
+      }
+      takeRow(found.row(), found.hash());
+    }
+
+    private void takeUnchanged(PrintedRows printed, int row) {
+      if (unchanged.get(row)) {
+        throw duplicate(printed.key(row));
+      }
+      unchanged.set(row);
+      sum = sum.plus(printed.hash(row));
+    }
+
+    Rows finish() {
+      if (baseline == null) {
+        return rows;
+      }
+      var wanted = new Keys();
+      Keys replaced = scope == null ? new Keys() : scope;
+      for (int row = 0; row < baseline.size() && (scope != null || !unchanged.isEmpty()); row++) {
+        if (!unchanged.get(row)) {
+          replaced.add(baseline.key(row));
+        } else if (baseline.isAmong(row, named)) {
+          throw duplicate(baseline.key(row));
+        } else if (scope != null && baseline.isAmong(row, scope)) {
+          wanted.add(baseline.key(row));
+        }
+      }
+      Baseline stored = Objects.requireNonNull(known.baseline());
+      if (scope != null) {
+        named.all().forEach(scope::add);
+        stored.read(partition, wanted).all().forEach(rows::add);
+      } else if (!unchanged.isEmpty()) {
+        stored.read(partition, null).all().stream()
+            .filter(row -> !replaced.contains(row))
+            .forEach(rows::add);
+      }
+      return rows;
+    }
+  }
+
+  /** The number of rows and the sum of their hashes, once every partition has been read. */
+  public BuildTotals totals() {
+    return IntStream.range(0, Partitions.COUNT)
+        .mapToObj(totals::get)
+        .reduce(BuildTotals.ZERO, BuildTotals::plus);
+  }
+
+  /**
+   * Turns the command's sum into that of the rows' hashes, where it has hashed only their lines.
+   */
+  public Digest ofRows(Digest sent, Workers workers, Job job) {
+    var sums = new ArrayList<>(List.of(sent));
+    Baseline baseline = known.baseline();
+    if (baseline != null && baseline.hasLines()) {
+      workers.eachPartition(
+          job,
+          "matching lines",
+          Partitions.COUNT,
+          Weight.NONE,
+          partition -> () -> rowsOverLines(partition),
+          sums::add);
+    }
+    return sums.stream().reduce(Digest.ZERO, Digest::plus);
+  }
+
+  private Digest rowsOverLines(int partition) {
+    PrintedRows printed = known.printed(partition);
     var sum = new Digest[] {Digest.ZERO};
     forEach(
         partition,
-        (_, row, hash) -> {
-          Decoder.require(Partitions.of(row.hash()) == partition, "a row is out of place");
-          if (!rows.add(row)) {
-            throw duplicate(partition, row);
+        record -> {
+          int row = printed == null ? -1 : printed.find(record.print());
+          if (printed != null && row >= 0) {
+            sum[0] = sum[0].plus(printed.hash(row)).minus(printed.hashBehind(row, record.print()));
           }
-          sum[0] = sum[0].plus(hash);
         });
-    digests.set(partition, sum[0]);
-    return rows;
+    return sum[0];
   }
 
-  /** The sum of the rows' hashes, once every partition has been read. */
-  public Digest digest() {
-    return IntStream.range(0, Partitions.COUNT)
-        .mapToObj(digests::get)
-        .reduce(Digest.ZERO, Digest::plus);
-  }
-
-  private void forEach(int partition, Visitor visitor) {
-    var printed = new ArrayList<Printed>();
+  private void forEach(int partition, Consumer<UploadRecords> visitor) {
     spill.read(
         partition,
         records -> {
           for (var record = known.received().records(records); record.next(); ) {
             Decoder.require(record.file() < files.size(), "a row is from no file");
-            var place = new Place(record.file(), record.line());
-            EncodedRow row = record.row();
-            if (row == null) {
-              printed.add(new Printed(place, record.print()));
-            } else {
-              visitor.row(place, row, record.hash());
-            }
+            visitor.accept(record);
           }
         });
-    Map<Long, KnownRows.Known> rows = printed.isEmpty() ? Map.of() : known.read(partition);
-    for (Printed one : printed) {
-      KnownRows.Known found = rows.get(one.print());
-      if (found == null) {
-        throw new MalformedException("a print stands for no row that this origin has");
-      }
-      visitor.row(one.place(), found.row(), found.hash());
-    }
+  }
+
+  /** The first two places that have this key. */
+  private SortedSet<Place> placesOf(EncodedRow key) {
+    int partition = Partitions.of(key.hash());
+    PrintedRows printed = known.printed(partition);
+    Map<Long, KnownRows.Known> earlier = known.earlier(partition);
+    var places = new TreeSet<>(Comparator.comparingInt(Place::file).thenComparingLong(Place::line));
+    forEach(
+        partition,
+        record -> {
+          int row = printed == null ? -1 : printed.find(record.print());
+          KnownRows.Known sent = earlier.get(record.print());
+          boolean has =
+              record.kind() != UploadBlock.Kind.PRINT
+                  ? key.equals(record.row())
+                  : (printed != null && row >= 0)
+                      ? key.equals(printed.key(row))
+                      : sent != null && key.equals(sent.row());
+          if (has && places.add(new Place(record.file(), record.line())) && places.size() > 2) {
+            places.removeLast();
+          }
+        });
+    return places;
   }
 
   /** The refusal of a row that is past the limit. */
   public RefusedException tooLarge(byte[] key) {
     EncodedRow wanted = EncodedRow.ofKey(key);
-    var found = new StringBuilder();
-    forEach(
-        Partitions.of(wanted.hash()),
-        (place, row, _) -> {
-          if (row.equals(wanted)) {
-            found.append("%s: a row of %d bytes".formatted(name(place), row.tagsLength()));
-          }
-        });
+    int bytes = Objects.requireNonNull(read(Partitions.of(key)).get(wanted)).tagsLength();
+    String found = "%s: a row of %d bytes".formatted(name(placesOf(wanted).first()), bytes);
     return new RefusedException(
         "row_too_large",
         "%s is over the limit of %d, and the live row of %s is not. If it comes from another cluster's export, add --force=size"
             .formatted(found, Limits.ROW_BYTES, BytesJson.quote(key)));
   }
 
-  private RefusedException duplicate(int partition, EncodedRow repeated) {
-    var places = new TreeSet<>(Comparator.comparingInt(Place::file).thenComparingLong(Place::line));
-    forEach(
-        partition,
-        (place, row, _) -> {
-          if (row.equals(repeated) && places.add(place) && places.size() > 2) {
-            places.removeLast();
-          }
-        });
+  private RefusedException duplicate(EncodedRow repeated) {
+    SortedSet<Place> places = placesOf(repeated);
     return new RefusedException(
         "duplicate_key",
         "duplicate key %s, at %s and at %s: a table holds each key once"

@@ -28,6 +28,12 @@ public final class Workers implements AutoCloseable {
   /** A stretch of log is unpacked, decoded, and then written into buffers that grow by doubling. */
   private static final int COPIES = 8;
 
+  /** A row's objects, and its place in a map. */
+  private static final int ROW_BYTES = 250;
+
+  /** Small rows are nearly all objects, which the collector must trace however large the heap. */
+  private static final int ROWS_AT_ONCE = 3_000_000;
+
   private final int threads;
   private final ExecutorService pool;
 
@@ -52,9 +58,9 @@ public final class Workers implements AutoCloseable {
   }
 
   /** Work, and the memory that it needs until its result is taken. */
-  private record Task<T>(long bytes, Supplier<T> work) {}
+  private record Task<T>(Weight weight, Supplier<T> work) {}
 
-  private record Running<T>(long bytes, CompletableFuture<T> result) {}
+  private record Running<T>(Weight weight, CompletableFuture<T> result) {}
 
   /**
    * Runs tasks in parallel and takes their results in order. Those under way fit in a quarter of
@@ -71,12 +77,12 @@ public final class Workers implements AutoCloseable {
     try {
       for (Task<T> task; (task = tasks.get()) != null; ) {
         job.check();
-        while (lacksRoom(running, task.bytes())) {
+        while (lacksRoom(running, task.weight())) {
           takeFirst(job, running, results);
         }
-        running.add(new Running<>(task.bytes(), CompletableFuture.supplyAsync(task.work(), pool)));
+        running.add(new Running<>(task.weight(), CompletableFuture.supplyAsync(task.work(), pool)));
         // Making the next task may take memory too.
-        if (lacksRoom(running, task.bytes())) {
+        if (lacksRoom(running, task.weight())) {
           takeFirst(job, running, results);
         }
       }
@@ -88,10 +94,12 @@ public final class Workers implements AutoCloseable {
     }
   }
 
-  private <T> boolean lacksRoom(Deque<Running<T>> running, long bytes) {
-    long held = running.stream().mapToLong(Running::bytes).sum();
-    return running.size() == 2 * threads
-        || (!running.isEmpty() && held + bytes > Runtime.getRuntime().maxMemory() / 4);
+  private <T> boolean lacksRoom(Deque<Running<T>> running, Weight more) {
+    Weight held = running.stream().map(Running::weight).reduce(more, Weight::plus);
+    boolean fits =
+        held.rows() <= ROWS_AT_ONCE
+            && held.bytes() + held.rows() * ROW_BYTES <= Runtime.getRuntime().maxMemory() / 4;
+    return running.size() == 2 * threads || (!running.isEmpty() && !fits);
   }
 
   private static <T> void takeFirst(Job job, Deque<Running<T>> running, Consumer<T> results) {
@@ -105,7 +113,7 @@ public final class Workers implements AutoCloseable {
       Job job,
       String step,
       int partitions,
-      long taskBytes,
+      Weight table,
       IntFunction<Supplier<T>> task,
       Consumer<T> results) {
     var next = new AtomicInteger();
@@ -114,7 +122,7 @@ public final class Workers implements AutoCloseable {
         () -> {
           job.report(step, (double) next.get() / partitions);
           return next.get() < partitions
-              ? new Task<>(taskBytes, task.apply(next.getAndIncrement()))
+              ? new Task<>(table.perPartition(), task.apply(next.getAndIncrement()))
               : null;
         },
         results);
@@ -142,7 +150,8 @@ public final class Workers implements AutoCloseable {
               "reading the log", (double) (group.getLast().after() - after) / (through - after));
           long rawBytes = group.stream().mapToLong(Batch::rawLength).sum();
           return new Task<>(
-              Math.max(4L * Block.FULL_BYTES, COPIES * rawBytes), () -> task.apply(group));
+              new Weight(Math.max(4L * Block.FULL_BYTES, COPIES * rawBytes), 0),
+              () -> task.apply(group));
         },
         results);
   }

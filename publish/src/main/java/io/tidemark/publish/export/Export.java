@@ -2,7 +2,7 @@ package io.tidemark.publish.export;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.bulk.Chunks;
-import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.VersionChain;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowJson;
 import io.tidemark.origin.control.Hold;
@@ -13,10 +13,10 @@ import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LogLease;
-import io.tidemark.publish.build.RolledSnapshot;
 import io.tidemark.publish.build.Rows;
 import io.tidemark.publish.build.Seam;
 import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.build.StoredChain;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,16 +30,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import tools.jackson.core.JsonGenerator;
 
-/** A version's exact state at a position: one of its snapshots, rolled forward. */
-public record Export(long version, Transfer snapshot, long position) {
+/** A version's exact state at a position: one of its chains, rolled forward. */
+public record Export(long version, VersionChain chain, long position) {
   /** How long a lost snapshot is given to be cut again. */
   private static final Duration REPLACEMENT = Duration.ofMinutes(1);
 
   private static final Duration POLL = Duration.ofMillis(500);
 
   /**
-   * Finds a snapshot at or before the position: the live version's if there is one, and otherwise
-   * that of the version which was live when this very position was cut.
+   * Finds a chain that ends at or before the position: the live version's if there is one, and
+   * otherwise that of the version which was live when this very position was cut.
    */
   public static Export at(long position, long head, Versions versions) {
     Seam.check(Stamp.at(position), 0, head, Map.of());
@@ -66,22 +66,24 @@ public record Export(long version, Transfer snapshot, long position) {
       return Optional.empty();
     }
     var found = new ArrayList<Export>();
-    if (live.snapshot() != null) {
-      found.add(new Export(live.number(), live.snapshot(), position));
+    if (live.chain() != null) {
+      found.add(new Export(live.number(), live.chain(), position));
     }
     for (Hold hold : versions.holds()) {
       boolean cutHere = hold.kind() == Hold.Kind.CUT && hold.position() == position;
-      if (hold.snapshot() != null && (cutHere || hold.version() == live.number())) {
-        found.add(new Export(hold.version(), hold.snapshot(), position));
+      if (hold.chain() != null && (cutHere || hold.version() == live.number())) {
+        found.add(new Export(hold.version(), hold.chain(), position));
       }
     }
-    found.removeIf(export -> export.snapshot.position() > position);
+    found.removeIf(export ->
+        export.chain.last().position() > position
+            || (export.version == live.number() && live.position() > position));
     // Damage has no say in the choice of the version, since an older one has other rows.
     long newest = found.stream().mapToLong(Export::version).max().orElse(0);
     return found.stream()
         .filter(export -> export.version == newest)
-        .filter(export -> !versions.isLost(export.snapshot.manifest()))
-        .max(Comparator.comparingLong(export -> export.snapshot.position()));
+        .filter(export -> export.chain.manifests().stream().noneMatch(versions::isLost))
+        .max(Comparator.comparingLong(export -> export.chain.snapshot().position()));
   }
 
   /** Writes the rows as JSON Lines. If the snapshot turns out to be lost, another takes over. */
@@ -115,7 +117,7 @@ public record Export(long version, Transfer snapshot, long position) {
   private void writeRest(AtomicInteger sent, OutputStream out, BuildSite site, Job job)
       throws IOException {
     int first = sent.get();
-    try (var table = new RolledSnapshot(site, snapshot, Chunks.Fetch.TABLE, job);
+    try (var table = new StoredChain(site, chain, Chunks.Fetch.TABLE, job);
         var _ = new LogLease(site, job)) {
       table.rollTo(position, job);
       site.workers()
@@ -123,8 +125,8 @@ public record Export(long version, Transfer snapshot, long position) {
               job,
               "exporting",
               Partitions.COUNT - first,
-              5 * table.bytes() / Partitions.COUNT,
-              partition -> () -> lines(table.read(first + partition)),
+              table.weight().copies(5),
+              partition -> () -> lines(table.read(first + partition, null)),
               lines -> {
                 send(lines, out);
                 sent.incrementAndGet();

@@ -5,6 +5,7 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.VersionChain;
 import io.tidemark.formats.Json;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Built;
@@ -196,7 +197,9 @@ public final class Pipeline {
       Catalog.fromBytes(origins.call(Call.get("/v1/catalog")))
           .version(number)
           .ifPresent(version -> {
-            Optional.ofNullable(version.snapshot()).ifPresent(transfers::add);
+            Optional.ofNullable(version.chain())
+                .map(VersionChain::snapshot)
+                .ifPresent(transfers::add);
             transfers.addAll(version.deltas());
           });
     } catch (UnavailableException e) {

@@ -70,6 +70,13 @@ record Build(Manifest manifest, List<byte[]> chunks) {
     return new Build(new Manifest(table, lines, cursors), chunks);
   }
 
+  /** A delta that changes no row. */
+  static Build empty(Manifest.Table table, Cursors cursors) {
+    var chunk = new RowChunk(0, Shards.COUNT, new byte[0]);
+    return new Build(
+        new Manifest(table, List.of(chunk.describe(chunk.pack())), cursors), List.of(chunk.pack()));
+  }
+
   private static void addDifference(
       Encoder entries,
       String key,
@@ -90,7 +97,7 @@ record Build(Manifest manifest, List<byte[]> chunks) {
     }
   }
 
-  private static Digest digest(Map<String, Map<String, String>> rows) {
+  static Digest digest(Map<String, Map<String, String>> rows) {
     return rows.entrySet().stream()
         .map(row -> encode(row.getKey(), row.getValue()))
         .map(encoded -> Digest.ofRow(encoded, 0, encoded.length))

@@ -1,10 +1,13 @@
 package io.tidemark.rig.sim;
 
 import io.tidemark.bulk.Chunks;
+import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.VersionChain;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
@@ -18,9 +21,12 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +56,12 @@ final class Pipeline {
   /** Whether builds stop after the canaries. */
   boolean holding;
 
+  /** Whether versions are stored as deltas wherever the origins allow it. */
+  boolean chains;
+
+  /** Builds that a majority of the origins has staged as something else. */
+  private final Set<String> misstaged = new HashSet<>();
+
   Pipeline(Truth truth) {
     this.truth = truth;
   }
@@ -59,6 +71,7 @@ final class Pipeline {
     var fork = new Pipeline(forked);
     fork.drafts.putAll(drafts);
     fork.publishes = publishes;
+    fork.chains = chains;
     return fork;
   }
 
@@ -85,19 +98,46 @@ final class Pipeline {
     return versions
         .hold(terms.id(), Hold.Kind.PUBLISH, Hold.HEAD, Hold.NO_VERSION, HOLD)
         .thenCompose(_ -> origin.consensus().current())
-        .thenComposeAsync(_ -> build(origin, number, terms, rows), life.env().workers())
+        .thenCompose(_ -> restoredEnd(origin, terms))
+        .thenComposeAsync(end -> build(origin, number, terms, rows, end), life.env().workers())
         .whenComplete((_, _) -> versions.release(terms.id()));
   }
 
+  /** The state at the end of the chain that a rollback is to extend, if it is. */
+  private CompletableFuture<Optional<Manifest.Table>> restoredEnd(Origin origin, Terms terms) {
+    VersionChain chain =
+        origin.versions().history().get(terms.rollbackOf()).map(Published::chain).orElse(null);
+    if (!chains || chain == null || !origin.versions().canExtend(terms.rollbackOf())) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    Download none = origin.bulk().fetch(chain.last().manifest(), Chunks.Fetch.LOCAL, _ -> false);
+    return none.manifest()
+        .whenComplete((_, _) -> none.close())
+        .thenApply(manifest -> Optional.ofNullable(manifest.table()));
+  }
+
   /** At the origin's last tick, which is past the hold and states the chain. */
-  private CompletableFuture<Published> build(Origin origin, long number, Terms terms, Rows source) {
+  private CompletableFuture<Published> build(
+      Origin origin, long number, Terms terms, Rows source, Optional<Manifest.Table> restored) {
     Tick at = Objects.requireNonNull(origin.feed().tickAt(origin.feed().head()));
     var rows = source.apply(at.position());
     drafts.put(terms.id(), new Draft(at.position(), rows));
     Versions versions = origin.versions();
     Cursors cursors = origin.consensus().cursors(1);
-    var builds = new ArrayList<>(List.of(Build.of(truth, at, number, rows, 0, cursors)));
-    for (long base : versions.history().bases(terms.rollbackOf() != 0)) {
+    List<Long> bases = versions.history().bases(terms.rollbackOf() != 0);
+    boolean byDelta =
+        chains
+            && terms.rollbackOf() == 0
+            && !bases.isEmpty()
+            && versions.canExtend(bases.getFirst())
+            && origin.state().control().releases().queued().isEmpty();
+    var builds = new ArrayList<Build>();
+    if (restored.isPresent()) {
+      builds.add(Build.empty(restored.get().restoredAs(number, terms.rollbackOf()), cursors));
+    } else if (!byDelta) {
+      builds.add(Build.of(truth, at, number, rows, 0, cursors));
+    }
+    for (long base : bases) {
       Build delta = Build.of(truth, at, number, rows, base, cursors);
       builds.add(
           deltasLeadTo == null
@@ -111,18 +151,33 @@ final class Pipeline {
         new NewVersion(
             number,
             all.getFirst(),
-            all.subList(1, all.size()),
+            all.subList(byDelta ? 0 : 1, all.size()),
             table.rows(),
             table.rowBytes(),
-            terms);
+            terms,
+            at.position(),
+            null);
     return CompletableFuture.runAsync(
             () -> builds.forEach(build -> store(origin, build, writers)), Runnable::run)
-        .thenCompose(_ ->
-            versions.replicate(
-                new Shipment("copy-" + terms.id()), all.stream().map(Transfer::manifest).toList()))
+        .thenCompose(_ -> versions.replicate(new Shipment("copy-" + terms.id()), version))
         .thenCompose(_ -> versions.preload(number, at.position()))
-        .thenCompose(_ -> versions.commit(version, null, null))
+        .thenCompose(_ ->
+            byDelta
+                ? versions
+                    .staged(number, version.link())
+                    .thenApply(staged -> witness(version, staged.next()))
+                : CompletableFuture.completedFuture(version))
+        .thenCompose(ready -> versions.commit(ready, null, null))
         .whenComplete((_, _) -> writers.forEach(Chunks.Writer::close));
+  }
+
+  private NewVersion witness(NewVersion version, StateDigest staged) {
+    Draft draft = Objects.requireNonNull(drafts.get(version.terms().id()));
+    if (!Build.digest(truth.rolled(draft.rows, draft.position, staged.position()))
+        .equals(staged.digest())) {
+      misstaged.add(version.terms().id());
+    }
+    return version.witnessed(staged);
   }
 
   private static void store(Origin origin, Build build, List<Chunks.Writer> open) {
@@ -143,7 +198,13 @@ final class Pipeline {
     Draft draft = drafts.remove(version.terms().id());
     if (draft == null) {
       throw new AssertionError("PUBLISHED_ONCE: nothing was built for " + version);
+    } else if (misstaged.contains(version.terms().id())) {
+      throw new AssertionError("WITNESSED: the origins staged other rows for " + version);
     }
-    truth.addVersion(version.number(), draft.position, draft.rows);
+    if (version.terms().rollbackOf() != 0) {
+      truth.addRollback(version.number(), version.terms().rollbackOf());
+    } else {
+      truth.addVersion(version.number(), draft.position, draft.rows);
+    }
   }
 }

@@ -5,6 +5,7 @@ import io.tidemark.core.Health;
 import io.tidemark.simkit.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -28,7 +29,9 @@ final class Run {
     /** Origins are also added and removed, and one may return with an old copy of its disk. */
     MEMBERS,
     /** Tables are also created and dropped, and in half of the runs the members change too. */
-    TABLES
+    TABLES,
+    /** Builds come often, and they and the rollbacks are stored as chains of deltas. */
+    CHAINS
   }
 
   private final Mix mix;
@@ -68,6 +71,7 @@ final class Run {
     if (mix == Mix.TABLES) {
       fleet.haveTablesOf(tables);
     }
+    fleet.pipeline().chains = mix == Mix.CHAINS;
     if (!relayFaultsOnly && random.nextBoolean()) {
       fleet.retainLogFor(Duration.ofSeconds(random.nextInt(2, 10)));
     }
@@ -115,6 +119,11 @@ final class Run {
       kinds.removeIf(kind -> kind != Faults.Kind.KILL && random.nextInt(3) > 0);
       kinds.addAll(Faults.OF_ROLLOUTS);
     }
+    if (mix == Mix.CHAINS) {
+      kinds.remove(Faults.Kind.RECREATE_LOG);
+      kinds.addAll(Faults.OF_ROLLOUTS);
+      kinds.addAll(Collections.nCopies(6, Faults.Kind.REFRESH));
+    }
     if (mix == Mix.MEMBERS || mix == Mix.TABLES) {
       kinds.remove(Faults.Kind.RECREATE_LOG);
       kinds.addAll(List.of(Faults.Kind.COPY_ORIGINS, Faults.Kind.OLD_COPY, Faults.Kind.REFRESH));
@@ -139,7 +148,7 @@ final class Run {
       sim.runFor(Duration.ofNanos(faults.healedAtNanos() - sim.nanos() + 1));
     }
     story.accept("every fault is healed");
-    if (mix == Mix.ROLLOUTS) {
+    if (mix == Mix.ROLLOUTS || mix == Mix.CHAINS) {
       sim.every(Duration.ofSeconds(1), faults::resumeRollout);
     }
     if (oldCopies) {

@@ -36,6 +36,9 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--tables", description = "Instead, also create and drop tables.")
   private boolean tables;
 
+  @Option(names = "--chains", description = "Instead, publish often, and store versions as chains.")
+  private boolean chains;
+
   @Override
   public Integer call() {
     long failed = LongStream.range(first, first + seeds).parallel().filter(this::fails).count();
@@ -46,8 +49,9 @@ public final class SimCommand implements Callable<Integer> {
   private Run.Mix mix() {
     if (tables) {
       return Run.Mix.TABLES;
-    }
-    if (members) {
+    } else if (chains) {
+      return Run.Mix.CHAINS;
+    } else if (members) {
       return Run.Mix.MEMBERS;
     }
     return rollouts ? Run.Mix.ROLLOUTS : oldCopies ? Run.Mix.OLD_COPIES : Run.Mix.USUAL;

@@ -90,12 +90,31 @@ final class Truth {
     return gone ? null : row;
   }
 
+  /** What some rows at one position become by a later one. */
+  Map<String, Map<String, String>> rolled(
+      Map<String, Map<String, String>> rows, long from, long to) {
+    var later = new TreeMap<>(rows);
+    writes.subMap(from, to).values().stream()
+        .flatMap(List::stream)
+        .forEach(change ->
+            later.compute(new String(change.key(), UTF_8), (_, row) -> apply(row, change)));
+    return later;
+  }
+
   /** Adds a version that had these rows at this position. */
   void addVersion(long version, long position, Map<String, Map<String, String>> rows) {
     versions.put(version, new TreeMap<>());
     builds.put(version, new Object());
     rows.forEach((key, row) -> set(version, key, position, row));
     writes.tailMap(position).forEach((after, changes) -> apply(version, after, changes));
+  }
+
+  /** Adds a version that has an earlier one's rows at every position. */
+  void addRollback(long version, long restored) {
+    var rows = new TreeMap<>(history(restored));
+    rows.replaceAll((_, row) -> new TreeMap<>(row));
+    versions.put(version, rows);
+    builds.put(version, new Object());
   }
 
   private void set(long version, String key, long position, @Nullable Map<String, String> row) {

@@ -105,7 +105,7 @@ class LostTableStoriesTest {
     fleet.origins().forEach(LostTableStoriesTest::restart);
     sim.runUntil(this::allServe, ofSeconds(40));
 
-    var scan = origin(fleet.anyOrigin()).versions().scan(2);
+    var scan = origin(fleet.anyOrigin()).versions().scan(2, 0);
     sim.runUntil(scan::isDone, ofSeconds(10));
     assertThat(scan.exceptionNow()).hasMessageContaining("version 2 cannot be loaded");
   }

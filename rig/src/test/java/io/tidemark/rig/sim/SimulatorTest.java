@@ -44,6 +44,16 @@ class SimulatorTest {
   }
 
   @Test
+  void soDoesOneWithChainsOfDeltas() {
+    LongStream.rangeClosed(1, 4)
+        .parallel()
+        .forEach(seed ->
+            assertThat(new Run(seed, Run.Mix.CHAINS, _ -> {}).execute())
+                .as("seed %d", seed)
+                .isPositive());
+  }
+
+  @Test
   void aSeedReplaysEventForEvent() {
     assertThat(new Run(77, _ -> {}).execute()).isEqualTo(new Run(77, _ -> {}).execute());
   }

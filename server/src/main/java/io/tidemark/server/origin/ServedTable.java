@@ -166,6 +166,7 @@ final class ServedTable {
     Chores chores = origin.chores();
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
     chores.every(OFTEN, "read what a restore withholds", withholder::load);
+    chores.every(OFTEN, "drop the prints of an ended cut", publishes::tidy);
     new ErasureChores(
             publisher.site(), consensus, Origin.journalIn(host.disk()), node.dir().resolve("raft"))
         .start(chores, options.logRetention());

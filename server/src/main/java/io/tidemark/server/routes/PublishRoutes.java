@@ -12,8 +12,10 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.Consent;
+import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.publish.Preparation;
 import io.tidemark.publish.Provenance;
 import io.tidemark.publish.Publication;
 import io.tidemark.publish.audit.WrongStampException;
@@ -83,6 +85,7 @@ public final class PublishRoutes {
 
   private final BuildSite site;
   private volatile BooleanSupplier takesNoBuilds = () -> false;
+  private final Preparation preparation;
   private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
   private final Map<String, Run> latestBySeries = new ConcurrentHashMap<>();
   private final Interrupted interrupted = new Interrupted(RESUMABLE);
@@ -93,10 +96,15 @@ public final class PublishRoutes {
 
   public PublishRoutes(BuildSite site) {
     this.site = site;
+    preparation = new Preparation(site);
   }
 
   public void register(HttpServer http, BooleanSupplier leads) {
     http.post("/v1/publish", Permission.PUBLISH, request -> start(request, leads.getAsBoolean()));
+    http.post(
+        "/v1/cuts/{cut}/prepare",
+        Permission.PUBLISH,
+        request -> prepare(request, leads.getAsBoolean()));
     http.get("/v1/publish/{upload}/prints", Permission.PUBLISH, this::prints);
     http.post(
         "/v1/publish/{upload}/names",
@@ -119,16 +127,44 @@ public final class PublishRoutes {
   public void cancelAll() {
     uploads.values().forEach(upload -> upload.job().cancel());
     interrupted.clear();
+    try {
+      preparation.close();
+    } catch (IOException e) {
+      LOG.debug("the prints stay until the scratch folder is emptied", e);
+    }
   }
 
-  private Response start(Request request, boolean leads) throws IOException {
+  /** Lets go of the prints of a cut that has ended. For a chore to call often. */
+  public void tidy() throws IOException {
+    preparation.dropIfEnded();
+  }
+
+  private static void checkFollower(Request request, boolean leads) {
     if (leads && request.queryFlag("follower")) {
       throw ApiException.unavailable("this origin leads, and a follower was asked for");
     }
+  }
+
+  private Response prepare(Request request, boolean leads) throws IOException {
+    checkFollower(request, leads);
+    ControlAnswers.await(site.versions().sync());
+    preparation.start(
+        site.versions().holds().stream()
+            .filter(hold ->
+                hold.kind() == Hold.Kind.CUT && hold.name().equals(request.pathParameter("cut")))
+            .findAny()
+            .orElseThrow(() -> new ApiException(404, "no_such_cut", "no cut has that name")));
+    return Response.json(Map.of());
+  }
+
+  private Response start(Request request, boolean leads) throws IOException {
+    checkFollower(request, leads);
     PublishRequest asked =
         Json.mapper().readValue(request.stream(REQUEST_BYTES), PublishRequest.class);
     if (asked == null) {
       throw ApiException.badRequest("the body must be a JSON object");
+    } else if (request.queryFlag("prepared") && !preparation.has(asked.cut())) {
+      throw ApiException.unavailable("this origin has not prepared that cut");
     }
     ControlAnswers.await(site.versions().sync());
     Optional<Published> earlier = site.versions().history().withId(asked.id());
@@ -188,7 +224,8 @@ public final class PublishRoutes {
     String name = UUID.randomUUID().toString();
     Publication publication;
     try {
-      publication = new Publication(site, asked, job, () -> interrupted.take(asked.files()));
+      publication =
+          new Publication(site, asked, job, () -> interrupted.take(asked.files()), preparation);
     } catch (IOException | RuntimeException e) {
       room.release();
       run.ended().complete(true);
@@ -212,7 +249,12 @@ public final class PublishRoutes {
       send(
           out,
           Json.object(
-              "upload", name, "resumes", publication.resumes(), "names", publication.nameCount()));
+              "upload",
+              name,
+              "prints_first",
+              publication.resumes() || preparation.isDone(asked.cut()),
+              "names",
+              publication.nameCount()));
       int put = 0;
       while (request.isConnected()) {
         CompletableFuture<?> next = consent.nextQuestion();

@@ -6,6 +6,7 @@ import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 
 /** Describes the history of versions. */
 public final class VersionLists {
@@ -24,7 +25,7 @@ public final class VersionLists {
         version.rows(),
         version.rowBytes(),
         snapshot == null ? null : snapshot.position(),
-        snapshot == null ? null : snapshot.bytes(),
+        snapshot == null ? null : Objects.requireNonNull(version.chain()).bytes(),
         version.deltas().stream().map(Transfer::bytes).min(Long::compare).orElse(null),
         version.terms().rollbackOf() == 0 ? null : version.terms().rollbackOf(),
         version.terms().id(),

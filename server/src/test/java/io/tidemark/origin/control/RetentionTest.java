@@ -208,7 +208,7 @@ class RetentionTest {
     List<Command> samples =
         List.of(
             new Command.Commit(version),
-            new Command.AddSnapshot(1, version.snapshot()),
+            new Command.AddSnapshot(1, version.link()),
             new Command.Enrol(List.of(story.actors.get("sub-0").node), List.of("a"), List.of("b")),
             new Command.TakeHold("h", Hold.Kind.CUT, 1, 1, List.of(), 5),
             new Command.Draft(2, List.of("sub-1")),

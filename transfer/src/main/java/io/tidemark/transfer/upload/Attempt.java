@@ -133,9 +133,11 @@ public final class Attempt {
             CompletableFuture.runAsync(
                 usePrints ? () -> learn(reply, path) : () -> {}, Thread::startVirtualThread);
         // Until the prints come, whole rows use a link that would be idle. But the first rows are
-        // the very ones that an earlier attempt sent.
+        // the very ones that an earlier attempt sent, and prints that are ready come at once.
         CompletableFuture<?> ready =
-            event.path("resumes").asBoolean(false) ? learned : CompletableFuture.completedFuture(0);
+            event.path("prints_first").asBoolean(false)
+                ? learned
+                : CompletableFuture.completedFuture(0);
         return follow(
             events,
             ready.thenRunAsync(
@@ -147,15 +149,21 @@ public final class Attempt {
   }
 
   /**
-   * Every change waits for the leader, but for only one of two followers: so one of those works.
-   * After a failure the leader may be the only origin that can.
+   * Every change waits for the leader, but for only one of two followers: so one of those works,
+   * and best the one that has the prints of the cut. After a failure the leader may be the only
+   * origin that can.
    */
   private Reply start(Duration left, @Nullable Attempt before) {
     if (before == null && origins.urls().size() > 1) {
-      try {
-        return origins.open(request().query("follower", true).retryFor(Duration.ZERO));
-      } catch (UnavailableException e) {
-        // No follower can take it just now, so any origin will do.
+      for (String wish :
+          request.cut() == null || request.changedOnly()
+              ? List.of("follower")
+              : List.of("prepared", "follower")) {
+        try {
+          return origins.open(request().query(wish, true).retryFor(Duration.ZERO));
+        } catch (UnavailableException e) {
+          // No such origin can take it just now, so another will do.
+        }
       }
     }
     return origins.open(request().retryFor(Collections.min(List.of(left, START_PATIENCE))));
@@ -288,6 +296,25 @@ public final class Attempt {
     @Override
     public void row(int file, long place, byte[] row, int length) {
       block.add(file, place, row, length);
+      added(file);
+    }
+
+    @Override
+    public boolean takesUnparsed(int file, long place, byte[] line, int offset, int length) {
+      boolean isKnown = block.addIfKnown(file, place, line, offset, length);
+      if (isKnown) {
+        added(file);
+      }
+      return isKnown;
+    }
+
+    @Override
+    public void deletion(int file, long place, byte[] key) {
+      block.addDeletion(file, place, key);
+      added(file);
+    }
+
+    private void added(int file) {
       counts[file]++;
       if (block.isFull()) {
         flush();

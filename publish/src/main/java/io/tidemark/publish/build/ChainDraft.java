@@ -1,0 +1,156 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Footprint;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.VersionChain;
+import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.control.Versions;
+import io.tidemark.origin.ledger.Premises;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A draft with no snapshot: a delta that extends its base's chain, and costs what has changed. */
+final class ChainDraft implements Draft {
+  private static final Logger LOG = LoggerFactory.getLogger(ChainDraft.class);
+
+  /** Past this share of the rows or bytes, staging a delta is slower than loading a snapshot. */
+  private static final double MAX_SHARE = 0.25;
+
+  private final BuildSite site;
+  private final Plan plan;
+  private final Job job;
+  private final VersionChain chain;
+  private final Manifest snapshot;
+  private final Witness witness;
+
+  /** The link, and then the deltas from halted versions. */
+  private final List<DeltaBuild> deltas = new ArrayList<>();
+
+  /** Null if the version needs a snapshot. */
+  static @Nullable Draft build(BuildSite site, Plan plan, List<Long> bases, Job job)
+      throws IOException {
+    Published base =
+        bases.isEmpty() ? null : site.versions().history().get(bases.getFirst()).orElse(null);
+    // Behind a queue the origins stage nothing before its commit, so no witness could check it.
+    if (base == null
+        || base.chain() == null
+        || base.status() == Published.Status.QUEUED
+        || !site.versions().canExtend(base.number())) {
+      return null;
+    }
+    Manifest snapshot;
+    try {
+      snapshot = StoredChunks.manifest(site, base.chain().snapshot().manifest(), job);
+    } catch (RuntimeException e) {
+      LOG.debug("the base's snapshot cannot be read, and a new one is the cure", e);
+      return null;
+    }
+    var draft = new ChainDraft(site, plan, base.chain(), snapshot, job);
+    boolean pays = false;
+    try {
+      pays = draft.write(bases, base.rows());
+      return pays ? draft : null;
+    } finally {
+      if (!pays) {
+        draft.close();
+      }
+    }
+  }
+
+  private ChainDraft(BuildSite site, Plan plan, VersionChain chain, Manifest snapshot, Job job)
+      throws IOException {
+    this.site = site;
+    this.plan = plan;
+    this.chain = chain;
+    this.snapshot = snapshot;
+    this.job = job;
+    witness = new Witness(site);
+  }
+
+  private boolean write(List<Long> bases, long baseRows) throws IOException {
+    deltas.add(new DeltaBuild(site, plan, bases.getFirst(), job));
+    var limit =
+        new DeltaBuild.Limit((long) (MAX_SHARE * snapshot.bytes()), (long) (MAX_SHARE * baseRows));
+    if (!deltas.getFirst().run(limit, plan.store() ? witness : null)) {
+      return false;
+    }
+    for (long halted : bases.subList(1, bases.size())) {
+      deltas.add(new DeltaBuild(site, plan, halted, job));
+      if (!deltas.getLast().run(DeltaBuild.Limit.beside(chain), null)) {
+        deltas.removeLast().close();
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public Findings findings() {
+    return deltas.getFirst().findings();
+  }
+
+  @Override
+  public Measures measures() {
+    DeltaBuild link = deltas.getFirst();
+    double compact =
+        (double) Footprint.compactBytes(snapshot)
+            / Math.max(1, Objects.requireNonNull(snapshot.table()).rowBytes());
+    return new Measures(
+        link.position(),
+        link.totals(),
+        link.baseTotals(),
+        link.difference(),
+        chain.bytes() + link.bytes(),
+        link.bytes(),
+        Math.round(compact * link.totals().bytes()),
+        Math.round(compact * link.baseTotals().bytes()));
+  }
+
+  @Override
+  public Published commit(Terms terms, @Nullable Premises premises) throws IOException {
+    try (var committer = new Committer(site, job)) {
+      Cursors cursors = committer.cursorsAfter(terms, premises);
+      var transfers = new ArrayList<Transfer>();
+      for (DeltaBuild delta : deltas) {
+        transfers.add(delta.finish(cursors));
+      }
+      BuildTotals totals = deltas.getFirst().totals();
+      var version =
+          new NewVersion(
+              plan.number(), transfers.getFirst(), transfers, totals.rows(), totals.bytes(), terms);
+      committer.replicate(version);
+      job.report("staging it at a majority", 0);
+      Versions.Staged staged = job.await(site.versions().staged(version.number(), version.link()));
+      Digest expected = expected(staged);
+      if (!expected.equals(staged.next().digest())) {
+        LOG.error("the origins have staged {}, but its rows add up to {}", staged.next(), expected);
+        committer.withdraw();
+        throw new IOException("nothing was published: the delta does not lead to the build's rows");
+      }
+      return committer.commit(version.witnessed(staged.next()), premises);
+    }
+  }
+
+  private Digest expected(Versions.Staged staged) throws IOException {
+    DeltaBuild link = deltas.getFirst();
+    return staged
+        .base()
+        .plus(link.totals().minus(link.baseTotals()).digest())
+        .plus(witness.gain(link.position(), staged.next().position(), job));
+  }
+
+  @Override
+  public void close() throws IOException {
+    deltas.forEach(DeltaBuild::close);
+    witness.close();
+  }
+}

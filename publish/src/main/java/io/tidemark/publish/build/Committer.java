@@ -1,0 +1,91 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Cursors;
+import io.tidemark.origin.control.Entrance;
+import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.Shipment;
+import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.control.VersionHistory;
+import io.tidemark.origin.control.Versions;
+import io.tidemark.origin.ledger.Premises;
+import io.tidemark.origin.ledger.Proposal;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a draft's chunks to a majority of the origins, and commits it. For the leading thread. */
+final class Committer implements AutoCloseable {
+  private final BuildSite site;
+  private final Versions versions;
+  private final Job job;
+  private final Shipment shipment = Shipment.draw(new SecureRandom());
+  private final List<ChunkId> instalments = new ArrayList<>();
+  private CompletableFuture<?> told = CompletableFuture.completedFuture(null);
+
+  Committer(BuildSite site, Job job) {
+    this.site = site;
+    this.job = job;
+    versions = site.versions();
+  }
+
+  /**
+   * Has the other origins copy part of a snapshot while the rest is built. The build never waits
+   * for this, and a failure costs only the head start.
+   */
+  void sendAhead(ChunkId instalment) {
+    instalments.add(instalment);
+    tell(List.copyOf(instalments));
+  }
+
+  private void tell(List<ChunkId> all) {
+    told = told.thenCompose(_ -> versions.sendAhead(shipment, all)).handle((_, _) -> true);
+  }
+
+  /** A subscriber can be backed up as soon as it serves the table, before any batch tells of it. */
+  Cursors cursorsAfter(Terms terms, @Nullable Premises premises) {
+    job.report("syncing its chunks", 0);
+    VersionHistory history = versions.history();
+    return site.sources()
+        .cursorsAfter(gate -> new Entrance(history, gate).admit(terms, premises))
+        .withBuilt(site.sources().builtMillis(terms.rollbackOf()) - terms.ageMillis());
+  }
+
+  /** Returns once a majority has the version's whole chain, and its deltas. */
+  void replicate(NewVersion version) {
+    job.report("copying it to a majority", 0);
+    job.await(told.thenCompose(_ -> versions.replicate(shipment, version)));
+  }
+
+  /** Has the origins drop a replicated version that must not be committed. */
+  void withdraw() {
+    job.await(versions.release(shipment.name()));
+  }
+
+  /** Publishes a replicated version on its caller's word. */
+  Published commit(NewVersion version, @Nullable Premises premises) {
+    job.report("committing", 0);
+    while (true) {
+      String ticket = job.awaitConsent();
+      try {
+        return job.await(versions.commit(version, premises, ticket));
+      } catch (RefusedException e) {
+        // A caller that is still there can open another.
+        if (ticket == null || !e.code().equals(Proposal.Ticketed.LATE.reason().code())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!instalments.isEmpty()) {
+      tell(List.of());
+    }
+  }
+}

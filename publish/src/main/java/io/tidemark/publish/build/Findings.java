@@ -1,0 +1,45 @@
+package io.tidemark.publish.build;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Rolls a new version forward beside its bases, and notes what is amiss in it. Thread-safe. */
+public final class Findings {
+  private final ErasedRows erased;
+  private final AtomicReference<byte @Nullable []> newlyOverfull = new AtomicReference<>();
+  private final AtomicReference<@Nullable String> misfit = new AtomicReference<>();
+
+  Findings(ErasedRows erased) {
+    this.erased = erased;
+  }
+
+  /** Takes one partition of the new version, and then of each base, to the log's end. */
+  void roll(int partition, List<Rows> tables, List<Stamp> stamps, RollForward log) {
+    Rows next = tables.getFirst();
+    List<EncodedRow> overfull = next.all().stream().filter(Misfits::isOverfull).toList();
+    Misfits misfits = log.apply(partition, tables, stamps);
+    Rows firstBase = tables.size() > 1 ? tables.get(1) : null;
+    if (firstBase != null && firstBase.scope() == null) {
+      next.widen(firstBase);
+    }
+    erased.correct(partition, next, firstBase, log);
+    misfit.compareAndSet(null, misfits.first(next, firstBase, erased));
+    for (EncodedRow row : overfull) {
+      if (Misfits.isOverfull(next.get(row))
+          && tables.stream().skip(1).noneMatch(base -> Misfits.isOverfull(base.get(row)))) {
+        newlyOverfull.compareAndSet(null, row.key());
+      }
+    }
+  }
+
+  /** The key of a row that came past the limit and stays so, though no base's is; or null. */
+  public byte @Nullable [] newlyOverfull() {
+    return newlyOverfull.get();
+  }
+
+  /** In words, a logged change that does not fit the new version; or null. */
+  public @Nullable String misfit() {
+    return misfit.get();
+  }
+}

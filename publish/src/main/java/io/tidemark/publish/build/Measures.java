@@ -1,0 +1,45 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.api.publish.PublishResult;
+import io.tidemark.core.Footprint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a draft amounts to, beside its first base. With no base, all its rows count as added.
+ *
+ * @param storedBytes what a newcomer downloads
+ * @param deltaBytes 0 if there is no delta, as it would be too large
+ * @param compactBytes what its rows take as a node holds them
+ */
+public record Measures(
+    long position,
+    BuildTotals totals,
+    BuildTotals base,
+    Difference difference,
+    long storedBytes,
+    long deltaBytes,
+    long compactBytes,
+    long baseCompactBytes) {
+  /** For its publisher. */
+  public PublishResult result(
+      @Nullable Long version, long baseVersion, String seam, long uploadedBytes) {
+    long staged =
+        Math.round((double) difference.stagedBytes() * compactBytes / Math.max(1, totals.bytes()));
+    return new PublishResult(
+        version,
+        position,
+        seam,
+        totals.rows(),
+        totals.bytes(),
+        baseVersion,
+        difference.added(),
+        difference.removed(),
+        difference.changed(),
+        storedBytes,
+        deltaBytes,
+        Footprint.memoryBytes(totals.rows(), compactBytes),
+        Footprint.memoryBytes(
+            base.rows(), baseCompactBytes, difference.added() + difference.changed(), staged),
+        uploadedBytes);
+  }
+}

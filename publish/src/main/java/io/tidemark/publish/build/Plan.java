@@ -1,0 +1,44 @@
+package io.tidemark.publish.build;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to build.
+ *
+ * @param seam where the rows stand in the log
+ * @param kin null if the rows are not known to resemble any version
+ * @param restores whether they are a version's own, and so reflect the erasures up to the seam
+ * @param store false to measure only
+ * @param sorted the log since the seam, as far as the caller has sorted it already
+ */
+public record Plan(
+    long number,
+    RowSource rows,
+    Seam seam,
+    @Nullable Kin kin,
+    boolean restores,
+    boolean store,
+    @Nullable RollForward sorted) {
+  /**
+   * The version whose rows a source has, wherever it does not say otherwise.
+   *
+   * @param position that at which it has them; null if it leaves them out, to stay as they are
+   */
+  public record Kin(long version, @Nullable Long position) {}
+
+  /** The position after which the rows need the log. */
+  long logAfter(ErasedRows erased, long dropped) {
+    // A seam leaves out erasures that have no source. One that was lifted is in the log alone.
+    Stamp stamp = seam.stamp();
+    boolean lifted =
+        stamp.offsets() != null && erased.anyLiftedAfter(Math.max(dropped, stamp.at()));
+    return lifted ? dropped : seam.first();
+  }
+
+  /** The log through a position: the sorted one if that starts early enough, or else the fresh. */
+  RollForward log(RollForward fresh, long position, Job job) {
+    RollForward log = sorted != null && sorted.suits(fresh.after(), position) ? sorted : fresh;
+    log.extend(position, job);
+    return log;
+  }
+}

@@ -1,0 +1,128 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Change;
+import io.tidemark.core.HeldChunk;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.VersionChain;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A version as its stored chain gives it, at the last link's position or rolled on from there. It
+ * holds no rows in memory.
+ */
+public final class StoredChain implements RowSource, Closeable {
+  private final VersionChain chain;
+  private final RollForward log;
+  private final StoredChunks<HeldChunk> snapshot;
+  private final List<StoredChunks<DeltaChunk>> deltas;
+
+  /** The caller keeps the log held. Reads wait as part of {@code job}. */
+  public StoredChain(BuildSite site, VersionChain chain, Chunks.Fetch how, Job job)
+      throws IOException {
+    this.chain = chain;
+
+    snapshot = new StoredChunks<>(site, chain.snapshot().manifest(), how, job, HeldChunk::unpack);
+    deltas =
+        chain.deltas().stream()
+            .map(delta -> new StoredChunks<>(site, delta.manifest(), how, job, DeltaChunk::unpack))
+            .toList();
+    try {
+      log = new RollForward(site, chain.snapshot().position());
+    } catch (IOException e) {
+      closeChunks();
+      throw e;
+    }
+  }
+
+  /**
+   * Moves on to a position unless it is past it, and returns where it stands. It is called before
+   * the first read, and never during one.
+   */
+  public long rollTo(long position, Job job) {
+    long reached = Math.max(position, chain.last().position());
+    log.extend(reached, job);
+    return reached;
+  }
+
+  @Override
+  public Rows read(int partition, @Nullable Keys keys) {
+    if (keys != null && keys.isEmpty()) {
+      return new Rows(keys);
+    }
+    var replay = new Replay(partition, Rows.of(partition, snapshot.read(partition), false, keys));
+    log.stretch(partition, keys).forEachPiece(replay::take);
+    replay.applyDeltasBefore(Long.MAX_VALUE);
+    return replay.rows;
+  }
+
+  /** Applies the log to a partition, and each delta in its place there. */
+  private final class Replay {
+    private final int partition;
+    private final Rows rows;
+    private final List<Change> waiting = new ArrayList<>();
+    private int next;
+
+    Replay(int partition, Rows rows) {
+      this.partition = partition;
+      this.rows = rows;
+    }
+
+    void take(List<Logged> piece) {
+      for (Logged logged : piece) {
+        applyDeltasBefore(logged.position());
+        waiting.add(logged.change());
+      }
+      applyWaiting();
+    }
+
+    void applyDeltasBefore(long position) {
+      while (next < deltas.size() && chain.deltas().get(next).position() < position) {
+        applyWaiting();
+        deltas.get(next++).read(partition).forEach(chunk -> chunk.applyTo(partition, rows));
+      }
+    }
+
+    private void applyWaiting() {
+      rows.apply(waiting);
+      waiting.clear();
+    }
+  }
+
+  /** Whether the last link to name one of these keys gives it a row. Needs no log. */
+  public boolean storesAny(int partition, List<byte[]> keys) {
+    Rows stored = Rows.of(partition, snapshot.read(partition), false, null);
+    deltas.forEach(
+        delta -> delta.read(partition).forEach(chunk -> chunk.applyKeysTo(partition, stored)));
+    return keys.stream().anyMatch(key -> stored.get(EncodedRow.ofKey(key)) != null);
+  }
+
+  /** Reads every chunk, which mends what is damaged here and is refused if one is lost. */
+  void readBack() {
+    snapshot.readBack();
+    deltas.forEach(StoredChunks::readBack);
+  }
+
+  @Override
+  public Weight weight() {
+    Manifest.Table table =
+        Objects.requireNonNull((deltas.isEmpty() ? snapshot : deltas.getLast()).manifest().table());
+    return new Weight(table.rowBytes(), table.rows());
+  }
+
+  @Override
+  public void close() throws IOException {
+    closeChunks();
+    log.close();
+  }
+
+  private void closeChunks() {
+    snapshot.close();
+    deltas.forEach(StoredChunks::close);
+  }
+}

@@ -1,0 +1,21 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.api.publish.Partitions;
+
+/** What some rows take of the heap: their text, and several objects each. */
+public record Weight(long bytes, long rows) {
+  static final Weight NONE = new Weight(0, 0);
+
+  Weight plus(Weight other) {
+    return new Weight(bytes + other.bytes, rows + other.rows);
+  }
+
+  /** With the text held this many times over. */
+  public Weight copies(int copies) {
+    return new Weight(copies * bytes, rows);
+  }
+
+  Weight perPartition() {
+    return new Weight(bytes / Partitions.COUNT, rows / Partitions.COUNT);
+  }
+}

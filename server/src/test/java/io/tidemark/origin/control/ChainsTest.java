@@ -1,0 +1,112 @@
+package io.tidemark.origin.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Digest;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.VersionChain;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** How versions that have no snapshot are committed, kept and given one. */
+class ChainsTest {
+  private static final StateDigest WITNESS = new StateDigest(0, 0, Digest.ZERO);
+
+  private final Story story = new Story(2);
+  private long manifests;
+
+  @BeforeEach
+  void firstTable() {
+    story.refresh();
+  }
+
+  private Transfer carried(long base, long position) {
+    var id = new ChunkId(1, 0, 0, ++manifests);
+    story.apply(
+        new Command.TakeHold(
+            "copy-" + id, Hold.Kind.REPLICATION, Hold.HEAD, base, List.of(id), 600_000));
+    return new Transfer(id, base, position, 10);
+  }
+
+  private void commit(Transfer link, long rollbackOf, StateDigest witness) {
+    long number = story.control().history().next();
+    var terms = new Terms("", rollbackOf, false, true);
+    story.apply(
+        new Command.Commit(new NewVersion(number, link, List.of(link), 5, 500, terms, 0, witness)));
+    story.runUntil(() -> story.catalog().live() == number);
+  }
+
+  private Transfer extend() {
+    Transfer link = carried(story.catalog().live(), story.head);
+    commit(link, 0, WITNESS);
+    return link;
+  }
+
+  private List<Transfer> liveChain() {
+    return story.catalog().version(story.catalog().live()).orElseThrow().chain().links();
+  }
+
+  @Test
+  void aChainAndItsLogOutliveTheVersionsOnItsWay() {
+    var links = new ArrayList<>(List.of(story.version(1).snapshot()));
+    for (int build = 0; build < 6; build++) {
+      links.add(extend());
+    }
+    story.run(Story.RETENTION.multipliedBy(2));
+
+    assertThat(story.version(1).chain()).isNull();
+    assertThat(liveChain()).isEqualTo(links);
+    assertThat(story.control().retainedManifests())
+        .containsExactlyInAnyOrderElementsOf(links.stream().map(Transfer::manifest).toList());
+    assertThat(story.control().logAfter()).isLessThanOrEqualTo(links.getFirst().position());
+  }
+
+  @Test
+  void aSnapshotThatComesAfterTheNextBuildStillShortensItsChain() {
+    extend();
+    Transfer fresh = story.replicated(0);
+    Transfer later = extend();
+    story.apply(new Command.AddSnapshot(2, fresh));
+    assertThat(liveChain()).containsExactly(fresh, later);
+  }
+
+  @Test
+  void aDeltaNeverFollowsASnapshotFromAfterItsPosition() {
+    List<Transfer> before = liveChain();
+    Transfer held = carried(1, story.head);
+    story.run(Duration.ofSeconds(1));
+    story.apply(new Command.AddSnapshot(1, story.replicated(0)));
+
+    Transfer late = carried(1, held.position());
+    assertThatThrownBy(() -> commit(late, 0, WITNESS)).hasMessageContaining("stored afresh");
+    commit(held, 0, WITNESS);
+    assertThat(liveChain()).containsExactly(before.getFirst(), held);
+  }
+
+  @Test
+  void aBuildNeedsAWitnessAndARollbackTakesTheChainThatItRestores() {
+    Transfer second = extend();
+    assertThatThrownBy(() -> commit(carried(2, story.head), 0, null))
+        .hasMessageContaining("no witness");
+    extend();
+
+    Transfer empty = carried(2, second.position());
+    commit(empty, 2, null);
+    assertThat(liveChain()).hasSize(3).endsWith(second, empty);
+    assertThat(story.catalog().version(4).orElseThrow().restores()).isEqualTo(2);
+  }
+
+  @Test
+  void noChainPassesItsBound() {
+    for (int build = 0; build < VersionChain.MAX_DELTAS; build++) {
+      extend();
+    }
+    assertThatThrownBy(this::extend).isInstanceOf(RefusedException.class);
+  }
+}

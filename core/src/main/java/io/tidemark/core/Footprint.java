@@ -17,14 +17,29 @@ public final class Footprint {
   /**
    * Rows of up to this size on average are taken to lie in buckets, where this is their overhead.
    */
-  private static final int SMALL_ROW_BYTES = 80;
+  private static final int SMALL_ROW_BYTES = 96;
 
-  private static final int SMALL_ROW_OVERHEAD_BYTES = 2;
+private static final int SMALL_ROW_OVERHEAD_BYTES = 2;
 
-  /** A table with fewer rows has too few in a shard for buckets. */
-  private static final int MIN_BUCKETED_ROWS = 16 * Shards.COUNT;
+/** A shard with fewer small rows keeps them like any others. */
+public static final int MIN_BUCKETED_ROWS = 8;
 
-  private Footprint() {}
+/** The headers of a shard's buckets. */
+private static final int BUCKETS_OVERHEAD_BYTES = 80;
+
+private Footprint() {}
+
+/** What rows take beside their bytes, given what one takes that is in no bucket. */
+private static long overheadBytes(long rows, long compactBytes, int unbucketedBytes) {
+if (compactBytes > rows * SMALL_ROW_BYTES) { return rows * unbucketedBytes; }
+// The number of others in a row's shard has a Poisson distribution.
+double mean = (double) rows / Shards.COUNT;
+double chance = Math.exp(-mean);
+double unbucketed = 0;
+for (int others = 0; others < MIN_BUCKETED_ROWS - 1; others++) { unbucketed += chance; chance *= mean / (others + 1); }
+long bucketedBytes = rows * SMALL_ROW_OVERHEAD_BYTES + (long) Shards.COUNT * BUCKETS_OVERHEAD_BYTES;
+return Math.round(unbucketed * rows * unbucketedBytes + (1 - unbucketed) * bucketedBytes);
+}
 
   /**
    * The memory of one version. Cells are rounded up, and a few stand free.
@@ -37,10 +52,10 @@ public final class Footprint {
 
   /** The same, with the rows of a delta staged beside it. */
   public static long memoryBytes(long rows, long compactBytes, long stagedRows, long stagedBytes) {
-    boolean small = rows >= MIN_BUCKETED_ROWS && compactBytes <= rows * SMALL_ROW_BYTES;
+    
     long bytes =
         compactBytes
-            + rows * (small ? SMALL_ROW_OVERHEAD_BYTES : ROW_OVERHEAD_BYTES)
+            + overheadBytes(rows, compactBytes, ROW_OVERHEAD_BYTES)
             + stagedBytes
             + stagedRows * ROW_OVERHEAD_BYTES;
     return bytes + bytes / 10 + Math.min(bytes / 6, FIXED_BYTES);
@@ -54,9 +69,7 @@ public final class Footprint {
   /** The same if no byte were wasted. */
   public static long leastMemoryBytes(Manifest snapshot) {
     long bytes = compactBytes(snapshot);
-    boolean mayBeSmall =
-        bytes <= 2L * SMALL_ROW_BYTES * rows(snapshot) && rows(snapshot) >= MIN_BUCKETED_ROWS / 4;
-    return bytes + (mayBeSmall ? 0 : rows(snapshot) * MIN_ROW_OVERHEAD_BYTES);
+    return bytes + overheadBytes(rows(snapshot), bytes, MIN_ROW_OVERHEAD_BYTES);
   }
 
   private static long rows(Manifest snapshot) {

@@ -21,7 +21,10 @@ public final class Shards {
     return (int) (keyHash >>> (Long.SIZE - BITS));
   }
 
-  public static int of(byte[] key) {
+  /** Which of the 64 groups a shard is in. A slice of a table is a range of them. */
+public static int groupOf(int shard) { return shard / (COUNT / Long.SIZE); }
+
+public static int of(byte[] key) {
     return of(hash(key, 0, key.length));
   }
 }

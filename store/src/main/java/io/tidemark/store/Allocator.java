@@ -1,5 +1,8 @@
 package io.tidemark.store;
 
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One table's memory: slabs in eight size classes to each doubling. Belongs to the writer. */
 final class Allocator {
   /** A block past this size has a slab to itself. */
-  private static final int LARGE_BYTES = 256 << 10;
+  static final int LARGE_BYTES = 256 << 10;
 
   /** A smaller table stays on small pages: each class's last huge page would be mostly waste. */
   private static final long HUGE_FROM_BYTES = 128 << 20;
@@ -28,19 +31,20 @@ final class Allocator {
     long freeCells;
   }
 
-  final Spares spares = new Spares();
+  final SlabSource source;
   private final long capBytes;
   private final SizeClass[] classes = new SizeClass[classOf(LARGE_BYTES) + 1];
   private @Nullable Slab[] slabsByUnit = new Slab[0];
   private long residentBytes;
   private long usedBytes;
-  private long expectedBytes;
+  private long retiredBytes;
+private long expectedBytes;
   private boolean staging;
 
   /** Freed since a search last found nothing to drain. */
   private long freedBytes;
 
-  Allocator(long capBytes) {
+  Allocator(SlabSource source, long capBytes) { this.source = source;
     this.capBytes = capBytes;
     Arrays.setAll(classes, _ -> new SizeClass());
   }
@@ -72,7 +76,7 @@ final class Allocator {
     int wanted = !huge() ? 0 : staging ? SPARES_WHILE_STAGING : SPARES;
     // One unit is left for small pages, which fill between two looks at the cap.
     int most = Math.clamp((capBytes - residentBytes) / Space.UNIT_BYTES - 1, 0, wanted);
-    spares.keep(most / 2, most);
+    source.keepSpares(most);
   }
 
   private static int cellBytes(int bytes) {
@@ -87,20 +91,21 @@ final class Allocator {
   /** What {@link #allocate} would add to the resident bytes: nothing, if it has a free cell. */
   long growthFor(int bytes) {
     if (bytes > LARGE_BYTES) {
-      return Slab.wholePages(bytes);
+      return source.growthFor(bytes, false);
     }
     SizeClass sizeClass = classes[classOf(cellBytes(bytes))];
     if (!sizeClass.withRoom.isEmpty()) {
       return sizeClass.withRoom.getFirst().growth();
     }
-    return opensHuge(sizeClass) ? Space.UNIT_BYTES : Slab.wholePages(cellBytes(bytes));
+    return source.growthFor(cellBytes(bytes), opensHuge(sizeClass));
   }
 
-  long allocate(int bytes) {
+  /** Throws {@link TableFullException}, having changed nothing, if a shared file cannot grow. */
+long allocate(int bytes) {
     int cellBytes = cellBytes(bytes);
-    usedBytes += cellBytes;
+    
     if (bytes > LARGE_BYTES) {
-      Slab own = open(new Slab(cellBytes, 1));
+      Slab own = open(source.open(cellBytes, false)); usedBytes += cellBytes;
       long block = own.take();
       residentBytes += own.residentBytes();
       boundSpares();
@@ -109,10 +114,7 @@ final class Allocator {
     SizeClass sizeClass = classes[classOf(cellBytes)];
     if (sizeClass.withRoom.isEmpty()) {
       Slab fresh =
-          open(
-              opensHuge(sizeClass)
-                  ? new Slab(cellBytes, spares)
-                  : new Slab(cellBytes, Space.UNIT_BYTES / cellBytes));
+          open(source.open(cellBytes, opensHuge(sizeClass)));
       residentBytes += fresh.residentBytes();
       boundSpares();
       sizeClass.withRoom.add(fresh);
@@ -122,7 +124,7 @@ final class Allocator {
     Slab slab = sizeClass.withRoom.getFirst();
     residentBytes -= slab.residentBytes();
     long block = slab.take();
-    sizeClass.freeCells--;
+    usedBytes += cellBytes; sizeClass.freeCells--;
     if (slab.full()) {
       sizeClass.withRoom.remove(slab);
     }
@@ -132,16 +134,42 @@ final class Allocator {
 
   private Slab open(Slab slab) {
     int unit = unit(slab.address);
-    if (unit >= slabsByUnit.length) {
-      slabsByUnit = Arrays.copyOf(slabsByUnit, 2 * unit);
-    }
-    slabsByUnit[unit] = slab;
-    return slab;
-  }
+    if (unit + slab.units > slabsByUnit.length) { slabsByUnit = Arrays.copyOf(slabsByUnit, 2 * (unit + slab.units)); }
+list(slab, slab); return slab; }
 
-  private static int unit(long block) {
-    return (int) (block >>> Space.UNIT_BITS);
-  }
+private void list(Slab slab, @Nullable Slab listed) { Arrays.fill(slabsByUnit, unit(slab.address), unit(slab.address) + slab.units, listed); }
+
+private Stream<Slab> slabs() { return Arrays.stream(slabsByUnit).filter(Objects::nonNull).distinct(); }
+
+/** Takes another writer's slabs. Their blocks are then claimed, and lastly {@link #claimUnfreed}. */
+void inherit(List<Slab> slabs) { slabs.forEach(this::open); }
+
+/** Notes that a block of an inherited slab is in use, and says whether it can be. */
+boolean claim(long block) {
+Slab slab = unit(block) < slabsByUnit.length ? slabsByUnit[unit(block)] : null;
+return slab != null && slab.claim(block);
+}
+
+/** Claims and hands over the blocks that the other writer had yet to free, and opens the books. */
+void claimUnfreed(LongConsumer garbage) {
+for (Slab slab : slabs().toList()) {
+for (int cell = 0; cell < slab.cells && !slab.full(); cell++) {
+long block = slab.address + (long) cell * slab.cellBytes;
+if (!slab.wants(block) && Block.word(block) != 0 && slab.claim(block)) { garbage.accept(block); }
+}
+if (slab.used() == 0) { list(slab, null); source.giveBack(slab); continue; }
+residentBytes += slab.residentBytes();
+usedBytes += (long) slab.used() * slab.cellBytes;
+if (slab.cellBytes <= LARGE_BYTES) {
+SizeClass sizeClass = classes[classOf(slab.cellBytes)];
+sizeClass.slabs++;
+sizeClass.freeCells += slab.cells - slab.used();
+if (!slab.full()) { sizeClass.withRoom.add(slab); }
+}
+}
+}
+
+  private int unit(long block) { return source.unit(block); }
 
   /** Whether this is a block of this table's that is in use. If not, its address is rot. */
   boolean inUse(long block) {
@@ -149,7 +177,7 @@ final class Allocator {
     return slab != null && slab.wants(block);
   }
 
-  /** The cell in which an address lies, or 0. Only for blocks within one unit. */
+  /** The cell in which an address lies, or 0.  */
   long blockAround(long address) {
     Slab slab = unit(address) < slabsByUnit.length ? slabsByUnit[unit(address)] : null;
     return slab == null ? 0 : address - (address - slab.address) % slab.cellBytes;
@@ -157,7 +185,7 @@ final class Allocator {
 
   /** The first block at or after the address that is in use or waits to be freed, or 0. */
   long takenFrom(long address) {
-    for (int unit = unit(address); unit < slabsByUnit.length; unit++) {
+    for (int unit = address == 0 ? 0 : unit(address); unit < slabsByUnit.length; unit++) {
       Slab slab = slabsByUnit[unit];
       long block = slab == null ? 0 : slab.takenFrom(address);
       if (block != 0) {
@@ -171,11 +199,14 @@ final class Allocator {
     return usedBytes;
   }
 
-  /** Takes a block that is {@link #inUse} out of use, to be freed later. */
+  /** The part of the used bytes that waits to be freed. */
+long retiredBytes() { return retiredBytes; }
+
+/** Takes a block that is {@link #inUse} out of use, to be freed later. */
   void retire(long block) {
     Slab slab = slabOf(block);
     Table.require(slab.wants(block), "a block is retired twice");
-    slab.unwant(block);
+    slab.unwant(block); retiredBytes += slab.cellBytes;
   }
 
   private Slab slabOf(long block) {
@@ -185,7 +216,7 @@ final class Allocator {
   /** Frees a retired block, and says whether that took a call to the system. */
   boolean free(long block) {
     Slab slab = slabOf(block);
-    slab.free(block);
+    slab.free(block); source.onFreed(block, slab.cellBytes); retiredBytes -= slab.cellBytes;
     usedBytes -= slab.cellBytes;
     freedBytes += slab.cellBytes;
     if (!slab.draining && slab.cellBytes <= LARGE_BYTES) {
@@ -201,20 +232,7 @@ final class Allocator {
     if (slab.used() > 0) {
       return false;
     }
-    slabsByUnit[unit(block)] = null;
-    residentBytes -= slab.residentBytes();
-    giveBack(slab);
-    boundSpares();
-    return !slab.huge;
-  }
-
-  private void giveBack(Slab slab) {
-    if (slab.huge) {
-      spares.put(slab.address);
-    } else {
-      Space.giveBack(slab.address, slab.units);
-    }
-  }
+    list(slab, null); residentBytes -= slab.residentBytes(); boolean called = source.giveBack(slab); boundSpares(); return called; }
 
   /** Picks a slab whose blocks should move elsewhere, if that would save memory worth saving. */
   @Nullable Slab startDraining() {
@@ -241,14 +259,14 @@ final class Allocator {
     return emptiest;
   }
 
-  private static long gain(SizeClass sizeClass) {
+  private long gain(SizeClass sizeClass) {
     if (sizeClass.withRoom.isEmpty()) {
       return 0;
     }
     Slab first = sizeClass.withRoom.getFirst();
     if (sizeClass.slabs == 1) {
       // Its successor starts on small pages, and touches only what it needs.
-      return first.wastedBytes() > Math.max(LARGE_BYTES, first.residentBytes() / 2)
+      return first.wastedBytes() > Math.max(LARGE_BYTES, first.residentBytes() / 2) && source.growthFor(first.cellBytes, false) < first.residentBytes()
           ? first.wastedBytes()
           : 0;
     }
@@ -270,15 +288,8 @@ final class Allocator {
    * Gives everything back. Also runs on the cleaner's thread, for a table that was never closed.
    */
   synchronized void close() {
-    spares.close();
-    for (int unit = 0; unit < slabsByUnit.length; unit++) {
-      Slab slab = slabsByUnit[unit];
-      if (slab != null) {
-        // Should this fail part-way and run again, the unit may be another table's by then.
-        slabsByUnit[unit] = null;
-        giveBack(slab);
-      }
-    }
+    // Should this fail part-way and run again, a unit may be another table's by then.
+source.close(slabs().peek(slab -> list(slab, null)));
     slabsByUnit = new Slab[0];
     Arrays.setAll(classes, _ -> new SizeClass());
     residentBytes = 0;

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Footprint;
 import static io.tidemark.store.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -9,8 +10,7 @@ import java.util.Arrays;
 
 /** Collects a shard's small rows, and writes them as {@link Buckets}. Belongs to the writer. */
 final class BucketPacker {
-  /** Fewer rows than this are not worth two blocks. */
-  private static final int MIN_ROWS = 8;
+  
 
   /** A read checks a whole bucket, and each costs 16 bytes. */
   private static final int BUCKET_BYTES = 320;
@@ -45,7 +45,7 @@ final class BucketPacker {
 
   /** Whether a shard should get buckets. A row in them is looked for in two places. */
   static boolean worthwhile(int smallRows, int rows) {
-    return smallRows >= MIN_ROWS && smallRows > rows / 2;
+    return smallRows >= Footprint.MIN_BUCKETED_ROWS && smallRows > rows / 2;
   }
 
   /** Takes a compact row of at most {@link Buckets#MAX_ROW_BYTES}. */

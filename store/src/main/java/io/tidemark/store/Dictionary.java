@@ -1,5 +1,9 @@
 package io.tidemark.store;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.TagList;
+import io.tidemark.core.RowUnpacker;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.Footprint;
 import io.tidemark.core.Limits;
 import io.tidemark.core.NameTable;
@@ -16,7 +20,7 @@ import java.util.function.IntPredicate;
  * as long as any image in memory holds that id: see {@link Renewal}. A row may spell out a name
  * that has an id, so a reader must look for both.
  */
-final class Dictionary {
+final class Dictionary implements Names {
   /** What a name takes beside its text, on average. */
   private static final int ENTRY_BYTES = 24;
 
@@ -47,15 +51,47 @@ final class Dictionary {
     return names;
   }
 
-  /** Changes whenever a name loses its id. */
-  long era() {
+  @Override public long era() {
     return era;
   }
 
-  /** Changes whenever a name gains or loses an id, and before any row can show it. */
-  long stamp() {
-    return stamp;
-  }
+  @Override public long stamp() { return stamp; }
+
+static long newStamp() { return STAMPS.getAndIncrement(); }
+
+@Override public int find(byte[] name, int hash) { return names.findChecked(name, 0, name.length, hash); }
+
+@Override public void unpack(RowUnpacker unpacker, byte[] tags, int length, Encoder out, @Nullable TagList parts) {
+NameTable table = names;
+unpacker.unpackTags(tags, 0, length, table, out, parts);
+if (length > 0) { unpacker.requireSoundNames(table); }
+}
+
+/**
+ * What it holds at one moment.
+ *
+ * @param firstFree no lower id is given out until the next era
+ */
+record Contents(NameTable names, int firstFree, long era, long stamp) {}
+
+Contents contents() {
+lock.lock();
+try { return new Contents(names, firstFree, era, stamp); } finally { lock.unlock(); }
+}
+
+/** The ids that are taken. */
+BitSet ids() {
+lock.lock();
+try { return (BitSet) taken.clone(); } finally { lock.unlock(); }
+}
+
+/** Adds a name under the id that another writer gave it, before any other use. */
+void inherit(int id, byte[] name) {
+NameTable table = names.withRoomFor(id, name.length);
+table.add(id, name, 0, name.length);
+names = table;
+taken.set(id);
+}
 
   long learned() {
     return learned;

@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class Drafting {
   private final Allocator allocator;
   private final Reclaimer reclaimer;
-  private final Longs written = new Longs();
+  private final @Nullable Sharing sharing;
+private final Longs written = new Longs();
   private final Longs replaced = new Longs();
   private @Nullable IntConsumer requireRoom;
 
-  Drafting(Allocator allocator, Reclaimer reclaimer) {
+  Drafting(Allocator allocator, Reclaimer reclaimer, @Nullable Sharing sharing) { this.sharing = sharing;
     this.allocator = allocator;
     this.reclaimer = reclaimer;
   }
@@ -56,15 +57,24 @@ final class Drafting {
   /** Outside {@link #allOrNone}, the caller has seen to the room. */
   long allocate(int bytes) {
     if (requireRoom == null) {
-      return allocator.allocate(bytes);
+      return take(bytes);
     }
     requireRoom.accept(bytes);
-    long block = allocator.allocate(bytes);
+    long block = take(bytes);
     written.push(block);
     return block;
   }
 
-  /** Retires a page once all the writes have found room. */
+  /** A row is packed before it is given a block, so a shared file gets all its names here. */
+private long take(int bytes) {
+if (sharing == null) { return allocator.allocate(bytes); }
+try {
+sharing.names.catchUp();
+return allocator.allocate(bytes);
+} catch (TableFullException e) { sharing.press(); throw e; }
+}
+
+/** Retires a page once all the writes have found room. */
   void replace(long page) {
     replaced.push(page);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.Objects;
 import io.tidemark.core.io.Clock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -20,7 +21,10 @@ final class Engine {
    */
   private static final int SLACK_BYTES = 64 << 10;
 
-  final Allocator allocator;
+  private static final int GARBAGE_SHARE = 16;
+private static final int MIN_GARBAGE_BYTES = 8 << 20;
+
+final Allocator allocator;
   final Pins pins = new Pins();
   final Dictionary dictionary = new Dictionary();
   final Pauses pauses;
@@ -32,6 +36,7 @@ final class Engine {
   final Drafting drafting;
   final RowWriter rows;
   final Upkeep upkeep;
+final @Nullable Sharing sharing;
 
   /** Shards in which a reader has met damage, for the writer to scrub at once. */
   final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
@@ -61,16 +66,32 @@ final class Engine {
 
   volatile @Nullable Runnable freeShared;
 
-  Engine(TableSettings settings, Clock clock) {
+  /** A bit for each group of shards that the table holds. */
+volatile long groups = -1;
+
+private Runnable unlock = () -> {};
+private long fileBytes;
+
+Engine(TableSettings settings, Clock clock) { this(settings, clock, null, new PrivateSlabs()); }
+
+/** With a path, the slabs are those of its file. */
+Engine(TableSettings settings, Clock clock, @Nullable SharedPath path, SlabSource slabs) {
     this.settings = settings;
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
-    allocator = new Allocator(settings.memoryCapBytes());
+    allocator = new Allocator(slabs, settings.memoryCapBytes());
     pauses = new Pauses(clock);
     viewClock = new ViewClock(clock);
     prefetch = new Prefetch(allocator, dictionary);
-    reclaimer = new Reclaimer(allocator, pins, clock);
+    if (path != null && slabs instanceof FileSlabs shared) {
+var floor = new Floor(shared.file, clock, viewLifetimeNanos);
+reclaimer = new Reclaimer(allocator, pins, floor, clock);
+sharing = new Sharing(this, path, shared.file, floor, clock);
+} else {
+reclaimer = new Reclaimer(allocator, pins, null, clock);
+sharing = null;
+}
     renewal = new Renewal(allocator, reclaimer, dictionary);
-    drafting = new Drafting(allocator, reclaimer);
+    drafting = new Drafting(allocator, reclaimer, sharing);
     shards = new ShardWriter(allocator, drafting, reclaimer, renewal);
     rows = new RowWriter(shards, drafting, dictionary, viewClock);
     upkeep = new Upkeep(this);
@@ -80,8 +101,18 @@ final class Engine {
 
   void helpedBy(Executor workers) {
     helper = workers;
-    allocator.spares.helpedBy(workers);
-  }
+    allocator.source.helpedBy(workers); }
+
+/** Keeps the right to write a shared file for as long as it lasts itself. */
+void closeWith(SharedPath path) {
+unlock = path::close;
+MemorySegment.NULL.reinterpret(lifetime, _ -> path.close());
+}
+
+Sharing shared() { return Objects.requireNonNull(sharing); }
+
+/** Whether views hold more than a shared file should grow for. */
+boolean hasMuchGarbage() { return allocator.retiredBytes() > Math.max(MIN_GARBAGE_BYTES, allocator.usedBytes() / GARBAGE_SHARE); }
 
   /** What counts against the cap. */
   long takenBytes() {
@@ -96,6 +127,10 @@ final class Engine {
   }
 
   int reclaim(int budget) {
+if (sharing != null && sharing.file.bytes() > fileBytes) {
+fileBytes = sharing.file.bytes();
+if (hasMuchGarbage()) { sharing.floor.press(); }
+}
     int left = reclaimer.reclaim(budget, keepsViews ? Long.MAX_VALUE : viewLifetimeNanos);
     claimShare();
     return left;
@@ -153,14 +188,14 @@ final class Engine {
       if (!more) {
         return false;
       }
-      more = reclaimer.reclaim(1000, viewLifetimeNanos) <= 0;
+      if (sharing != null) { sharing.floor.press(); }
+more = reclaimer.reclaim(1000, viewLifetimeNanos) <= 0;
     }
     return true;
   }
 
   void close() {
     freeShared = null;
-    reclaimer.close();
-    allocator.close();
+    reclaimer.close(); allocator.close(); unlock.run();
   }
 }

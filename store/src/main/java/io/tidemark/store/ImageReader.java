@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * io.tidemark.core.MalformedException} on damage, or on memory that was reused.
  */
 final class ImageReader {
-  private final Dictionary dictionary;
+  private final Names dictionary;
   private final RowUnpacker unpacker = new RowUnpacker();
   private final RowHasher hasher = new RowHasher();
   private final Encoder copy = new Encoder(0);
   private final Encoder spelled = new Encoder(0);
 
-  ImageReader(Dictionary dictionary) {
+  ImageReader(Names dictionary) {
     this.dictionary = dictionary;
   }
 
@@ -46,7 +46,7 @@ final class ImageReader {
   }
 
   /** What an image's row amounts to, by what memory holds now. A packed one is not spelled out. */
-  Totals totals(long image) {
+  Totals totals(long image, NameTable names) {
     if (!isPacked(image)) {
       readRow(image, spelled.length(0), null);
       return Totals.ofRow(spelled.array(), 0, spelled.length());
@@ -58,20 +58,20 @@ final class ImageReader {
     Decoder.require(from == RowLayout.prefixBytes(keyLength) + keyLength, "a key is damaged");
     return new Totals(
         hasher
-            .ofTags(row, from, length, dictionary.names())
+            .ofTags(row, from, length, names)
             .asRow(row, from - keyLength, keyLength),
         1,
         from + RowLayout.canonicalBytes(RowLayout.word(row, from)));
   }
 
   /** A copy of an image's row. A packed one is not spelled out. */
-  HeldRow hold(long image) {
+  HeldRow hold(long image, NameTable names) {
     if (!isPacked(image)) {
       Encoder row = readRow(image, new Encoder(0), null);
       return HeldRow.of(row.array(), 0, row.length(), null);
     }
     Encoder row = copyPacked(image, new Encoder(0));
-    return HeldRow.of(row.array(), 0, row.length(), dictionary.names());
+    return HeldRow.of(row.array(), 0, row.length(), names);
   }
 
   private static boolean isPacked(long image) {
@@ -143,11 +143,7 @@ final class ImageReader {
     int length = (int) (end - tags);
     byte[] bytes = copy.reserve(length + RowLayout.SLACK_BYTES);
     Block.read(tags, bytes, 0, length);
-    NameTable names = dictionary.names();
-    unpacker.unpackTags(bytes, 0, length, names, out, parts);
-    if (length > 0) {
-      unpacker.requireSoundNames(names);
-    }
+    dictionary.unpack(unpacker, bytes, length, out, parts);
     return out;
   }
 }

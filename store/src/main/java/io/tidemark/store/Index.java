@@ -124,8 +124,29 @@ final class Index {
     return 0;
   }
 
-  /**
-   * Where the slot with this hash and address is, or for address 0 where a new one would go; -1 if
+  /** Walks back from a row's newest image to the one that a step saw. */
+  static long imageAt(long step, long newest, int shard) {
+    long slot = newest;
+    for (long later = Long.MAX_VALUE; Slot.hasAddress(slot); ) {
+      long block = Block.image(slot, shard);
+      long born = Block.born(block);
+      if (born <= step) {
+        if (!Seal.holdsFor(slot)) {
+          throw Block.damaged(shard);
+        }
+        break;
+      }
+      if (born >= later) {
+        throw Block.damaged(shard);
+      }
+      later = born;
+      slot = Block.previous(block);
+    }
+    return slot;
+  }
+
+/**
+ * Where the slot with this hash and address is, or for address 0 where a new one would go; -1 if
    * there is none. Touches no row.
    */
   static int positionOf(long index, long hashed, long address) {

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Clock;
 import java.util.ArrayDeque;
@@ -26,14 +27,15 @@ final class Reclaimer {
 
   private final Allocator allocator;
   private final Pins pins;
-  private final Clock clock;
+  private final @Nullable Floor floor;
+private final Clock clock;
   private final Deque<Retired> queue = new ArrayDeque<>();
   private final List<Hold> holds = new ArrayList<>();
   private Longs retiring = new Longs();
   private long step = 1;
   private long horizon;
 
-  Reclaimer(Allocator allocator, Pins pins, Clock clock) {
+  Reclaimer(Allocator allocator, Pins pins, @Nullable Floor floor, Clock clock) { this.floor = floor;
     this.allocator = allocator;
     this.pins = pins;
     this.clock = clock;
@@ -50,9 +52,16 @@ final class Reclaimer {
   }
 
   /** Brings the {@link #horizon} up to date. */
-  void lookAtViews() {
-    horizon = Math.max(horizon, pins.oldest(step - 1));
-  }
+  void lookAtViews() { horizon = Math.max(horizon, oldestViewed()); }
+
+private long oldestViewed() {
+if (floor == null) { return pins.oldest(step - 1); }
+floor.rise();
+return Math.min(pins.oldest(step - 1), floor.step());
+}
+
+/** Counts on from another writer's last step. */
+void continueAfter(long published) { step = published + 1; }
 
   /** Takes a block that views of this step and later ones cannot reach. */
   void retire(long block) {
@@ -93,7 +102,7 @@ final class Reclaimer {
   }
 
   boolean isHeldByViews() {
-    return !queue.isEmpty() && Math.max(horizon, pins.oldest(step - 1)) < queue.getLast().step;
+    return !queue.isEmpty() && Math.max(horizon, oldestViewed()) < queue.getLast().step;
   }
 
   boolean isScanned() {
@@ -116,7 +125,7 @@ final class Reclaimer {
         looked = true;
       }
       if (oldest.step > horizon) {
-        if (clock.nanos() - oldest.atNanos < viewLifetimeNanos) {
+        if (clock.nanos() - oldest.atNanos < viewLifetimeNanos || (floor != null && floor.step() < oldest.step)) {
           break;
         }
         pins.expireBelow(oldest.step);

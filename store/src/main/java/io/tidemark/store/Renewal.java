@@ -111,8 +111,7 @@ final class Renewal {
   private int mark(long block) {
     int shard = Block.shard(block);
     if (!Block.sound(block, shard)
-        || Block.kind(block) == Block.NOT_AN_IMAGE
-        || Block.kind(block) == Block.EXTENT) {
+        ) {
       return 0;
     }
     try {
@@ -121,9 +120,8 @@ final class Renewal {
         Buckets.forEach(Index.of(block, count), shard, slot -> markImage(Slot.address(slot)));
         return TAGS_TO_A_BUCKET * count;
       }
-      return Block.kind(block) == Block.PAGE
-          ? finder.markIds(Pages.tags(block), Block.end(block), used)
-          : markImage(block);
+      if (Block.kind(block) == Block.PAGE) { return finder.markIds(Pages.tags(block), Block.end(block), used); }
+return Block.isImage(block) ? markImage(block) : 0;
     } catch (DivergedException | MalformedException e) {
       return 0;
     }

@@ -291,7 +291,7 @@ public final class Row {
     TableView owner = validView();
     int hash = NameTable.hash(name, 0, name.length);
     try {
-      return find(owner, owner.dictionary().names().findChecked(name, 0, name.length, hash), name);
+      return find(owner, owner.dictionary().find(name, hash), name);
     } catch (MalformedException e) {
       throw damaged();
     }

@@ -184,7 +184,7 @@ final class RowWriter {
     }
     long image = Slot.address(slot);
     try {
-      return reader.totals(image);
+      return reader.totals(image, dictionary.names());
     } catch (MalformedException e) {
       throw new DivergedException("a row's memory is damaged; it awaits repair");
     }

@@ -154,7 +154,7 @@ public final class Scan implements AutoCloseable {
         }
         long slot = contents[shard].find(hash, key, 0, key.length);
         if (slot != 0 && !Slot.tombstone(slot)) {
-          rows.add(reader.hold(Slot.address(slot)));
+          rows.add(reader.hold(Slot.address(slot), engine.dictionary.names()));
         }
       }
     } finally {

@@ -72,7 +72,14 @@ final class Seal {
     return sum;
   }
 
-  static long mix(long sum, long word) {
+  /** Of the first words of a record. */
+static long ofWords(long[] words, int count) {
+long sum = count;
+for (int i = 0; i < count; i++) { sum = mix(sum, words[i]); }
+return sum;
+}
+
+static long mix(long sum, long word) {
     return (Long.rotateLeft(sum, 29) ^ word) * MULTIPLIER;
   }
 }

@@ -58,7 +58,10 @@ final class Shard {
   /** The {@link State#directory} that it keeps current, while it is served. */
   private @Nullable AtomicLongArray directory;
 
-  Shard(int number) {
+  /** The file in which it is listed too, if there is one. */
+private @Nullable Sharing sharing;
+
+Shard(int number) {
     this.number = number;
   }
 
@@ -100,16 +103,17 @@ final class Shard {
   }
 
   /** Moves its entry to another version's directory, or to none. */
-  void listIn(@Nullable AtomicLongArray other) {
+  void listIn(@Nullable AtomicLongArray other, @Nullable Sharing file) {
     if (directory != null) {
       directory.setRelease(number, State.UNLISTED);
       directory.setRelease(Shards.COUNT + number, State.UNLISTED);
     }
-    directory = other;
-    list();
-  }
+    directory = other; sharing = file; list(); }
 
-  private void list() {
+/** Comes before a step changes any of its slots. */
+void beforeAltering() { if (sharing != null) { sharing.totals.beforeAltering(number); } }
+
+void list() { if (sharing != null) { sharing.list(this); }
     if (directory != null) {
       directory.setRelease(Shards.COUNT + number, buckets);
       directory.setRelease(number, refusesReads() ? State.UNLISTED : index);

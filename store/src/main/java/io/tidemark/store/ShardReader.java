@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Reads a whole shard out of memory and checks it on the way: for scans, and for the scrub. */
 final class ShardReader {
 
-  private final ImageReader reader;
+  private final Dictionary dictionary;
+private final ImageReader reader;
   private final Encoder row = new Encoder(0);
   private Digest sum = Digest.ZERO;
 
   ShardReader(Dictionary dictionary) {
-    reader = new ImageReader(dictionary);
+    this.dictionary = dictionary; reader = new ImageReader(dictionary);
   }
 
   /**
@@ -33,7 +34,7 @@ final class ShardReader {
         shard,
         expected,
         inUse,
-        image -> out == null ? reader.totals(image).digest() : copy(image, out));
+        image -> out == null ? reader.totals(image, dictionary.names()).digest() : copy(image, out));
   }
 
   /** As {@link #read}, without spelling the rows out. */
@@ -43,7 +44,7 @@ final class ShardReader {
         expected,
         _ -> true,
         image -> {
-          rows.add(reader.hold(image));
+          rows.add(reader.hold(image, dictionary.names()));
           return rows.getLast().digest();
         });
   }

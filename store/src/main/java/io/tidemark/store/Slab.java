@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.function.LongSupplier;
 /** A run of memory cut into equal cells. Which cells are taken is kept here, on the heap. */
 final class Slab {
   private static final int PAGE_BYTES = 4096;
@@ -9,8 +10,8 @@ final class Slab {
   final int cellBytes;
   final int cells;
 
-  /** Whether it is one huge page, all of it resident. */
-  final boolean huge;
+  /** Whether all of it is resident. Otherwise small pages become so as cells are taken. */
+final boolean whole;
 
   private final Cells books;
   private int used;
@@ -19,25 +20,23 @@ final class Slab {
   /** Set once its blocks are being moved out. It gets no new ones. */
   boolean draining;
 
-  /** A slab on small pages, which become resident as cells are taken. */
-  Slab(int cellBytes, int cells) {
-    this.cellBytes = cellBytes;
-    this.cells = cells;
-    books = new Cells(cells);
-    huge = false;
-    units = Math.ceilDiv(cellBytes * cells, Space.UNIT_BYTES);
-    address = Space.take(units);
-  }
+  /** Takes its memory last, so that none is lost if the heap has no room for the books. */
+Slab(int cellBytes, int cells, int units, long residentBytes, LongSupplier memory) {
+this.cellBytes = cellBytes; this.cells = cells; this.units = units; this.residentBytes = residentBytes;
+whole = residentBytes > 0;
+books = new Cells(cells);
+address = memory.getAsLong();
+}
 
-  Slab(int cellBytes, Spares from) {
-    this.cellBytes = cellBytes;
-    cells = Space.UNIT_BYTES / cellBytes;
-    books = new Cells(cells);
-    huge = true;
-    units = 1;
-    address = from.take();
-    residentBytes = Space.UNIT_BYTES;
-  }
+/** Takes the cell at an address, and says whether there is one that was free. */
+boolean claim(long block) {
+int offset = (int) (block - address);
+int cell = offset / cellBytes;
+if (offset < 0 || offset != cell * cellBytes || cell >= cells || books.wanted(cell)) { return false; }
+books.take(cell);
+used++;
+return true;
+}
 
   /** Takes the lowest free cell, so that a slab on small pages touches as few as it can. */
   long take() {

@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a view reads: the images in these shards that were the newest at the end of a step.
+ * A state of a table of this process.
  *
  * @param directory the served shards' indexes and then their buckets, packed densely enough to stay
  *     in the processor's cache, which the shards themselves do not. Null for a staged state.
@@ -17,7 +17,7 @@ record State(
     long version,
     long position,
     long rows,
-    long freshAsOfNanos) {
+    long freshAsOfNanos) implements ViewState {
   /** In a directory, says to ask the shard. */
   static final long UNLISTED = -1;
 
@@ -26,24 +26,18 @@ record State(
     volatile @Nullable State current;
   }
 
-  /**
-   * A shard's index.
-   *
-   * @throws DivergedException if the shard refuses reads
-   */
-  long index(int shard) {
+  @Override public long index(int shard) {
     long listed = directory == null ? UNLISTED : directory.getAcquire(shard);
     if (listed != UNLISTED) {
       return listed;
     }
     if (shards[shard].refusesReads()) {
-      throw new DivergedException("this copy of the row cannot be vouched for; it awaits repair");
+      throw ViewState.refusal();
     }
     return shards[shard].index();
   }
 
-  /** A shard's buckets, to be asked for after its index. */
-  long buckets(int shard) {
+  @Override public long buckets(int shard) {
     long listed = directory == null ? UNLISTED : directory.getAcquire(Shards.COUNT + shard);
     return listed != UNLISTED ? listed : shards[shard].buckets();
   }

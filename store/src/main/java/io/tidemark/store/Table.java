@@ -54,9 +54,9 @@ public final class Table implements AutoCloseable {
   private long freshAsOfNanos = UNKNOWN;
   private long anomalies;
 
-  public Table(TableSettings settings, Clock clock) {
-    this.settings = settings;
-    engine = new Engine(settings, clock);
+  public Table(TableSettings settings, Clock clock) { this(new Engine(settings, clock), settings); }
+
+Table(Engine engine, TableSettings settings) { this.settings = settings; this.engine = engine;
     scrubber = new ShardReader(engine.dictionary);
     Arrays.setAll(shards, Shard::new);
   }
@@ -81,7 +81,7 @@ public final class Table implements AutoCloseable {
    * Makes memory resident for the next chunks of a stage. Takes milliseconds, so not the writer's.
    */
   public void prepareMemory() {
-    engine.allocator.spares.fill();
+    engine.allocator.source.fillSpares();
   }
 
   /**
@@ -134,7 +134,7 @@ public final class Table implements AutoCloseable {
   /** All that it holds: also the dictionary, indexes, staged rows and what is yet to be freed. */
   public long memoryBytes() {
     long taken = closed ? engine.allocator.residentBytes() : engine.takenBytes();
-    return taken + engine.allocator.spares.bytes();
+    return taken + engine.allocator.source.spareBytes();
   }
 
   /** Whether {@link #work} has yet to free what a switch replaced, or a dropped stage made. */
@@ -309,7 +309,12 @@ public final class Table implements AutoCloseable {
     publish();
   }
 
-  /** Makes reads in these shards throw {@link DivergedException}, and allows them in the others. */
+  /** Makes later views throw {@link NotHeldException} outside the {@linkplain Shards#groupOf groups} that have these bits. */
+public void holdGroups(long groups) { engine.groups = groups; publish(); }
+
+public long groups() { return engine.groups; }
+
+/** Makes reads in these shards throw {@link DivergedException}, and allows them in the others. */
   public void distrust(BitSet which) {
     distrusted = (BitSet) which.clone();
     markDistrusted();
@@ -400,6 +405,7 @@ public final class Table implements AutoCloseable {
       shard.markDamaged();
     }
     engine.shards.repackIfLoose(shard);
+if (engine.sharing != null) { engine.sharing.scrub(shard, Shards.COUNT); }
     return !shard.damaged();
   }
 
@@ -419,10 +425,7 @@ public final class Table implements AutoCloseable {
       suspects.remove();
     }
     torn = true;
-    int left = engine.upkeep.work(shards, engine.reclaim(budget));
-    if ((stage == null || stage.kept()) && !engine.upkeep.folding()) {
-      left = engine.renewal.work(shards, engine.rows, left);
-    }
+int left = tidy(engine.reclaim(budget));
     torn = false;
     if (engine.reclaimer.hasRetired()) {
       publish();
@@ -431,8 +434,19 @@ public final class Table implements AutoCloseable {
     return left <= 0;
   }
 
-  /**
-   * Injects a fault: changes the last byte of a row in memory, behind the digest's back.
+  private int tidy(int budget) {
+try {
+int left = engine.upkeep.work(shards, budget);
+if (engine.sharing != null) { engine.sharing.names.catchUp(); }
+return (stage == null || stage.kept()) && !engine.upkeep.folding() ? engine.renewal.work(shards, engine.rows, left) : left;
+} catch (TableFullException e) {
+// A shared file cannot grow. Each piece of this work allocates before it alters anything.
+return budget;
+}
+}
+
+/**
+ * Injects a fault: changes the last byte of a row in memory, behind the digest's back.
    *
    * @throws IllegalArgumentException if there is no such row
    */
@@ -464,7 +478,8 @@ public final class Table implements AutoCloseable {
       }
     } finally {
       stage = null;
-      engine.close();
+if (engine.sharing != null) { Arrays.stream(shards).forEach(shard -> shard.listIn(null, null)); }
+engine.close();
     }
   }
 
@@ -529,18 +544,30 @@ public final class Table implements AutoCloseable {
     if (otherLog || stagedPosition < position) {
       freshAsOfNanos = UNKNOWN;
     }
-    for (Shard shard : shards) {
-      shard.listIn(null);
-    }
+    serve(staged, stagedVersion, stagedPosition, true);
+}
+
+/** Serves the last state of a shared file's writer before. */
+void inherit(Takeover takeover) {
+FileState last = takeover.last;
+engine.groups = last.groups();
+freshAsOfNanos = engine.shared().inheritTimes(last.times());
+serve(takeover.shards, last.version(), last.position(), false);
+}
+
+/** A shared file turns to another directory unless these are the shards that it lists. */
+private void serve(Shard[] staged, long stagedVersion, long stagedPosition, boolean turns) {
+for (Shard shard : shards) { shard.listIn(null, null); }
     if (!loaded) {
       engine.renewal.restart();
     }
     steps.clear();
     shards = staged;
     markDistrusted();
-    directory = new AtomicLongArray(2 * Shards.COUNT);
+    if (engine.sharing != null && turns) { engine.sharing.turnDirectory(); }
+directory = new AtomicLongArray(2 * Shards.COUNT);
     for (Shard shard : shards) {
-      shard.listIn(directory);
+      shard.listIn(directory, engine.sharing);
     }
     totals = Totals.of(staged);
     shrinking.restart(totals.rowBytes());
@@ -558,8 +585,9 @@ public final class Table implements AutoCloseable {
     }
     long step = engine.reclaimer.step();
     if (loaded) {
-      published.current =
-          new State(step, shards, directory, version, position, totals.rows(), freshAsOfNanos);
+      var state = new State(step, shards, directory, version, position, totals.rows(), freshAsOfNanos);
+if (engine.sharing != null) { engine.sharing.publish(state, totals.digest()); }
+published.current = state;
     }
     if (stage != null) {
       stage.publish(step, freshAsOfNanos);

@@ -18,14 +18,17 @@ public final class TableView implements AutoCloseable {
   /** A view keeps no larger buffer than this between reads. */
   private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
-  private final Engine engine;
-  private final State.Source source;
-  private long[] place;
+  private final ViewSource source;
+
+/** Where it last pinned a step, if its source has pins. */
+private long @Nullable [] place;
+
+private long groups;
 
   /**
    * The state that it last opened. It stays after closing, so that reopening stores no reference.
    */
-  private @Nullable State state;
+  private @Nullable ViewState state;
 
   /** The step that it has pinned, while it is open. */
   private long step = Pins.NO_STEP;
@@ -41,11 +44,9 @@ public final class TableView implements AutoCloseable {
   private @Nullable TagFinder finder;
   private @Nullable WholeTags spareTags;
 
-  TableView(Engine engine, State.Source source) {
-    this.engine = engine;
-    this.source = source;
-    place = engine.pins.firstPlace();
-  }
+  TableView(Engine engine, State.Source published) { this(new LocalSource(engine, published)); }
+
+TableView(ViewSource source) { this.source = source; }
 
   /**
    * Pins the newest state, letting go of any that the view has.
@@ -56,27 +57,32 @@ public final class TableView implements AutoCloseable {
   public TableView open() {
     close();
     while (true) {
-      State newest = source.current;
+      ViewState newest = source.newest();
       if (newest == null) {
         throw new NotReadyException("no version of the table is loaded");
       }
-      long newestStep = newest.step();
-      if (!Pins.pin(place, newestStep)) {
-        place = engine.pins.pinAnywhere(newestStep);
-      }
-      // The writer publishes and then looks for pins, so it has seen this one or not moved on.
-      if (source.current == newest) {
+      if (pin(newest)) {
         // Storing a reference costs the collector's write barrier, which under G1 has a fence.
         if (state != newest) {
-          state = newest;
+          state = newest; groups = source.groups(newest);
         }
-        step = newestStep;
+        step = newest.step();
         time = -1;
         return this;
       }
-      Pins.unpin(place, newestStep);
-    }
-  }
+      } }
+
+@SuppressWarnings("ReferenceEquality")
+private boolean pin(ViewState newest) {
+Pins pins = source.pins();
+if (pins == null) { return true; }
+if (place == null) { place = pins.firstPlace(); }
+if (!Pins.pin(place, newest.step())) { place = pins.pinAnywhere(newest.step()); }
+// The writer publishes and then looks for pins, so it has seen this one or not moved on.
+if (source.newest() == newest) { return true; }
+Pins.unpin(place, newest.step());
+return false;
+}
 
   /** As {@link #open}, with this {@link #time} in place of the clock's. */
   public TableView openAt(long seconds) {
@@ -90,7 +96,7 @@ public final class TableView implements AutoCloseable {
    */
   public long time() {
     if (time < 0) {
-      time = engine.viewClock.seconds();
+      time = source.seconds(state());
     }
     return time;
   }
@@ -98,15 +104,16 @@ public final class TableView implements AutoCloseable {
   @Override
   public void close() {
     if (isOpen()) {
-      Pins.unpin(place, step);
+      if (place != null) { Pins.unpin(place, step); }
       step = Pins.NO_STEP;
       opening++;
     }
   }
 
   boolean isOf(State.Source states) {
-    return source.equals(states);
-  }
+    return source instanceof LocalSource local && local.published().equals(states); }
+
+boolean isOf(FileSource file) { return source.equals(file); }
 
   public boolean isOpen() {
     return step != Pins.NO_STEP;
@@ -114,7 +121,7 @@ public final class TableView implements AutoCloseable {
 
   /** Whether it is open, but has been held for so long that its reads fail. */
   public boolean expired() {
-    return isOpen() && !engine.pins.stillValid(step);
+    return isOpen() && !source.stillValid(step);
   }
 
   public long version() {
@@ -136,7 +143,7 @@ public final class TableView implements AutoCloseable {
 
   /** As {@link #freshAsOfNanos}, less any time that the table's clock may since have missed. */
   public long surelyFreshAsOfNanos() {
-    return engine.pauses.earliest(freshAsOfNanos());
+    return source.surelyFreshAsOfNanos(state());
   }
 
   public @Nullable Row get(byte[] key) {
@@ -169,29 +176,31 @@ public final class TableView implements AutoCloseable {
 
   /** The block of the key's image in this state, or 0. */
   private long find(byte[] key, int offset, int length) {
-    State pinned = state();
-    long keyHash = Shards.hash(key, offset, length);
-    int shard = Shards.of(keyHash);
-    try {
-      long slot = Index.find(pinned.index(shard), keyHash, key, offset, length);
-      if (slot != 0 && Block.born(Slot.address(slot)) > step) {
-        slot = imageAt(step, slot, shard);
-      }
-      if (!Slot.hasAddress(slot)) {
-        slot = Buckets.find(pinned.buckets(shard), keyHash, key, offset, length);
-      }
-      foundShard = shard;
-      return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address(slot) : 0;
-    } catch (MalformedException e) {
-      suspect(shard);
-      throw Block.damaged(shard);
-    } catch (DivergedException e) {
-      suspect(shard);
-      throw e;
-    } finally {
-      requireValid(opening);
-    }
-  }
+    ViewState pinned = state();
+long keyHash = Shards.hash(key, offset, length);
+foundShard = Shards.of(keyHash);
+if ((groups >>> Shards.groupOf(foundShard) & 1) == 0) { throw new NotHeldException("the key is outside the slice that this host holds"); }
+while (true) {
+long readable = source.readableBytes();
+try {
+long image = search(pinned, keyHash, key, offset, length);
+requireValid(opening);
+return image;
+} catch (DivergedException | MalformedException e) {
+requireValid(opening);
+suspect(foundShard);
+if (source.readableBytes() == readable) { throw e instanceof DivergedException ? e : Block.damaged(foundShard); }
+}
+}
+}
+
+private long search(ViewState pinned, long keyHash, byte[] key, int offset, int length) {
+int shard = Shards.of(keyHash);
+long slot = Index.find(pinned.index(shard), keyHash, key, offset, length);
+if (slot != 0 && Block.born(Slot.block(slot)) > step) { slot = Index.imageAt(step, slot, shard); }
+if (!Slot.hasAddress(slot)) { slot = Buckets.find(pinned.buckets(shard), keyHash, key, offset, length); }
+return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address(slot) : 0;
+}
 
   private boolean hasExpired(long image, int keyLength) {
     long tags = Block.body(image) + RowLayout.prefixBytes(keyLength) + keyLength;
@@ -199,28 +208,8 @@ public final class TableView implements AutoCloseable {
     return TagFinder.mayExpire(tags, end) && !finder().anyLive(tags, end, time());
   }
 
-  /** Walks back from a row's newest image to the one that a step saw. */
-  private static long imageAt(long step, long newest, int shard) {
-    long slot = newest;
-    for (long later = Long.MAX_VALUE; Slot.address(slot) != 0; ) {
-      long block = Block.image(slot, shard);
-      long born = Block.born(block);
-      if (born <= step) {
-        if (!Seal.holdsFor(slot)) {
-          throw Block.damaged(shard);
-        }
-        break;
-      }
-      if (born >= later) {
-        throw Block.damaged(shard);
-      }
-      later = born;
-      slot = Block.previous(block);
-    }
-    return slot;
-  }
 
-  private State state() {
+  private ViewState state() {
     if (state == null || !isOpen()) {
       throw new ViewExpiredException("the view is closed");
     }
@@ -232,21 +221,15 @@ public final class TableView implements AutoCloseable {
     if (rowOpening != opening) {
       throw new ViewExpiredException("the row's view is closed");
     }
-    if (!engine.pins.stillValid(step)) {
+    if (!source.stillValid(step)) {
       throw new ViewExpiredException("the view was held too long, or its table was closed");
     }
   }
 
-  /** Has the writer look at a shard in which a read has met damage. */
-  void suspect(int shard) {
-    if (!state().shards()[shard].refusesReads()) {
-      engine.suspects.add(shard);
-    }
-  }
+  /** Says that a read has met damage in a shard. */
+void suspect(int shard) { source.onDamage(state(), shard); }
 
-  Dictionary dictionary() {
-    return engine.dictionary;
-  }
+Names dictionary() { return source.names(); }
 
   TagFinder finder() {
     if (finder == null) {
@@ -264,7 +247,7 @@ public final class TableView implements AutoCloseable {
     spareTags = null;
     return lent != null
         ? lent
-        : new WholeTags(new ImageReader(engine.dictionary), new Encoder(0), new TagCursor());
+        : new WholeTags(new ImageReader(dictionary()), new Encoder(0), new TagCursor());
   }
 
   void giveBack(WholeTags lent) {

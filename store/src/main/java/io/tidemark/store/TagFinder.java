@@ -287,7 +287,7 @@ final class TagFinder {
   }
 
   /** Tells the matcher of each of its names that an image's tags have. */
-  void match(long tags, long end, TagMatcher matcher, Dictionary dictionary) {
+  void match(long tags, long end, TagMatcher matcher, Names dictionary) {
     if (!Pages.paged(tags, end)) {
       matchPage(tags, end, matcher);
       return;

@@ -140,7 +140,7 @@ public final class TagMatcher {
   }
 
   /** Catches up with the dictionary, for rows that were found before this call. */
-  void resolve(Dictionary dictionary) {
+  void resolve(Names dictionary) {
     long newStamp = dictionary.stamp();
     long newEra = dictionary.era();
     if (newEra != era || (unresolved != 0 && newStamp != stamp)) {
@@ -148,12 +148,14 @@ public final class TagMatcher {
     }
   }
 
-  private void resolve(Dictionary dictionary, long newStamp, long newEra) {
+  private void resolve(Names dictionary, long newStamp, long newEra) {
     if (newEra != era) {
       Arrays.fill(byId, 0);
       Arrays.fill(ids, 0);
       Arrays.fill(sieve, (byte) 0);
       sieve[0] = 1;
+// Should a name fail to resolve, no ids of the era before are left.
+era = -1;
       unresolved = names.length;
     }
     for (int index = 0; index < names.length; index++) {

@@ -38,7 +38,7 @@ public final class TagName {
   }
 
   /** The id that rows found before this call have for it, or 0. */
-  int id(Dictionary dictionary) {
+  int id(Names dictionary) {
     long known = resolved;
     int id = (int) known & NameTable.MAX_ID;
     if (known >>> NameTable.ID_BITS == (id == 0 ? dictionary.stamp() : dictionary.era())) {
@@ -46,7 +46,7 @@ public final class TagName {
     }
     long stamp = dictionary.stamp();
     long era = dictionary.era();
-    id = dictionary.names().findChecked(bytes, 0, bytes.length, hash);
+    id = dictionary.find(bytes, hash);
     if (id != 0 || stamp != Dictionary.CHANGING) {
       resolved = (id == 0 ? stamp : era) << NameTable.ID_BITS | id;
     }

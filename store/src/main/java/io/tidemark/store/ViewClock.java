@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The time by which views hide expired tags. It never falls. Any thread may read it. */
 final class ViewClock {
-  private static final long UNSET = Long.MIN_VALUE;
+  static final long UNSET = Long.MIN_VALUE;
 
   private final Clock clock;
   private final AtomicLong highestSeconds = new AtomicLong();
@@ -28,8 +28,12 @@ final class ViewClock {
     return seconds <= highest ? highest : highestSeconds.accumulateAndGet(seconds, Math::max);
   }
 
-  long seconds() {
-    long lead = leadMillis;
+  long leadMillis() { return leadMillis; }
+
+long seconds() { return seconds(leadMillis); }
+
+/** The same, by the lead that another process has set. */
+long seconds(long lead) {
     return atLeast(lead == UNSET ? 0 : (clock.nanos() / 1_000_000 + lead) / 1000);
   }
 }

@@ -1,0 +1,118 @@
+package io.tidemark.store;
+
+import io.tidemark.core.io.Clock;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table that is read in place from the file in which another process {@linkplain SharedTables
+ * keeps it}. It writes nothing to the file, takes no lock on it, and has no thread. Safe on any
+ * thread.
+ *
+ * <p>It goes on serving the last state if the writer dies, and follows the next writer by itself.
+ * The writer cannot see its views, so each expires a lifetime after its state was replaced.
+ */
+public final class AttachedTable implements AutoCloseable {
+  /** How long the views of a file last after another has taken its place. */
+  private static final long LINGER_NANOS = 10_000_000_000L;
+
+  private final Path path;
+  private final Clock clock;
+  private final ViewClock viewClock;
+  private volatile @Nullable FileSource source;
+  private volatile @Nullable FileSource former;
+  private volatile long replacedNanos;
+  private boolean closed;
+
+  /**
+   * Attaches to the file at a path, or to the one that will be there.
+   *
+   * @param clock must count from the machine's boot, as the writer's does
+   * @throws IOException if the file that is there cannot be read
+   */
+  public AttachedTable(Path path, Clock clock) throws IOException {
+    this.path = path;
+    this.clock = clock;
+    viewClock = new ViewClock(clock);
+    try {
+      follow();
+    } catch (NoSuchFileException e) {
+      // Each view looks again.
+    }
+  }
+
+  /**
+   * Opens a view of the newest state.
+   *
+   * @param reused a view of this table's, which is closed, and is returned unless the file has been replaced
+   * @throws NotReadyException if there is no file to read
+   */
+  public TableView open(@Nullable TableView reused) {
+    if (reused != null) {
+      reused.close();
+    }
+    FileSource current = source;
+    if (current == null || current.mayBeSuperseded()) {
+      try {
+        current = follow();
+      } catch (IOException e) {
+        throw new NotReadyException(e instanceof NoSuchFileException ? "no table has been shared at " + path : String.valueOf(e.getMessage()));
+      }
+    }
+    if (former != null && clock.nanos() - replacedNanos > LINGER_NANOS) {
+      closeFormer();
+    }
+    return (reused != null && reused.isOf(current) ? reused : new TableView(current)).open();
+  }
+
+  /** Moves to the file that is at the path now. */
+  private synchronized FileSource follow() throws IOException {
+    if (closed) {
+      throw new IOException("the table is closed");
+    }
+    FileSource current = source;
+    int descriptor;
+    try {
+      descriptor = Libc.open(path, false);
+    } catch (NoSuchFileException e) {
+      // The writer needs its memory.
+      letGo();
+      throw e;
+    }
+    FileLabel label = FileLabel.read(descriptor, path);
+    if (current != null && current.id == label.id()) {
+      Libc.attempt("close", descriptor);
+      return current;
+    }
+    var next = new FileSource(descriptor, label, clock, viewClock);
+    closeFormer();
+    replacedNanos = clock.nanos();
+    former = current;
+    source = next;
+    return next;
+  }
+
+  private synchronized void closeFormer() {
+    FileSource old = former;
+    former = null;
+    if (old != null) {
+      old.file.close();
+    }
+  }
+
+  private void letGo() {
+    closeFormer();
+    former = source;
+    source = null;
+    closeFormer();
+  }
+
+  /** Unmaps the file. Open views expire. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    letGo();
+  }
+}

@@ -1,0 +1,99 @@
+package io.tidemark.store;
+
+import io.tidemark.core.io.Clock;
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/** The states of one shared file, for a process that only reads it. Safe on any thread. */
+final class FileSource implements ViewSource {
+  final MappedFile file;
+  final long id;
+
+  private final Clock clock;
+  private final ViewClock viewClock;
+  private final FileNames names;
+  private volatile @Nullable FileState last;
+
+  /** Its collection unmaps a file that was never closed. Views hold this source for it. */
+  @SuppressWarnings("FieldCanBeLocal")
+  private final Arena lifetime = Arena.ofAuto();
+
+  FileSource(int descriptor, FileLabel label, Clock clock, ViewClock viewClock) throws IOException {
+    MappedFile mapped = MappedFile.map(descriptor, false, label.limitBytes());
+    file = mapped;
+    id = label.id();
+    this.clock = clock;
+    this.viewClock = viewClock;
+    names = new FileNames(file);
+    MemorySegment.NULL.reinterpret(lifetime, _ -> mapped.close());
+  }
+
+  /** Whether another file may have its name by now, or none. */
+  boolean mayBeSuperseded() {
+    return Block.u8(file.origin + FileLayout.SUPERSEDED) != 0 || file.isClosed();
+  }
+
+  @Override
+  public @Nullable ViewState newest() {
+    FileState known = last;
+    long step = FileLayout.load(file.origin + FileLayout.STEP);
+    return known != null && known.step() == step && !file.isClosed() ? known : read(step);
+  }
+
+  private @Nullable FileState read(long first) {
+    for (long step = first, tried = -1; step != tried; ) {
+      FileState state = FileState.read(file.origin, step);
+      VarHandle.loadLoadFence();
+      if (file.isClosed()) {
+        return null;
+      }
+      if (state != null) {
+        if (FileLayout.load(file.origin + FileLayout.SIZE) > file.bytes()) {
+          file.catchUp();
+        }
+        last = state;
+        return state;
+      }
+      tried = step;
+      step = FileLayout.load(file.origin + FileLayout.STEP);
+    }
+    throw new DivergedException("the state of the shared table is damaged; it awaits repair");
+  }
+
+  @Override
+  public @Nullable Pins pins() { return null; }
+
+  @Override
+  public boolean stillValid(long step) {
+    VarHandle.loadLoadFence();
+    return step >= FileLayout.load(file.origin + FileLayout.FLOOR) && !file.isClosed();
+  }
+
+  @Override
+  public Names names() { return names; }
+
+  @Override
+  public long groups(ViewState state) { return ((FileState) state).groups(); }
+
+  @Override
+  public long surelyFreshAsOfNanos(ViewState state) {
+    return Pauses.earliest(state.freshAsOfNanos(), ((FileState) state).times().wallLeadMillis(), clock);
+  }
+
+  @Override
+  public long seconds(ViewState state) {
+    FileState.Times times = ((FileState) state).times();
+    viewClock.atLeast(times.leastSeconds());
+    return viewClock.seconds(times.logLeadMillis());
+  }
+
+  @Override
+  public long readableBytes() { return file.bytes(); }
+
+  /** What looks like damage may lie in a part of the file that is yet to be mapped. */
+  @Override
+  public void onDamage(ViewState state, int shard) { file.catchUp(); }
+}

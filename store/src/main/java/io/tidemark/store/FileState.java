@@ -1,0 +1,95 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Space.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.tidemark.core.Digest;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state as a shared file's ring has it.
+ *
+ * @param origin where this process has mapped the file
+ * @param directory which of the file's directories lists its shards
+ * @param groups a bit for each group of shards that is held
+ */
+record FileState(long origin, long step, int directory, long version, long position, long rows, long groups, Times times, Digest digest) implements ViewState {
+  private static final int WORDS = 16;
+  static final int BYTES = WORDS * Long.BYTES;
+
+  /** In the word for an index, says that the shard refuses reads. */
+  static final long REFUSED = Slot.TOMBSTONE;
+
+  /**
+   * The writer's times, by this process's monotonic clock. The file has them by the machine's.
+   *
+   * @param wallLeadMillis by how much the wall clock led that clock: see {@link Pauses}
+   * @param logLeadMillis by how much the log's time did: see {@link ViewClock}
+   * @param leastSeconds the earliest time that a view may have
+   */
+  record Times(long freshAsOfNanos, long wallLeadMillis, long logLeadMillis, long leastSeconds) {
+    /** The same, by a clock that is so far ahead. */
+    Times shifted(long nanos) {
+      long millis = nanos / 1_000_000;
+      return new Times(
+          freshAsOfNanos == Table.UNKNOWN ? Table.UNKNOWN : freshAsOfNanos + nanos,
+          wallLeadMillis - millis,
+          logLeadMillis == ViewClock.UNSET ? ViewClock.UNSET : logLeadMillis - millis,
+          leastSeconds);
+    }
+  }
+
+  /** Puts it in the ring, and then names it as the newest. */
+  void publish() {
+    Times stored = times.shifted(-TimeNamespace.OFFSET_NANOS);
+    long[] words = {
+      step, directory, version, position, rows, groups,
+      stored.freshAsOfNanos, stored.wallLeadMillis, stored.logLeadMillis, stored.leastSeconds,
+      digest.high(), digest.low(), 0, 0, 0, 0
+    };
+    words[WORDS - 1] = Seal.ofWords(words, WORDS - 1);
+    MemorySegment.copy(words, 0, MEMORY, JAVA_LONG, origin + FileLayout.state(step), WORDS);
+    FileLayout.store(origin + FileLayout.STEP, step);
+  }
+
+  /** A copy of a step's state, or null if it is damaged or a later one has taken its place. */
+  static @Nullable FileState read(long origin, long step) {
+    var words = new long[WORDS];
+    MemorySegment.copy(MEMORY, JAVA_LONG, origin + FileLayout.state(step), words, 0, WORDS);
+    if (words[0] != step || words[WORDS - 1] != Seal.ofWords(words, WORDS - 1)) {
+      return null;
+    }
+    return new FileState(origin, step, (int) words[1] & (FileLayout.DIRECTORY_COUNT - 1), words[2], words[3], words[4], words[5],
+        new Times(words[6], words[7], words[8], words[9]).shifted(TimeNamespace.OFFSET_NANOS),
+        new Digest(words[10], words[11]));
+  }
+
+  @Override
+  public long freshAsOfNanos() {
+    return times.freshAsOfNanos;
+  }
+
+  /** The word for a shard's index, which may say {@link #REFUSED}. */
+  long listedIndex(int shard) {
+    return FileLayout.loadUnchecked(origin + FileLayout.entry(directory, shard)) ^ shard;
+  }
+
+  @Override
+  public long index(int shard) {
+    return placed(listedIndex(shard));
+  }
+
+  @Override
+  public long buckets(int shard) {
+    return placed(FileLayout.loadUnchecked(origin + FileLayout.entry(directory, shard) + Long.BYTES) ^ shard);
+  }
+
+  /** Turns a listed word's offset in the file into an address. */
+  long placed(long listed) {
+    if (listed != 0 && (Slot.kind(listed) != 0 || Slot.hash(listed) == 0)) {
+      throw ViewState.refusal();
+    }
+    return listed == 0 ? 0 : Slot.shifted(listed, origin);
+  }
+}

@@ -1,0 +1,122 @@
+package io.tidemark.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * A file that only grows, mapped into a region of the {@link Space}. Safe on any thread.
+ *
+ * <p>Only what the file has is mapped, and it has no holes. The rest of the region reads as zeros.
+ * So no address can fault, however full the file system is.
+ */
+final class MappedFile implements AutoCloseable {
+  private static final int SEEK_END = 2;
+  private static final ConcurrentSkipListMap<Long, MappedFile> BY_ORIGIN = new ConcurrentSkipListMap<>();
+
+  /** The address of its first byte. */
+  final long origin;
+
+  /** The size past which it never grows. */
+  final long limitBytes;
+
+  private final int descriptor;
+  private final boolean writable;
+  private volatile long bytes;
+  private volatile boolean closed;
+
+  private MappedFile(int descriptor, boolean writable, long limitBytes) throws IOException {
+    this.descriptor = descriptor;
+    this.writable = writable;
+    this.limitBytes = limitBytes;
+    origin = Space.takeRegion(limitBytes);
+    BY_ORIGIN.put(origin, this);
+  }
+
+  /** Maps an open file, and closes the descriptor when it is closed itself, or if this fails. */
+  static MappedFile map(int descriptor, boolean writable, long limitBytes) throws IOException {
+    MappedFile file = null;
+    try {
+      file = new MappedFile(descriptor, writable, limitBytes);
+      file.mapAll();
+      return file;
+    } catch (IOException e) {
+      if (file == null) {
+        Libc.attempt("close", descriptor);
+      } else {
+        file.close();
+      }
+      throw e;
+    }
+  }
+
+  /** As {@link #catchUp()}, for the file in which an address lies, if it lies in one. */
+  static void catchUpAround(long address) {
+    Map.Entry<Long, MappedFile> file = BY_ORIGIN.floorEntry(address);
+    if (file != null) {
+      file.getValue().catchUp();
+    }
+  }
+
+  /** How much of it is mapped. */
+  long bytes() {
+    return bytes;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Maps what another process has added. */
+  void catchUp() {
+    try {
+      mapAll();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot map more of a shared table", e);
+    }
+  }
+
+  private synchronized void mapAll() throws IOException {
+    if (closed) {
+      return;
+    }
+    long size = Math.min(Libc.call("lseek", descriptor, 0, SEEK_END), limitBytes) & -Space.UNIT_BYTES;
+    if (size > bytes) {
+      long start = Space.pointer(origin + bytes);
+      Libc.call("mmap", start, size - bytes, writable ? Libc.PROT_READ_WRITE : Libc.PROT_READ, Libc.MAP_SHARED | Libc.MAP_FIXED, descriptor, bytes);
+      Libc.attempt("madvise", start, size - bytes, Libc.MADV_DONTDUMP);
+      bytes = size;
+    }
+  }
+
+  /** Adds a huge page's worth, whose memory is then certain. */
+  synchronized void grow() throws IOException {
+    if (closed || bytes + Space.UNIT_BYTES > limitBytes) {
+      throw new IOException(closed ? "it is closed" : "that is its largest size");
+    }
+    long before = bytes;
+    Libc.call("fallocate", descriptor, 0, before, Space.UNIT_BYTES);
+    mapAll();
+    Libc.attempt("madvise", Space.pointer(origin + before), Space.UNIT_BYTES, Libc.MADV_POPULATE_WRITE);
+  }
+
+  /** Asks for a huge page at this offset, also for readers. Takes up to some milliseconds. */
+  void collapse(long offset) {
+    if (!closed) {
+      Libc.attempt("madvise", Space.pointer(origin + offset), Space.UNIT_BYTES, Libc.MADV_COLLAPSE);
+    }
+  }
+
+  /** Leaves the file as it is. Its addresses read as zeros, until another file has them. */
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      BY_ORIGIN.remove(origin);
+      Space.giveBackRegion(origin);
+      Libc.attempt("close", descriptor);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.store;
+
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.io.Clock;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Opens tables that live in a file, which outlives them and which an {@link AttachedTable} reads. */
+public final class SharedTables {
+  private SharedTables() {}
+
+  /**
+   * Becomes the one writer of the table at a path, which should be on a tmpfs. If the file that is
+   * there can be taken over, the table is {@linkplain Table#loaded loaded} with its last state.
+   * Otherwise it is empty, and its file takes that one's place once a version has loaded.
+   *
+   * @param clock must count from the machine's boot, as the readers' do
+   * @param onUnfit is told why a file was not taken over
+   * @throws IOException if another process writes the table, or no file can be made
+   */
+  public static Table open(Path path, TableSettings settings, Clock clock, Consumer<String> onUnfit) throws IOException {
+    var owned = new SharedPath(path);
+    try {
+      try {
+        return takeOver(owned, settings, clock);
+      } catch (NoSuchFileException e) {
+        // It is the first.
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException | MalformedException e) {
+        onUnfit.accept(String.valueOf(e.getMessage()));
+      }
+      MappedFile file = owned.create(settings.memoryCapBytes());
+      var engine = new Engine(settings, clock, owned, new FileSlabs(file));
+      engine.closeWith(owned);
+      engine.shared().names.catchUp();
+      return new Table(engine, settings);
+    } catch (IOException | RuntimeException | Error e) {
+      owned.close();
+      throw e;
+    }
+  }
+
+  private static Table takeOver(SharedPath owned, TableSettings settings, Clock clock) throws IOException {
+    var slabs = new FileSlabs(owned.openExisting(settings.memoryCapBytes()));
+    try {
+      var engine = new Engine(settings, clock, owned, slabs);
+      var table = new Table(engine, settings);
+      table.inherit(new Takeover(engine, engine.shared(), slabs));
+      if (engine.hasMuchGarbage()) {
+        // Or writers that each die within a view's lifetime would free nothing, and fill the file.
+        Thread.sleep(Duration.ofNanos(engine.shared().floor.shortLifetimeNanos()));
+        engine.shared().floor.raiseTo(Long.MAX_VALUE);
+        engine.reclaim(Integer.MAX_VALUE);
+      }
+      engine.closeWith(owned);
+      return table;
+    } catch (InterruptedException e) {
+      slabs.file.close();
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (RuntimeException | Error e) {
+      slabs.file.close();
+      throw e;
+    }
+  }
+}

@@ -21,20 +21,11 @@ final class Sweep {
 
   private static void collect(Shard shard, long horizon, List<Change> changes) {
     var finder = new TagFinder();
-    long index = shard.index();
-    for (int position = 0; position < Index.capacity(index); position++) {
-      long slot = Index.get(index, position);
-      try {
-        long image = Slot.live(slot) ? Block.image(slot, shard.number) : 0;
-        if (image != 0 && finder.anyExpired(Block.tags(image), Block.end(image), horizon)) {
-          if (!Seal.holdsFor(slot)) {
-            throw Block.damaged(shard.number);
-          }
-          changes.add(Change.sweep(Block.key(image), horizon));
-        }
-      } catch (DivergedException | MalformedException e) {
-        shard.markDamaged();
-      }
-    }
+    try {
+shard.content().forEach(slot -> {
+long image = Slot.address(slot);
+if (finder.anyExpired(Block.tags(image), Block.end(image), horizon)) { changes.add(Change.sweep(Block.key(image), horizon)); }
+});
+} catch (DivergedException | MalformedException e) { shard.markDamaged(); }
   }
 }

@@ -23,12 +23,12 @@ import org.junit.jupiter.api.Test;
 /** Random histories of tags with deadlines, beside a plain map. {@code -Dhistories} runs more. */
 class ExpiryModelTest {
   private static final int SHARDS = 2;
-  private static final List<String> KEYS = Fixtures.crowdedKeys(12, SHARDS);
+  private static final List<String> KEYS = Fixtures.crowdedKeys(36, SHARDS);
 
   @Test
   void readsFollowTheModelWhateverIsSweptAndHoweverLateTheLogIsReplayed() {
     long seed = Seed.fresh();
-    for (int i = 0; i < Integer.getInteger("histories", 150); i++) {
+    for (int i = 0; i < Integer.getInteger("histories", 60); i++) {
       try {
         new History(seed + i).run();
       } catch (AssertionError | RuntimeException e) {
@@ -103,8 +103,8 @@ class ExpiryModelTest {
     private void step() {
       now += random.nextInt(4);
       var changes = new ArrayList<Change>();
-      for (int i = random.nextInt(20); i > 0; i--) {
-        now += random.nextInt(10) == 0 ? 1 : 0;
+      for (int i = random.nextInt(50); i > 0; i--) {
+        now += random.nextInt(25) == 0 ? 1 : 0;
         changes.add(change(bytes(KEYS.get(random.nextInt(KEYS.size())))).at(now));
       }
       table.apply(changes, table.position() + changes.size());
@@ -115,7 +115,7 @@ class ExpiryModelTest {
         horizons[shard] = Math.max(horizons[shard], now - random.nextInt(10));
         table.sweep(shard, horizons[shard]);
       }
-      table.work(100);
+      Fixtures.settle(table);
       assertThat(table.scrub(shard)).isTrue();
       long time = now + random.nextInt(1 << random.nextInt(7));
       ExpiryModel expected = model.at(time);

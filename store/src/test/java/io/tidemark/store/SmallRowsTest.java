@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Tags;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.settle;
 import static io.tidemark.store.Model.bytes;
@@ -89,7 +90,14 @@ class SmallRowsTest {
   }
 
   @Test
-  void aDeletedRowLeavesItsBucketWithTheNextScrub() {
+void aSweepDropsTheExpiredRowsOfBuckets() {
+keys(200, 1).forEach(key -> change(Change.put(bytes(key), Tags.of(Map.of("id", id())).withDeadline(100))));
+assertThat(table.shards()[0].slots).isLessThan(20);
+table.sweep(0, 100);
+assertThat(table.rows()).isZero();
+}
+
+@Test void aDeletedRowLeavesItsBucketWithTheNextScrub() {
     List<String> keys = load(200, 1);
     change(Change.erase(keys.getFirst()));
     assertThat(table.scrub(0)).isTrue();

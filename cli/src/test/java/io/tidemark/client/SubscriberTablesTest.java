@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidemark.cli.TableStory;
 import io.tidemark.core.Change;
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.Scan;
 import java.time.Duration;
 import java.util.List;

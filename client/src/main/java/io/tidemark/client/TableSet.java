@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.core.TableName;
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.Scan;
 import java.time.Duration;
 import java.util.LinkedHashMap;

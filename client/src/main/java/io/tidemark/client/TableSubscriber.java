@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.core.Health;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;

@@ -19,27 +19,33 @@ public final class Footprint {
    */
   private static final int SMALL_ROW_BYTES = 96;
 
-private static final int SMALL_ROW_OVERHEAD_BYTES = 2;
+  private static final int SMALL_ROW_OVERHEAD_BYTES = 2;
 
-/** A shard with fewer small rows keeps them like any others. */
-public static final int MIN_BUCKETED_ROWS = 8;
+  /** A shard with fewer small rows keeps them like any others. */
+  public static final int MIN_BUCKETED_ROWS = 8;
 
-/** The headers of a shard's buckets. */
-private static final int BUCKETS_OVERHEAD_BYTES = 80;
+  /** The headers of a shard's buckets. */
+  private static final int BUCKETS_OVERHEAD_BYTES = 80;
 
-private Footprint() {}
+  private Footprint() {}
 
-/** What rows take beside their bytes, given what one takes that is in no bucket. */
-private static long overheadBytes(long rows, long compactBytes, int unbucketedBytes) {
-if (compactBytes > rows * SMALL_ROW_BYTES) { return rows * unbucketedBytes; }
-// The number of others in a row's shard has a Poisson distribution.
-double mean = (double) rows / Shards.COUNT;
-double chance = Math.exp(-mean);
-double unbucketed = 0;
-for (int others = 0; others < MIN_BUCKETED_ROWS - 1; others++) { unbucketed += chance; chance *= mean / (others + 1); }
-long bucketedBytes = rows * SMALL_ROW_OVERHEAD_BYTES + (long) Shards.COUNT * BUCKETS_OVERHEAD_BYTES;
-return Math.round(unbucketed * rows * unbucketedBytes + (1 - unbucketed) * bucketedBytes);
-}
+  /** What rows take beside their bytes, given what one takes that is in no bucket. */
+  private static long overheadBytes(long rows, long compactBytes, int unbucketedBytes) {
+    if (compactBytes > rows * SMALL_ROW_BYTES) {
+      return rows * unbucketedBytes;
+    }
+    // The number of others in a row's shard has a Poisson distribution.
+    double mean = (double) rows / Shards.COUNT;
+    double chance = Math.exp(-mean);
+    double unbucketed = 0;
+    for (int others = 0; others < MIN_BUCKETED_ROWS - 1; others++) {
+      unbucketed += chance;
+      chance *= mean / (others + 1);
+    }
+    long bucketedBytes =
+        rows * SMALL_ROW_OVERHEAD_BYTES + (long) Shards.COUNT * BUCKETS_OVERHEAD_BYTES;
+    return Math.round(unbucketed * rows * unbucketedBytes + (1 - unbucketed) * bucketedBytes);
+  }
 
   /**
    * The memory of one version. Cells are rounded up, and a few stand free.
@@ -52,7 +58,7 @@ return Math.round(unbucketed * rows * unbucketedBytes + (1 - unbucketed) * bucke
 
   /** The same, with the rows of a delta staged beside it. */
   public static long memoryBytes(long rows, long compactBytes, long stagedRows, long stagedBytes) {
-    
+
     long bytes =
         compactBytes
             + overheadBytes(rows, compactBytes, ROW_OVERHEAD_BYTES)

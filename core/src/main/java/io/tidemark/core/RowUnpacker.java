@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 /** Turns {@linkplain RowLayout compact rows} into canonical ones. Belongs to one thread. */
 public final class RowUnpacker {
   /** Spells names that are in no {@link NameTable}. */
-public interface Speller {
-/** Copies an id's name behind its length, and returns the end. */
-int spell(int id, byte[] to, int at);
-}
+  public interface Speller {
+    /** Copies an id's name behind its length, and returns the end. */
+    int spell(int id, byte[] to, int at);
+  }
 
-private final PackedTags tags = new PackedTags();
+  private final PackedTags tags = new PackedTags();
 
   /** The first two words of each tag's name, which starts with its length. */
   private long[] heads = {};
@@ -66,23 +66,27 @@ private final PackedTags tags = new PackedTags();
   }
 
   /** The same, for tags that are packed or empty. */
-public void unpackTags(byte[] row, int from, int end, Speller names, Encoder out) {
-if (from == end) { return; }
-try {
-int length = open(row, from, end);
-byte[] to = out.reserve(length + 2 * RowLayout.SLACK_BYTES);
-int at = out.length();
-for (int tag = 0; tag < tags.count; tag++) {
-at = tags.id(tag) == 0 ? putEscape(row, to, at) : names.spell(tags.id(tag), to, at);
-at = putValue(row, tags.values[tag], to, at);
-}
-require(at == out.length() + length, "a row has the wrong length");
-finish(end, at, out, null);
-} catch (IndexOutOfBoundsException e) { throw new MalformedException("a row points outside itself", e); }
-}
+  public void unpackTags(byte[] row, int from, int end, Speller names, Encoder out) {
+    if (from == end) {
+      return;
+    }
+    try {
+      int length = open(row, from, end);
+      byte[] to = out.reserve(length + 2 * RowLayout.SLACK_BYTES);
+      int at = out.length();
+      for (int tag = 0; tag < tags.count; tag++) {
+        at = tags.id(tag) == 0 ? putEscape(row, to, at) : names.spell(tags.id(tag), to, at);
+        at = putValue(row, tags.values[tag], to, at);
+      }
+      require(at == out.length() + length, "a row has the wrong length");
+      finish(end, at, out, null);
+    } catch (IndexOutOfBoundsException e) {
+      throw new MalformedException("a row points outside itself", e);
+    }
+  }
 
-/**
- * Takes packed tags apart, leaving out of their text the names that have ids, and the whole of
+  /**
+   * Takes packed tags apart, leaving out of their text the names that have ids, and the whole of
    * such tags if their values are numbers.
    */
   void outline(byte[] row, int from, int end, NameTable names, Encoder out, TagList parts) {

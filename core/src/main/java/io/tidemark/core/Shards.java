@@ -22,9 +22,11 @@ public final class Shards {
   }
 
   /** Which of the 64 groups a shard is in. A slice of a table is a range of them. */
-public static int groupOf(int shard) { return shard / (COUNT / Long.SIZE); }
+  public static int groupOf(int shard) {
+    return shard / (COUNT / Long.SIZE);
+  }
 
-public static int of(byte[] key) {
+  public static int of(byte[] key) {
     return of(hash(key, 0, key.length));
   }
 }

@@ -3,7 +3,6 @@ package io.tidemark.sidecar;
 import static io.tidemark.node.Figures.known;
 
 import io.tidemark.client.Capture;
-import io.tidemark.client.NotHeldException;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.core.Failures;
@@ -18,6 +17,7 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.store.DivergedException;
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
 import io.tidemark.store.ViewExpiredException;

@@ -1,14 +1,14 @@
 package io.tidemark.store;
 
-import java.util.function.LongConsumer;
-import java.util.stream.Stream;
-import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One table's memory: slabs in eight size classes to each doubling. Belongs to the writer. */
@@ -38,13 +38,14 @@ final class Allocator {
   private long residentBytes;
   private long usedBytes;
   private long retiredBytes;
-private long expectedBytes;
+  private long expectedBytes;
   private boolean staging;
 
   /** Freed since a search last found nothing to drain. */
   private long freedBytes;
 
-  Allocator(SlabSource source, long capBytes) { this.source = source;
+  Allocator(SlabSource source, long capBytes) {
+    this.source = source;
     this.capBytes = capBytes;
     Arrays.setAll(classes, _ -> new SizeClass());
   }
@@ -101,11 +102,12 @@ private long expectedBytes;
   }
 
   /** Throws {@link TableFullException}, having changed nothing, if a shared file cannot grow. */
-long allocate(int bytes) {
+  long allocate(int bytes) {
     int cellBytes = cellBytes(bytes);
-    
+
     if (bytes > LARGE_BYTES) {
-      Slab own = open(source.open(cellBytes, false)); usedBytes += cellBytes;
+      Slab own = open(source.open(cellBytes, false));
+      usedBytes += cellBytes;
       long block = own.take();
       residentBytes += own.residentBytes();
       boundSpares();
@@ -113,8 +115,7 @@ long allocate(int bytes) {
     }
     SizeClass sizeClass = classes[classOf(cellBytes)];
     if (sizeClass.withRoom.isEmpty()) {
-      Slab fresh =
-          open(source.open(cellBytes, opensHuge(sizeClass)));
+      Slab fresh = open(source.open(cellBytes, opensHuge(sizeClass)));
       residentBytes += fresh.residentBytes();
       boundSpares();
       sizeClass.withRoom.add(fresh);
@@ -124,7 +125,8 @@ long allocate(int bytes) {
     Slab slab = sizeClass.withRoom.getFirst();
     residentBytes -= slab.residentBytes();
     long block = slab.take();
-    usedBytes += cellBytes; sizeClass.freeCells--;
+    usedBytes += cellBytes;
+    sizeClass.freeCells--;
     if (slab.full()) {
       sizeClass.withRoom.remove(slab);
     }
@@ -134,42 +136,66 @@ long allocate(int bytes) {
 
   private Slab open(Slab slab) {
     int unit = unit(slab.address);
-    if (unit + slab.units > slabsByUnit.length) { slabsByUnit = Arrays.copyOf(slabsByUnit, 2 * (unit + slab.units)); }
-list(slab, slab); return slab; }
+    if (unit + slab.units > slabsByUnit.length) {
+      slabsByUnit = Arrays.copyOf(slabsByUnit, 2 * (unit + slab.units));
+    }
+    list(slab, slab);
+    return slab;
+  }
 
-private void list(Slab slab, @Nullable Slab listed) { Arrays.fill(slabsByUnit, unit(slab.address), unit(slab.address) + slab.units, listed); }
+  private void list(Slab slab, @Nullable Slab listed) {
+    Arrays.fill(slabsByUnit, unit(slab.address), unit(slab.address) + slab.units, listed);
+  }
 
-private Stream<Slab> slabs() { return Arrays.stream(slabsByUnit).filter(Objects::nonNull).distinct(); }
+  private Stream<Slab> slabs() {
+    return Arrays.stream(slabsByUnit).filter(Objects::nonNull).distinct();
+  }
 
-/** Takes another writer's slabs. Their blocks are then claimed, and lastly {@link #claimUnfreed}. */
-void inherit(List<Slab> slabs) { slabs.forEach(this::open); }
+  /**
+   * Takes another writer's slabs. Their blocks are then claimed, and lastly {@link #claimUnfreed}.
+   */
+  void inherit(List<Slab> slabs) {
+    slabs.forEach(this::open);
+  }
 
-/** Notes that a block of an inherited slab is in use, and says whether it can be. */
-boolean claim(long block) {
-Slab slab = unit(block) < slabsByUnit.length ? slabsByUnit[unit(block)] : null;
-return slab != null && slab.claim(block);
-}
+  /** Notes that a block of an inherited slab is in use, and says whether it can be. */
+  boolean claim(long block) {
+    Slab slab = unit(block) < slabsByUnit.length ? slabsByUnit[unit(block)] : null;
+    return slab != null && slab.claim(block);
+  }
 
-/** Claims and hands over the blocks that the other writer had yet to free, and opens the books. */
-void claimUnfreed(LongConsumer garbage) {
-for (Slab slab : slabs().toList()) {
-for (int cell = 0; cell < slab.cells && !slab.full(); cell++) {
-long block = slab.address + (long) cell * slab.cellBytes;
-if (!slab.wants(block) && Block.word(block) != 0 && slab.claim(block)) { garbage.accept(block); }
-}
-if (slab.used() == 0) { list(slab, null); source.giveBack(slab); continue; }
-residentBytes += slab.residentBytes();
-usedBytes += (long) slab.used() * slab.cellBytes;
-if (slab.cellBytes <= LARGE_BYTES) {
-SizeClass sizeClass = classes[classOf(slab.cellBytes)];
-sizeClass.slabs++;
-sizeClass.freeCells += slab.cells - slab.used();
-if (!slab.full()) { sizeClass.withRoom.add(slab); }
-}
-}
-}
+  /**
+   * Claims and hands over the blocks that the other writer had yet to free, and opens the books.
+   */
+  void claimUnfreed(LongConsumer garbage) {
+    for (Slab slab : slabs().toList()) {
+      for (int cell = 0; cell < slab.cells && !slab.full(); cell++) {
+        long block = slab.address + (long) cell * slab.cellBytes;
+        if (!slab.wants(block) && Block.word(block) != 0 && slab.claim(block)) {
+          garbage.accept(block);
+        }
+      }
+      if (slab.used() == 0) {
+        list(slab, null);
+        source.giveBack(slab);
+        continue;
+      }
+      residentBytes += slab.residentBytes();
+      usedBytes += (long) slab.used() * slab.cellBytes;
+      if (slab.cellBytes <= LARGE_BYTES) {
+        SizeClass sizeClass = classes[classOf(slab.cellBytes)];
+        sizeClass.slabs++;
+        sizeClass.freeCells += slab.cells - slab.used();
+        if (!slab.full()) {
+          sizeClass.withRoom.add(slab);
+        }
+      }
+    }
+  }
 
-  private int unit(long block) { return source.unit(block); }
+  private int unit(long block) {
+    return source.unit(block);
+  }
 
   /** Whether this is a block of this table's that is in use. If not, its address is rot. */
   boolean inUse(long block) {
@@ -177,7 +203,7 @@ if (!slab.full()) { sizeClass.withRoom.add(slab); }
     return slab != null && slab.wants(block);
   }
 
-  /** The cell in which an address lies, or 0.  */
+  /** The cell in which an address lies, or 0. */
   long blockAround(long address) {
     Slab slab = unit(address) < slabsByUnit.length ? slabsByUnit[unit(address)] : null;
     return slab == null ? 0 : address - (address - slab.address) % slab.cellBytes;
@@ -200,13 +226,16 @@ if (!slab.full()) { sizeClass.withRoom.add(slab); }
   }
 
   /** The part of the used bytes that waits to be freed. */
-long retiredBytes() { return retiredBytes; }
+  long retiredBytes() {
+    return retiredBytes;
+  }
 
-/** Takes a block that is {@link #inUse} out of use, to be freed later. */
+  /** Takes a block that is {@link #inUse} out of use, to be freed later. */
   void retire(long block) {
     Slab slab = slabOf(block);
     Table.require(slab.wants(block), "a block is retired twice");
-    slab.unwant(block); retiredBytes += slab.cellBytes;
+    slab.unwant(block);
+    retiredBytes += slab.cellBytes;
   }
 
   private Slab slabOf(long block) {
@@ -216,7 +245,9 @@ long retiredBytes() { return retiredBytes; }
   /** Frees a retired block, and says whether that took a call to the system. */
   boolean free(long block) {
     Slab slab = slabOf(block);
-    slab.free(block); source.onFreed(block, slab.cellBytes); retiredBytes -= slab.cellBytes;
+    slab.free(block);
+    source.onFreed(block, slab.cellBytes);
+    retiredBytes -= slab.cellBytes;
     usedBytes -= slab.cellBytes;
     freedBytes += slab.cellBytes;
     if (!slab.draining && slab.cellBytes <= LARGE_BYTES) {
@@ -232,7 +263,12 @@ long retiredBytes() { return retiredBytes; }
     if (slab.used() > 0) {
       return false;
     }
-    list(slab, null); residentBytes -= slab.residentBytes(); boolean called = source.giveBack(slab); boundSpares(); return called; }
+    list(slab, null);
+    residentBytes -= slab.residentBytes();
+    boolean called = source.giveBack(slab);
+    boundSpares();
+    return called;
+  }
 
   /** Picks a slab whose blocks should move elsewhere, if that would save memory worth saving. */
   @Nullable Slab startDraining() {
@@ -266,7 +302,8 @@ long retiredBytes() { return retiredBytes; }
     Slab first = sizeClass.withRoom.getFirst();
     if (sizeClass.slabs == 1) {
       // Its successor starts on small pages, and touches only what it needs.
-      return first.wastedBytes() > Math.max(LARGE_BYTES, first.residentBytes() / 2) && source.growthFor(first.cellBytes, false) < first.residentBytes()
+      return first.wastedBytes() > Math.max(LARGE_BYTES, first.residentBytes() / 2)
+              && source.growthFor(first.cellBytes, false) < first.residentBytes()
           ? first.wastedBytes()
           : 0;
     }
@@ -289,7 +326,7 @@ long retiredBytes() { return retiredBytes; }
    */
   synchronized void close() {
     // Should this fail part-way and run again, a unit may be another table's by then.
-source.close(slabs().peek(slab -> list(slab, null)));
+    source.close(slabs().peek(slab -> list(slab, null)));
     slabsByUnit = new Slab[0];
     Arrays.setAll(classes, _ -> new SizeClass());
     residentBytes = 0;

@@ -46,7 +46,8 @@ public final class AttachedTable implements AutoCloseable {
   /**
    * Opens a view of the newest state.
    *
-   * @param reused a view of this table's, which is closed, and is returned unless the file has been replaced
+   * @param reused a view of this table's, which is closed, and is returned unless the file has been
+   *     replaced
    * @throws NotReadyException if there is no file to read
    */
   public TableView open(@Nullable TableView reused) {
@@ -58,7 +59,10 @@ public final class AttachedTable implements AutoCloseable {
       try {
         current = follow();
       } catch (IOException e) {
-        throw new NotReadyException(e instanceof NoSuchFileException ? "no table has been shared at " + path : String.valueOf(e.getMessage()));
+        throw new NotReadyException(
+            e instanceof NoSuchFileException
+                ? "no table has been shared at " + path
+                : String.valueOf(e.getMessage()));
       }
     }
     if (former != null && clock.nanos() - replacedNanos > LINGER_NANOS) {

@@ -38,8 +38,8 @@ final class Block {
 
   static final long EXTENT = -4;
 
-/** Likewise, marks a shared file's {@link FileNames}. */
-static final long NAMES = -5;
+  /** Likewise, marks a shared file's {@link FileNames}. */
+  static final long NAMES = -5;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());

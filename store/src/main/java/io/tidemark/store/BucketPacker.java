@@ -1,16 +1,15 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Footprint;
 import static io.tidemark.store.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Footprint;
 import java.util.Arrays;
 
 /** Collects a shard's small rows, and writes them as {@link Buckets}. Belongs to the writer. */
 final class BucketPacker {
-  
 
   /** A read checks a whole bucket, and each costs 16 bytes. */
   private static final int BUCKET_BYTES = 320;

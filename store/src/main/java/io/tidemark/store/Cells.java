@@ -27,12 +27,17 @@ final class Cells {
     }
     int group = word * Long.SIZE + Long.numberOfTrailingZeros(~full[word]);
     int cell = group * Long.SIZE + Long.numberOfTrailingZeros(~bits[2 * group + TAKEN]);
-    take(cell); return cell; }
+    take(cell);
+    return cell;
+  }
 
-void take(int cell) { int group = cell >>> 6; bits[2 * group + TAKEN] |= 1L << cell;
+  void take(int cell) {
+    int group = cell >>> 6;
+    bits[2 * group + TAKEN] |= 1L << cell;
     bits[2 * group + WANTED] |= 1L << cell;
     if (bits[2 * group + TAKEN] == -1) {
-      full[group >>> 6] |= 1L << group; }
+      full[group >>> 6] |= 1L << group;
+    }
   }
 
   private static int at(int cell, int kind) {

@@ -1,17 +1,17 @@
 package io.tidemark.store;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.TagList;
-import io.tidemark.core.RowUnpacker;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Footprint;
 import io.tidemark.core.Limits;
 import io.tidemark.core.NameTable;
+import io.tidemark.core.RowUnpacker;
 import io.tidemark.core.Shards;
+import io.tidemark.core.TagList;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ids of a table's tag names, for all its versions. Any thread may look names up or offer them.
@@ -51,47 +51,68 @@ final class Dictionary implements Names {
     return names;
   }
 
-  @Override public long era() {
+  @Override
+  public long era() {
     return era;
   }
 
-  @Override public long stamp() { return stamp; }
+  @Override
+  public long stamp() {
+    return stamp;
+  }
 
-static long newStamp() { return STAMPS.getAndIncrement(); }
+  static long newStamp() {
+    return STAMPS.getAndIncrement();
+  }
 
-@Override public int find(byte[] name, int hash) { return names.findChecked(name, 0, name.length, hash); }
+  @Override
+  public int find(byte[] name, int hash) {
+    return names.findChecked(name, 0, name.length, hash);
+  }
 
-@Override public void unpack(RowUnpacker unpacker, byte[] tags, int length, Encoder out, @Nullable TagList parts) {
-NameTable table = names;
-unpacker.unpackTags(tags, 0, length, table, out, parts);
-if (length > 0) { unpacker.requireSoundNames(table); }
-}
+  @Override
+  public void unpack(
+      RowUnpacker unpacker, byte[] tags, int length, Encoder out, @Nullable TagList parts) {
+    NameTable table = names;
+    unpacker.unpackTags(tags, 0, length, table, out, parts);
+    if (length > 0) {
+      unpacker.requireSoundNames(table);
+    }
+  }
 
-/**
- * What it holds at one moment.
- *
- * @param firstFree no lower id is given out until the next era
- */
-record Contents(NameTable names, int firstFree, long era, long stamp) {}
+  /**
+   * What it holds at one moment.
+   *
+   * @param firstFree no lower id is given out until the next era
+   */
+  record Contents(NameTable names, int firstFree, long era, long stamp) {}
 
-Contents contents() {
-lock.lock();
-try { return new Contents(names, firstFree, era, stamp); } finally { lock.unlock(); }
-}
+  Contents contents() {
+    lock.lock();
+    try {
+      return new Contents(names, firstFree, era, stamp);
+    } finally {
+      lock.unlock();
+    }
+  }
 
-/** The ids that are taken. */
-BitSet ids() {
-lock.lock();
-try { return (BitSet) taken.clone(); } finally { lock.unlock(); }
-}
+  /** The ids that are taken. */
+  BitSet ids() {
+    lock.lock();
+    try {
+      return (BitSet) taken.clone();
+    } finally {
+      lock.unlock();
+    }
+  }
 
-/** Adds a name under the id that another writer gave it, before any other use. */
-void inherit(int id, byte[] name) {
-NameTable table = names.withRoomFor(id, name.length);
-table.add(id, name, 0, name.length);
-names = table;
-taken.set(id);
-}
+  /** Adds a name under the id that another writer gave it, before any other use. */
+  void inherit(int id, byte[] name) {
+    NameTable table = names.withRoomFor(id, name.length);
+    table.add(id, name, 0, name.length);
+    names = table;
+    taken.set(id);
+  }
 
   long learned() {
     return learned;

@@ -14,11 +14,12 @@ final class Drafting {
   private final Allocator allocator;
   private final Reclaimer reclaimer;
   private final @Nullable Sharing sharing;
-private final Longs written = new Longs();
+  private final Longs written = new Longs();
   private final Longs replaced = new Longs();
   private @Nullable IntConsumer requireRoom;
 
-  Drafting(Allocator allocator, Reclaimer reclaimer, @Nullable Sharing sharing) { this.sharing = sharing;
+  Drafting(Allocator allocator, Reclaimer reclaimer, @Nullable Sharing sharing) {
+    this.sharing = sharing;
     this.allocator = allocator;
     this.reclaimer = reclaimer;
   }
@@ -66,15 +67,20 @@ private final Longs written = new Longs();
   }
 
   /** A row is packed before it is given a block, so a shared file gets all its names here. */
-private long take(int bytes) {
-if (sharing == null) { return allocator.allocate(bytes); }
-try {
-sharing.names.catchUp();
-return allocator.allocate(bytes);
-} catch (TableFullException e) { sharing.press(); throw e; }
-}
+  private long take(int bytes) {
+    if (sharing == null) {
+      return allocator.allocate(bytes);
+    }
+    try {
+      sharing.names.catchUp();
+      return allocator.allocate(bytes);
+    } catch (TableFullException e) {
+      sharing.press();
+      throw e;
+    }
+  }
 
-/** Retires a page once all the writes have found room. */
+  /** Retires a page once all the writes have found room. */
   void replace(long page) {
     replaced.push(page);
   }

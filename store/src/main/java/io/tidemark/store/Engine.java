@@ -1,9 +1,9 @@
 package io.tidemark.store;
 
-import java.util.Objects;
 import io.tidemark.core.io.Clock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -22,9 +22,9 @@ final class Engine {
   private static final int SLACK_BYTES = 64 << 10;
 
   private static final int GARBAGE_SHARE = 16;
-private static final int MIN_GARBAGE_BYTES = 8 << 20;
+  private static final int MIN_GARBAGE_BYTES = 8 << 20;
 
-final Allocator allocator;
+  final Allocator allocator;
   final Pins pins = new Pins();
   final Dictionary dictionary = new Dictionary();
   final Pauses pauses;
@@ -36,7 +36,7 @@ final Allocator allocator;
   final Drafting drafting;
   final RowWriter rows;
   final Upkeep upkeep;
-final @Nullable Sharing sharing;
+  final @Nullable Sharing sharing;
 
   /** Shards in which a reader has met damage, for the writer to scrub at once. */
   final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
@@ -67,15 +67,17 @@ final @Nullable Sharing sharing;
   volatile @Nullable Runnable freeShared;
 
   /** A bit for each group of shards that the table holds. */
-volatile long groups = -1;
+  volatile long groups = -1;
 
-private Runnable unlock = () -> {};
-private long fileBytes;
+  private Runnable unlock = () -> {};
+  private long fileBytes;
 
-Engine(TableSettings settings, Clock clock) { this(settings, clock, null, new PrivateSlabs()); }
+  Engine(TableSettings settings, Clock clock) {
+    this(settings, clock, null, new PrivateSlabs());
+  }
 
-/** With a path, the slabs are those of its file. */
-Engine(TableSettings settings, Clock clock, @Nullable SharedPath path, SlabSource slabs) {
+  /** With a path, the slabs are those of its file. */
+  Engine(TableSettings settings, Clock clock, @Nullable SharedPath path, SlabSource slabs) {
     this.settings = settings;
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
     allocator = new Allocator(slabs, settings.memoryCapBytes());
@@ -83,13 +85,13 @@ Engine(TableSettings settings, Clock clock, @Nullable SharedPath path, SlabSourc
     viewClock = new ViewClock(clock);
     prefetch = new Prefetch(allocator, dictionary);
     if (path != null && slabs instanceof FileSlabs shared) {
-var floor = new Floor(shared.file, clock, viewLifetimeNanos);
-reclaimer = new Reclaimer(allocator, pins, floor, clock);
-sharing = new Sharing(this, path, shared.file, floor, clock);
-} else {
-reclaimer = new Reclaimer(allocator, pins, null, clock);
-sharing = null;
-}
+      var floor = new Floor(shared.file, clock, viewLifetimeNanos);
+      reclaimer = new Reclaimer(allocator, pins, floor, clock);
+      sharing = new Sharing(this, path, shared.file, floor, clock);
+    } else {
+      reclaimer = new Reclaimer(allocator, pins, null, clock);
+      sharing = null;
+    }
     renewal = new Renewal(allocator, reclaimer, dictionary);
     drafting = new Drafting(allocator, reclaimer, sharing);
     shards = new ShardWriter(allocator, drafting, reclaimer, renewal);
@@ -101,18 +103,24 @@ sharing = null;
 
   void helpedBy(Executor workers) {
     helper = workers;
-    allocator.source.helpedBy(workers); }
+    allocator.source.helpedBy(workers);
+  }
 
-/** Keeps the right to write a shared file for as long as it lasts itself. */
-void closeWith(SharedPath path) {
-unlock = path::close;
-MemorySegment.NULL.reinterpret(lifetime, _ -> path.close());
-}
+  /** Keeps the right to write a shared file for as long as it lasts itself. */
+  void closeWith(SharedPath path) {
+    unlock = path::close;
+    MemorySegment.NULL.reinterpret(lifetime, _ -> path.close());
+  }
 
-Sharing shared() { return Objects.requireNonNull(sharing); }
+  Sharing shared() {
+    return Objects.requireNonNull(sharing);
+  }
 
-/** Whether views hold more than a shared file should grow for. */
-boolean hasMuchGarbage() { return allocator.retiredBytes() > Math.max(MIN_GARBAGE_BYTES, allocator.usedBytes() / GARBAGE_SHARE); }
+  /** Whether views hold more than a shared file should grow for. */
+  boolean hasMuchGarbage() {
+    return allocator.retiredBytes()
+        > Math.max(MIN_GARBAGE_BYTES, allocator.usedBytes() / GARBAGE_SHARE);
+  }
 
   /** What counts against the cap. */
   long takenBytes() {
@@ -127,10 +135,12 @@ boolean hasMuchGarbage() { return allocator.retiredBytes() > Math.max(MIN_GARBAG
   }
 
   int reclaim(int budget) {
-if (sharing != null && sharing.file.bytes() > fileBytes) {
-fileBytes = sharing.file.bytes();
-if (hasMuchGarbage()) { sharing.floor.press(); }
-}
+    if (sharing != null && sharing.file.bytes() > fileBytes) {
+      fileBytes = sharing.file.bytes();
+      if (hasMuchGarbage()) {
+        sharing.floor.press();
+      }
+    }
     int left = reclaimer.reclaim(budget, keepsViews ? Long.MAX_VALUE : viewLifetimeNanos);
     claimShare();
     return left;
@@ -188,14 +198,18 @@ if (hasMuchGarbage()) { sharing.floor.press(); }
       if (!more) {
         return false;
       }
-      if (sharing != null) { sharing.floor.press(); }
-more = reclaimer.reclaim(1000, viewLifetimeNanos) <= 0;
+      if (sharing != null) {
+        sharing.floor.press();
+      }
+      more = reclaimer.reclaim(1000, viewLifetimeNanos) <= 0;
     }
     return true;
   }
 
   void close() {
     freeShared = null;
-    reclaimer.close(); allocator.close(); unlock.run();
+    reclaimer.close();
+    allocator.close();
+    unlock.run();
   }
 }

@@ -25,7 +25,8 @@ record FileLabel(long limitBytes, long id, UUID boot) {
   private static final int BYTES = 56;
 
   static UUID thisBoot() throws IOException {
-    return UUID.fromString(Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).getFirst());
+    return UUID.fromString(
+        Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).getFirst());
   }
 
   byte[] encode() {
@@ -53,10 +54,13 @@ record FileLabel(long limitBytes, long id, UUID boot) {
     }
     long layout = in.getLong();
     if (layout != LAYOUT) {
-      throw new IOException("it has layout " + layout + ", and this release reads layout " + LAYOUT);
+      throw new IOException(
+          "it has layout " + layout + ", and this release reads layout " + LAYOUT);
     }
     var label = new FileLabel(in.getLong(), in.getLong(), new UUID(in.getLong(), in.getLong()));
-    if (!in.rewind().equals(ByteBuffer.wrap(label.encode())) || label.limitBytes <= 0 || label.limitBytes % Space.UNIT_BYTES != 0) {
+    if (!in.rewind().equals(ByteBuffer.wrap(label.encode()))
+        || label.limitBytes <= 0
+        || label.limitBytes % Space.UNIT_BYTES != 0) {
       throw new IOException("its header is damaged");
     }
     if (!label.boot.equals(thisBoot())) {

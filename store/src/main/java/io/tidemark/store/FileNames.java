@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the dictionary of a shared file in place. Safe on any thread.
  *
  * <p>It is one block, which has the logarithm of its capacity in place of a shard. Its body is two
- * slots for each id, then where each id's entry is, and then the entries: the slot again, a check, and the name
- * behind its length. {@link NamesMirror} writes it.
+ * slots for each id, then where each id's entry is, and then the entries: the slot again, a check,
+ * and the name behind its length. {@link NamesMirror} writes it.
  */
 final class FileNames implements Names {
   /** Slots are stored under this, so that zeros do not pass for empty ones. */
@@ -92,7 +92,9 @@ final class FileNames implements Names {
       file.catchUp();
     }
     long block = file.origin + offset;
-    require(Block.sound(block, Block.shard(block)) && Block.kind(block) == Block.NAMES, "the dictionary is damaged");
+    require(
+        Block.sound(block, Block.shard(block)) && Block.kind(block) == Block.NAMES,
+        "the dictionary is damaged");
     return block;
   }
 
@@ -117,7 +119,8 @@ final class FileNames implements Names {
 
   private boolean spells(long entry, int id, byte[] name) {
     long text = entry + Long.BYTES;
-    if (Block.shortLength(text) == name.length && Block.equal(text + RowLayout.prefixBytes(name.length), name, 0, name.length)) {
+    if (Block.shortLength(text) == name.length
+        && Block.equal(text + RowLayout.prefixBytes(name.length), name, 0, name.length)) {
       requireSound(entry, id, name, 0, name.length);
       return true;
     }
@@ -132,7 +135,9 @@ final class FileNames implements Names {
   }
 
   private static void requireSound(long entry, int id, byte[] name, int offset, int length) {
-    require((int) (Block.word(entry) >>> 32) == check(Digest.ofName(name, offset, length), id), "a name has rotted");
+    require(
+        (int) (Block.word(entry) >>> 32) == check(Digest.ofName(name, offset, length), id),
+        "a name has rotted");
   }
 
   /** Copies an id's name behind its length, and returns the end. */
@@ -147,7 +152,8 @@ final class FileNames implements Names {
   }
 
   @Override
-  public void unpack(RowUnpacker unpacker, byte[] tags, int length, Encoder out, @Nullable TagList parts) {
+  public void unpack(
+      RowUnpacker unpacker, byte[] tags, int length, Encoder out, @Nullable TagList parts) {
     unpacker.unpackTags(tags, 0, length, speller, out);
   }
 }

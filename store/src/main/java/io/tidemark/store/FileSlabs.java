@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import java.util.stream.Stream;
 import static io.tidemark.store.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /**
  * Slabs in a shared file. The file never shrinks and has no holes, so its units are small, or a
@@ -38,7 +38,9 @@ final class FileSlabs implements SlabSource {
   private volatile long takenBytes;
   private volatile long wantedSpareBytes;
 
-  /** The file is on huge pages up to here, if the system had them. Belongs to whoever is helping. */
+  /**
+   * The file is on huge pages up to here, if the system had them. Belongs to whoever is helping.
+   */
   private volatile long collapsedBytes;
 
   FileSlabs(MappedFile file) {
@@ -56,7 +58,9 @@ final class FileSlabs implements SlabSource {
 
   private static int unitsFor(int cellBytes) {
     int units = (int) Math.ceilDiv(Long.BYTES + (long) cellBytes, bytes(1));
-    while (cellBytes <= Allocator.LARGE_BYTES && units < MAX_UNITS && (bytes(units) - Long.BYTES) % cellBytes > bytes(units) / WASTE_SHARE) {
+    while (cellBytes <= Allocator.LARGE_BYTES
+        && units < MAX_UNITS
+        && (bytes(units) - Long.BYTES) % cellBytes > bytes(units) / WASTE_SHARE) {
       units++;
     }
     return units;
@@ -76,7 +80,9 @@ final class FileSlabs implements SlabSource {
         file.grow();
       }
     } catch (IOException e) {
-      throw new TableFullException("the table's shared file cannot grow past %d bytes: %s".formatted(file.bytes(), e.getMessage()));
+      throw new TableFullException(
+          "the table's shared file cannot grow past %d bytes: %s"
+              .formatted(file.bytes(), e.getMessage()));
     }
     FileLayout.store(file.origin + FileLayout.SIZE, file.bytes());
     FileLayout.store(file.origin + bytes(first), (long) first << 32 | cellBytes);
@@ -89,7 +95,8 @@ final class FileSlabs implements SlabSource {
     int cells = (int) ((bytes(units) - Long.BYTES) / cellBytes);
     taken.set(first, first + units);
     takenBytes += bytes(units);
-    return new Slab(cellBytes, cells, units, bytes(units), () -> file.origin + bytes(first) + Long.BYTES);
+    return new Slab(
+        cellBytes, cells, units, bytes(units), () -> file.origin + bytes(first) + Long.BYTES);
   }
 
   /** The slabs that the last writer left, with no cell taken yet. */
@@ -98,7 +105,9 @@ final class FileSlabs implements SlabSource {
     for (int unit = FIRST_UNIT; bytes(unit) < file.bytes(); unit = taken.nextClearBit(unit + 1)) {
       long word = FileLayout.loadUnchecked(file.origin + bytes(unit));
       int cellBytes = (int) word;
-      if (word >>> 32 == unit && cellBytes >= Block.HEADER_BYTES && bytes(unit + unitsFor(cellBytes)) <= file.bytes()) {
+      if (word >>> 32 == unit
+          && cellBytes >= Block.HEADER_BYTES
+          && bytes(unit + unitsFor(cellBytes)) <= file.bytes()) {
         slabs.add(claim(unit, cellBytes));
       }
     }
@@ -130,7 +139,9 @@ final class FileSlabs implements SlabSource {
   @Override
   public void keepSpares(int most) {
     wantedSpareBytes = (long) most * Space.UNIT_BYTES;
-    if (most > 0 && (spareBytes() < wantedSpareBytes / 2 || collapsedBytes < file.bytes()) && helping.compareAndSet(false, true)) {
+    if (most > 0
+        && (spareBytes() < wantedSpareBytes / 2 || collapsedBytes < file.bytes())
+        && helping.compareAndSet(false, true)) {
       Objects.requireNonNullElse(helper.get(), (Executor) Runnable::run).execute(this::help);
     }
   }
@@ -145,7 +156,8 @@ final class FileSlabs implements SlabSource {
   @SuppressWarnings("NonAtomicVolatileUpdate")
   private void help() {
     try {
-      while (wantedSpareBytes > 0 && (collapsedBytes < file.bytes() || spareBytes() < wantedSpareBytes)) {
+      while (wantedSpareBytes > 0
+          && (collapsedBytes < file.bytes() || spareBytes() < wantedSpareBytes)) {
         if (collapsedBytes == file.bytes()) {
           file.grow();
         }

@@ -2,9 +2,9 @@ package io.tidemark.store;
 
 import io.tidemark.core.io.Clock;
 import java.io.IOException;
-import java.lang.invoke.VarHandle;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /** The states of one shared file, for a process that only reads it. Safe on any thread. */
@@ -64,7 +64,9 @@ final class FileSource implements ViewSource {
   }
 
   @Override
-  public @Nullable Pins pins() { return null; }
+  public @Nullable Pins pins() {
+    return null;
+  }
 
   @Override
   public boolean stillValid(long step) {
@@ -73,14 +75,19 @@ final class FileSource implements ViewSource {
   }
 
   @Override
-  public Names names() { return names; }
+  public Names names() {
+    return names;
+  }
 
   @Override
-  public long groups(ViewState state) { return ((FileState) state).groups(); }
+  public long groups(ViewState state) {
+    return ((FileState) state).groups();
+  }
 
   @Override
   public long surelyFreshAsOfNanos(ViewState state) {
-    return Pauses.earliest(state.freshAsOfNanos(), ((FileState) state).times().wallLeadMillis(), clock);
+    return Pauses.earliest(
+        state.freshAsOfNanos(), ((FileState) state).times().wallLeadMillis(), clock);
   }
 
   @Override
@@ -91,9 +98,13 @@ final class FileSource implements ViewSource {
   }
 
   @Override
-  public long readableBytes() { return file.bytes(); }
+  public long readableBytes() {
+    return file.bytes();
+  }
 
   /** What looks like damage may lie in a part of the file that is yet to be mapped. */
   @Override
-  public void onDamage(ViewState state, int shard) { file.catchUp(); }
+  public void onDamage(ViewState state, int shard) {
+    file.catchUp();
+  }
 }

@@ -14,7 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param directory which of the file's directories lists its shards
  * @param groups a bit for each group of shards that is held
  */
-record FileState(long origin, long step, int directory, long version, long position, long rows, long groups, Times times, Digest digest) implements ViewState {
+record FileState(
+    long origin,
+    long step,
+    int directory,
+    long version,
+    long position,
+    long rows,
+    long groups,
+    Times times,
+    Digest digest)
+    implements ViewState {
   private static final int WORDS = 16;
   static final int BYTES = WORDS * Long.BYTES;
 
@@ -44,9 +54,22 @@ record FileState(long origin, long step, int directory, long version, long posit
   void publish() {
     Times stored = times.shifted(-TimeNamespace.OFFSET_NANOS);
     long[] words = {
-      step, directory, version, position, rows, groups,
-      stored.freshAsOfNanos, stored.wallLeadMillis, stored.logLeadMillis, stored.leastSeconds,
-      digest.high(), digest.low(), 0, 0, 0, 0
+      step,
+      directory,
+      version,
+      position,
+      rows,
+      groups,
+      stored.freshAsOfNanos,
+      stored.wallLeadMillis,
+      stored.logLeadMillis,
+      stored.leastSeconds,
+      digest.high(),
+      digest.low(),
+      0,
+      0,
+      0,
+      0
     };
     words[WORDS - 1] = Seal.ofWords(words, WORDS - 1);
     MemorySegment.copy(words, 0, MEMORY, JAVA_LONG, origin + FileLayout.state(step), WORDS);
@@ -60,7 +83,14 @@ record FileState(long origin, long step, int directory, long version, long posit
     if (words[0] != step || words[WORDS - 1] != Seal.ofWords(words, WORDS - 1)) {
       return null;
     }
-    return new FileState(origin, step, (int) words[1] & (FileLayout.DIRECTORY_COUNT - 1), words[2], words[3], words[4], words[5],
+    return new FileState(
+        origin,
+        step,
+        (int) words[1] & (FileLayout.DIRECTORY_COUNT - 1),
+        words[2],
+        words[3],
+        words[4],
+        words[5],
         new Times(words[6], words[7], words[8], words[9]).shifted(TimeNamespace.OFFSET_NANOS),
         new Digest(words[10], words[11]));
   }
@@ -82,7 +112,8 @@ record FileState(long origin, long step, int directory, long version, long posit
 
   @Override
   public long buckets(int shard) {
-    return placed(FileLayout.loadUnchecked(origin + FileLayout.entry(directory, shard) + Long.BYTES) ^ shard);
+    return placed(
+        FileLayout.loadUnchecked(origin + FileLayout.entry(directory, shard) + Long.BYTES) ^ shard);
   }
 
   /** Turns a listed word's offset in the file into an address. */

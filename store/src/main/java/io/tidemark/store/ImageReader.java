@@ -57,9 +57,7 @@ final class ImageReader {
     int keyLength = Block.shortLength(Block.body(image));
     Decoder.require(from == RowLayout.prefixBytes(keyLength) + keyLength, "a key is damaged");
     return new Totals(
-        hasher
-            .ofTags(row, from, length, names)
-            .asRow(row, from - keyLength, keyLength),
+        hasher.ofTags(row, from, length, names).asRow(row, from - keyLength, keyLength),
         1,
         from + RowLayout.canonicalBytes(RowLayout.word(row, from)));
   }

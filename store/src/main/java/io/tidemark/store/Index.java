@@ -145,8 +145,8 @@ final class Index {
     return slot;
   }
 
-/**
- * Where the slot with this hash and address is, or for address 0 where a new one would go; -1 if
+  /**
+   * Where the slot with this hash and address is, or for address 0 where a new one would go; -1 if
    * there is none. Touches no row.
    */
   static int positionOf(long index, long hashed, long address) {

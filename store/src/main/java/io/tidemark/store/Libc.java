@@ -32,11 +32,15 @@ final class Libc {
   private static final int ENOENT = 2;
   private static final int EINTR = 4;
 
-  /** Up to six integers go in registers, so one handle, which is slow to make, serves every call. */
+  /**
+   * Up to six integers go in registers, so one handle, which is slow to make, serves every call.
+   */
   private static final MethodHandle CALL =
-      Linker.nativeLinker().downcallHandle(
-          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-          Linker.Option.captureCallState("errno"));
+      Linker.nativeLinker()
+          .downcallHandle(
+              FunctionDescriptor.of(
+                  JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+              Linker.Option.captureCallState("errno"));
 
   private Libc() {}
 
@@ -54,7 +58,10 @@ final class Libc {
           throw new NoSuchFileException(name);
         }
         if (errno != EINTR) {
-          throw new IOException(MemorySegment.ofAddress(invoke("strerror", state, errno)).reinterpret(1024).getString(0));
+          throw new IOException(
+              MemorySegment.ofAddress(invoke("strerror", state, errno))
+                  .reinterpret(1024)
+                  .getString(0));
         }
       }
     }
@@ -71,7 +78,11 @@ final class Libc {
 
   static int open(Path path, boolean toWrite) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      return (int) call("open", arena.allocateFrom(path.toString()).address(), O_NONBLOCK_CLOEXEC | (toWrite ? O_RDWR : 0));
+      return (int)
+          call(
+              "open",
+              arena.allocateFrom(path.toString()).address(),
+              O_NONBLOCK_CLOEXEC | (toWrite ? O_RDWR : 0));
     } catch (NoSuchFileException e) {
       throw new NoSuchFileException(path.toString());
     } catch (IOException e) {
@@ -83,7 +94,8 @@ final class Libc {
     long[] six = Arrays.copyOf(arguments, 6);
     MemorySegment function = Linker.nativeLinker().defaultLookup().findOrThrow(name);
     try {
-      return (long) CALL.invokeExact(function, state, six[0], six[1], six[2], six[3], six[4], six[5]);
+      return (long)
+          CALL.invokeExact(function, state, six[0], six[1], six[2], six[3], six[4], six[5]);
     } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable e) {

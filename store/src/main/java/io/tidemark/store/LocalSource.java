@@ -3,28 +3,41 @@ package io.tidemark.store;
 import org.jspecify.annotations.Nullable;
 
 /** The states that a table of this process, or its stage, publishes. */
-record LocalSource(Engine engine, State.Source published, Pins pins, Dictionary names) implements ViewSource {
+record LocalSource(Engine engine, State.Source published, Pins pins, Dictionary names)
+    implements ViewSource {
   LocalSource(Engine engine, State.Source published) {
     this(engine, published, engine.pins, engine.dictionary);
   }
 
   @Override
-  public @Nullable ViewState newest() { return published.current; }
+  public @Nullable ViewState newest() {
+    return published.current;
+  }
 
   @Override
-  public boolean stillValid(long step) { return pins.stillValid(step); }
+  public boolean stillValid(long step) {
+    return pins.stillValid(step);
+  }
 
   @Override
-  public long groups(ViewState state) { return engine.groups; }
+  public long groups(ViewState state) {
+    return engine.groups;
+  }
 
   @Override
-  public long surelyFreshAsOfNanos(ViewState state) { return engine.pauses.earliest(state.freshAsOfNanos()); }
+  public long surelyFreshAsOfNanos(ViewState state) {
+    return engine.pauses.earliest(state.freshAsOfNanos());
+  }
 
   @Override
-  public long seconds(ViewState state) { return engine.viewClock.seconds(); }
+  public long seconds(ViewState state) {
+    return engine.viewClock.seconds();
+  }
 
   @Override
-  public long readableBytes() { return Space.BYTES; }
+  public long readableBytes() {
+    return Space.BYTES;
+  }
 
   /** Has the writer scrub the shard. */
   @Override

@@ -2,7 +2,6 @@ package io.tidemark.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -14,7 +13,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 final class MappedFile implements AutoCloseable {
   private static final int SEEK_END = 2;
-  private static final ConcurrentSkipListMap<Long, MappedFile> BY_ORIGIN = new ConcurrentSkipListMap<>();
+  private static final ConcurrentSkipListMap<Long, MappedFile> BY_ORIGIN =
+      new ConcurrentSkipListMap<>();
 
   /** The address of its first byte. */
   final long origin;
@@ -82,10 +82,18 @@ final class MappedFile implements AutoCloseable {
     if (closed) {
       return;
     }
-    long size = Math.min(Libc.call("lseek", descriptor, 0, SEEK_END), limitBytes) & -Space.UNIT_BYTES;
+    long size =
+        Math.min(Libc.call("lseek", descriptor, 0, SEEK_END), limitBytes) & -Space.UNIT_BYTES;
     if (size > bytes) {
       long start = Space.pointer(origin + bytes);
-      Libc.call("mmap", start, size - bytes, writable ? Libc.PROT_READ_WRITE : Libc.PROT_READ, Libc.MAP_SHARED | Libc.MAP_FIXED, descriptor, bytes);
+      Libc.call(
+          "mmap",
+          start,
+          size - bytes,
+          writable ? Libc.PROT_READ_WRITE : Libc.PROT_READ,
+          Libc.MAP_SHARED | Libc.MAP_FIXED,
+          descriptor,
+          bytes);
       Libc.attempt("madvise", start, size - bytes, Libc.MADV_DONTDUMP);
       bytes = size;
     }
@@ -99,7 +107,8 @@ final class MappedFile implements AutoCloseable {
     long before = bytes;
     Libc.call("fallocate", descriptor, 0, before, Space.UNIT_BYTES);
     mapAll();
-    Libc.attempt("madvise", Space.pointer(origin + before), Space.UNIT_BYTES, Libc.MADV_POPULATE_WRITE);
+    Libc.attempt(
+        "madvise", Space.pointer(origin + before), Space.UNIT_BYTES, Libc.MADV_POPULATE_WRITE);
   }
 
   /** Asks for a huge page at this offset, also for readers. Takes up to some milliseconds. */

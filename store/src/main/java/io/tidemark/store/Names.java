@@ -6,8 +6,8 @@ import io.tidemark.core.TagList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a reader needs of a table's dictionary. It has every id of each row that the caller had found
- * before it asked. Methods throw {@link io.tidemark.core.MalformedException} on damage.
+ * What a reader needs of a table's dictionary. It has every id of each row that the caller had
+ * found before it asked. Methods throw {@link io.tidemark.core.MalformedException} on damage.
  */
 sealed interface Names permits Dictionary, FileNames {
   /** Changes whenever a name loses its id. */

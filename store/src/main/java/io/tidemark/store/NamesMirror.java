@@ -69,7 +69,9 @@ final class NamesMirror {
       return false;
     }
     for (; copiedBelow < now.firstFree(); copiedBelow++) {
-      if (now.names().has(copiedBelow) && FileNames.intAt(FileNames.locator(block, copiedBelow)) == 0 && !add(now.names(), copiedBelow)) {
+      if (now.names().has(copiedBelow)
+          && FileNames.intAt(FileNames.locator(block, copiedBelow)) == 0
+          && !add(now.names(), copiedBelow)) {
         return false;
       }
     }
@@ -85,7 +87,8 @@ final class NamesMirror {
       reclaimer.retire(block);
     }
     block = fresh;
-    Block.writeHeader(block, reclaimer.step(), Block.NAMES, Integer.numberOfTrailingZeros(capacity), length);
+    Block.writeHeader(
+        block, reclaimer.step(), Block.NAMES, Integer.numberOfTrailingZeros(capacity), length);
     MEMORY.asSlice(Block.body(block), 2L * Integer.BYTES * capacity).fill((byte) FileNames.EMPTY);
     MEMORY.asSlice(FileNames.locator(block, 0), (long) Integer.BYTES * capacity).fill((byte) 0);
     next = FileNames.locator(block, capacity);
@@ -95,22 +98,28 @@ final class NamesMirror {
     storedEra++;
   }
 
-  /** Says whether there was room. The hash is carried over, so a rotted name still fails its check. */
+  /**
+   * Says whether there was room. The hash is carried over, so a rotted name still fails its check.
+   */
   private boolean add(NameTable names, int id) {
     int prefix = RowLayout.prefixBytes(names.length(id));
     long end = next + Long.BYTES + prefix + names.length(id);
     int hash = (int) names.hashOf(id);
     int tries = 0;
-    while (tries < 2 * FileNames.capacity(block) && FileNames.intAt(FileNames.slot(block, hash + tries)) != FileNames.EMPTY) {
+    while (tries < 2 * FileNames.capacity(block)
+        && FileNames.intAt(FileNames.slot(block, hash + tries)) != FileNames.EMPTY) {
       tries++;
     }
-    if (end > Block.end(block) || tries == 2 * FileNames.capacity(block) || names.start(id) + names.length(id) > names.text().length) {
+    if (end > Block.end(block)
+        || tries == 2 * FileNames.capacity(block)
+        || names.start(id) + names.length(id) > names.text().length) {
       return false;
     }
     int slot = (hash & ~NameTable.MAX_ID) | id;
     MEMORY.set(JAVA_INT_UNALIGNED, next, slot);
     MEMORY.set(JAVA_INT_UNALIGNED, next + Integer.BYTES, FileNames.check(names.hashOf(id), id));
-    Block.write(next + Long.BYTES, names.text(), names.start(id) - prefix, prefix + names.length(id));
+    Block.write(
+        next + Long.BYTES, names.text(), names.start(id) - prefix, prefix + names.length(id));
     FileNames.INTS.setRelease(MEMORY, FileNames.locator(block, id), (int) (next - block));
     FileNames.INTS.setRelease(MEMORY, FileNames.slot(block, hash + tries), slot ^ FileNames.EMPTY);
     next = end;
@@ -126,7 +135,8 @@ final class NamesMirror {
   long inherit() {
     block = stored.block();
     for (int id = 1; id < FileNames.capacity(block); id++) {
-      if (FileNames.intAt(FileNames.locator(block, id)) != 0 && isFound(id)) { dictionary.inherit(id, name(id));
+      if (FileNames.intAt(FileNames.locator(block, id)) != 0 && isFound(id)) {
+        dictionary.inherit(id, name(id));
       }
     }
     requireSoundSlots(0, 1);
@@ -148,11 +158,19 @@ final class NamesMirror {
     }
   }
 
-  private void requireFound(int id) { Decoder.require(isFound(id), "a name has rotted"); }
+  private void requireFound(int id) {
+    Decoder.require(isFound(id), "a name has rotted");
+  }
 
-private boolean isFound(int id) { byte[] name = name(id); return stored.find(name, NameTable.hash(name, 0, name.length)) == id; }
+  private boolean isFound(int id) {
+    byte[] name = name(id);
+    return stored.find(name, NameTable.hash(name, 0, name.length)) == id;
+  }
 
-  /** Checks the slots and ids from {@code first} on, at this stride. After rot, the next {@link #catchUp} writes all anew. */
+  /**
+   * Checks the slots and ids from {@code first} on, at this stride. After rot, the next {@link
+   * #catchUp} writes all anew.
+   */
   void scrub(int first, int stride) {
     if (block == 0) {
       return;
@@ -163,7 +181,8 @@ private boolean isFound(int id) { byte[] name = name(id); return stored.find(nam
       requireSoundSlots(first, stride);
       NameTable names = dictionary.names();
       for (int id = first; id < FileNames.capacity(block); id += stride) {
-        if (FileNames.intAt(FileNames.locator(block, id)) != 0 || (id < copiedBelow && dictionary.era() == copiedEra && names.has(id))) {
+        if (FileNames.intAt(FileNames.locator(block, id)) != 0
+            || (id < copiedBelow && dictionary.era() == copiedEra && names.has(id))) {
           requireFound(id);
         }
       }

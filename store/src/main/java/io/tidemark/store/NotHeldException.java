@@ -1,10 +1,21 @@
 package io.tidemark.store;
 
-/** The key is outside the slice of the table that this host holds. It may well have a row. */
+import java.util.Collection;
+
+/** This host does not hold what was asked for. That says nothing of whether the row exists. */
 public final class NotHeldException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  public NotHeldException(String message) {
+  NotHeldException(String message) {
     super(message);
+  }
+
+  public static NotHeldException ofTable(String name, Collection<String> held) {
+    return new NotHeldException(
+        "this host does not hold the table %s, only %s".formatted(name, String.join(", ", held)));
+  }
+
+  public static NotHeldException dropped(String name) {
+    return new NotHeldException("the table " + name + " was dropped");
   }
 }

@@ -54,24 +54,28 @@ final class Pages {
   /** A page that may be read. */
   static long page(long list, int number) {
     long page = address(list, number);
-if (!sound(page) || !Seal.holds(page, Slot.ROW)) {
-// It may have moved to a part of a shared file that this process has yet to map.
-MappedFile.catchUpAround(list);
-Decoder.require(sound(page) && Seal.holds(page, Slot.ROW), "a page has rotted");
-}
-return page;
-}
+    if (!sound(page) || !Seal.holds(page, Slot.ROW)) {
+      // It may have moved to a part of a shared file that this process has yet to map.
+      MappedFile.catchUpAround(list);
+      Decoder.require(sound(page) && Seal.holds(page, Slot.ROW), "a page has rotted");
+    }
+    return page;
+  }
 
-/** A page whose body has not been checked. */
-static long block(long list, int number) {
-long page = address(list, number);
-Decoder.require(sound(page), "a page is damaged");
-return page;
-}
+  /** A page whose body has not been checked. */
+  static long block(long list, int number) {
+    long page = address(list, number);
+    Decoder.require(sound(page), "a page is damaged");
+    return page;
+  }
 
-private static long address(long list, int number) { return (list + read(entry(list, number))) & (Space.BYTES - Long.BYTES); }
+  private static long address(long list, int number) {
+    return (list + read(entry(list, number))) & (Space.BYTES - Long.BYTES);
+  }
 
-private static boolean sound(long page) { return Block.sound(page, Block.shard(page)) && Block.kind(page) == Block.PAGE; }
+  private static boolean sound(long page) {
+    return Block.sound(page, Block.shard(page)) && Block.kind(page) == Block.PAGE;
+  }
 
   /** Whether a page may hold a deadline. */
   static boolean timed(long list, int number) {

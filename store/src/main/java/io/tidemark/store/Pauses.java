@@ -27,16 +27,21 @@ final class Pauses {
     seen = new Seen(skewMillis(), Long.MIN_VALUE, 0);
   }
 
-  private long skewMillis() { return skewMillis(clock); }
+  private long skewMillis() {
+    return skewMillis(clock);
+  }
 
-/** As {@link #earliest(long)}, for a reading from when the wall clock led by so much. */
-static long earliest(long nanos, long thenSkewMillis, Clock clock) {
-long step = skewMillis(clock) - thenSkewMillis;
-return nanos == Table.UNKNOWN || step < MIN_STEP_MILLIS ? nanos : nanos - Math.min(step + MIN_STEP_MILLIS, MAX_MILLIS) * 1_000_000;
-}
+  /** As {@link #earliest(long)}, for a reading from when the wall clock led by so much. */
+  static long earliest(long nanos, long thenSkewMillis, Clock clock) {
+    long step = skewMillis(clock) - thenSkewMillis;
+    return nanos == Table.UNKNOWN || step < MIN_STEP_MILLIS
+        ? nanos
+        : nanos - Math.min(step + MIN_STEP_MILLIS, MAX_MILLIS) * 1_000_000;
+  }
 
-/** By how much the wall clock leads the monotonic one. */
-static long skewMillis(Clock clock) { return clock.wallMillis() - clock.nanos() / 1_000_000;
+  /** By how much the wall clock leads the monotonic one. */
+  static long skewMillis(Clock clock) {
+    return clock.wallMillis() - clock.nanos() / 1_000_000;
   }
 
   /** The earliest time that a reading of the monotonic clock may stand for. */

@@ -1,23 +1,32 @@
 package io.tidemark.store;
 
-import java.util.stream.Stream;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Slabs in the process's own memory. Each is one huge page, or takes small ones as it fills. */
 final class PrivateSlabs implements SlabSource {
   private final Spares spares = new Spares();
 
   @Override
-  public int unit(long address) { return (int) (address >>> Space.UNIT_BITS); }
+  public int unit(long address) {
+    return (int) (address >>> Space.UNIT_BITS);
+  }
 
   @Override
-  public long growthFor(int cellBytes, boolean huge) { return huge ? Space.UNIT_BYTES : Slab.wholePages(cellBytes); }
+  public long growthFor(int cellBytes, boolean huge) {
+    return huge ? Space.UNIT_BYTES : Slab.wholePages(cellBytes);
+  }
 
   @Override
   public Slab open(int cellBytes, boolean huge) {
     int units = Math.ceilDiv(cellBytes, Space.UNIT_BYTES);
     int cells = cellBytes > Allocator.LARGE_BYTES ? 1 : Space.UNIT_BYTES / cellBytes;
-    return new Slab(cellBytes, cells, units, huge ? Space.UNIT_BYTES : 0, () -> huge ? spares.take() : Space.take(units));
+    return new Slab(
+        cellBytes,
+        cells,
+        units,
+        huge ? Space.UNIT_BYTES : 0,
+        () -> huge ? spares.take() : Space.take(units));
   }
 
   @Override
@@ -34,16 +43,24 @@ final class PrivateSlabs implements SlabSource {
   }
 
   @Override
-  public void helpedBy(Executor workers) { spares.helpedBy(workers); }
+  public void helpedBy(Executor workers) {
+    spares.helpedBy(workers);
+  }
 
   @Override
-  public void keepSpares(int most) { spares.keep(most / 2, most); }
+  public void keepSpares(int most) {
+    spares.keep(most / 2, most);
+  }
 
   @Override
-  public void fillSpares() { spares.fill(); }
+  public void fillSpares() {
+    spares.fill();
+  }
 
   @Override
-  public long spareBytes() { return spares.bytes(); }
+  public long spareBytes() {
+    return spares.bytes();
+  }
 
   @Override
   public void close(Stream<Slab> slabs) {

@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Clock;
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the writer's steps, and frees what each one retired once nothing can read it.
@@ -28,14 +28,15 @@ final class Reclaimer {
   private final Allocator allocator;
   private final Pins pins;
   private final @Nullable Floor floor;
-private final Clock clock;
+  private final Clock clock;
   private final Deque<Retired> queue = new ArrayDeque<>();
   private final List<Hold> holds = new ArrayList<>();
   private Longs retiring = new Longs();
   private long step = 1;
   private long horizon;
 
-  Reclaimer(Allocator allocator, Pins pins, @Nullable Floor floor, Clock clock) { this.floor = floor;
+  Reclaimer(Allocator allocator, Pins pins, @Nullable Floor floor, Clock clock) {
+    this.floor = floor;
     this.allocator = allocator;
     this.pins = pins;
     this.clock = clock;
@@ -52,16 +53,22 @@ private final Clock clock;
   }
 
   /** Brings the {@link #horizon} up to date. */
-  void lookAtViews() { horizon = Math.max(horizon, oldestViewed()); }
+  void lookAtViews() {
+    horizon = Math.max(horizon, oldestViewed());
+  }
 
-private long oldestViewed() {
-if (floor == null) { return pins.oldest(step - 1); }
-floor.rise();
-return Math.min(pins.oldest(step - 1), floor.step());
-}
+  private long oldestViewed() {
+    if (floor == null) {
+      return pins.oldest(step - 1);
+    }
+    floor.rise();
+    return Math.min(pins.oldest(step - 1), floor.step());
+  }
 
-/** Counts on from another writer's last step. */
-void continueAfter(long published) { step = published + 1; }
+  /** Counts on from another writer's last step. */
+  void continueAfter(long published) {
+    step = published + 1;
+  }
 
   /** Takes a block that views of this step and later ones cannot reach. */
   void retire(long block) {
@@ -125,7 +132,8 @@ void continueAfter(long published) { step = published + 1; }
         looked = true;
       }
       if (oldest.step > horizon) {
-        if (clock.nanos() - oldest.atNanos < viewLifetimeNanos || (floor != null && floor.step() < oldest.step)) {
+        if (clock.nanos() - oldest.atNanos < viewLifetimeNanos
+            || (floor != null && floor.step() < oldest.step)) {
           break;
         }
         pins.expireBelow(oldest.step);

@@ -110,8 +110,7 @@ final class Renewal {
   /** A damaged block may go unmarked. Nothing that it says can be trusted anyway. */
   private int mark(long block) {
     int shard = Block.shard(block);
-    if (!Block.sound(block, shard)
-        ) {
+    if (!Block.sound(block, shard)) {
       return 0;
     }
     try {
@@ -120,8 +119,10 @@ final class Renewal {
         Buckets.forEach(Index.of(block, count), shard, slot -> markImage(Slot.address(slot)));
         return TAGS_TO_A_BUCKET * count;
       }
-      if (Block.kind(block) == Block.PAGE) { return finder.markIds(Pages.tags(block), Block.end(block), used); }
-return Block.isImage(block) ? markImage(block) : 0;
+      if (Block.kind(block) == Block.PAGE) {
+        return finder.markIds(Pages.tags(block), Block.end(block), used);
+      }
+      return Block.isImage(block) ? markImage(block) : 0;
     } catch (DivergedException | MalformedException e) {
       return 0;
     }

@@ -73,13 +73,15 @@ final class Seal {
   }
 
   /** Of the first words of a record. */
-static long ofWords(long[] words, int count) {
-long sum = count;
-for (int i = 0; i < count; i++) { sum = mix(sum, words[i]); }
-return sum;
-}
+  static long ofWords(long[] words, int count) {
+    long sum = count;
+    for (int i = 0; i < count; i++) {
+      sum = mix(sum, words[i]);
+    }
+    return sum;
+  }
 
-static long mix(long sum, long word) {
+  static long mix(long sum, long word) {
     return (Long.rotateLeft(sum, 29) ^ word) * MULTIPLIER;
   }
 }

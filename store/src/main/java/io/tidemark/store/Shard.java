@@ -59,9 +59,9 @@ final class Shard {
   private @Nullable AtomicLongArray directory;
 
   /** The file in which it is listed too, if there is one. */
-private @Nullable Sharing sharing;
+  private @Nullable Sharing sharing;
 
-Shard(int number) {
+  Shard(int number) {
     this.number = number;
   }
 
@@ -108,12 +108,22 @@ Shard(int number) {
       directory.setRelease(number, State.UNLISTED);
       directory.setRelease(Shards.COUNT + number, State.UNLISTED);
     }
-    directory = other; sharing = file; list(); }
+    directory = other;
+    sharing = file;
+    list();
+  }
 
-/** Comes before a step changes any of its slots. */
-void beforeAltering() { if (sharing != null) { sharing.totals.beforeAltering(number); } }
+  /** Comes before a step changes any of its slots. */
+  void beforeAltering() {
+    if (sharing != null) {
+      sharing.totals.beforeAltering(number);
+    }
+  }
 
-void list() { if (sharing != null) { sharing.list(this); }
+  void list() {
+    if (sharing != null) {
+      sharing.list(this);
+    }
     if (directory != null) {
       directory.setRelease(Shards.COUNT + number, buckets);
       directory.setRelease(number, refusesReads() ? State.UNLISTED : index);

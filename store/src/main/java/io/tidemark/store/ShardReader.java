@@ -15,12 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class ShardReader {
 
   private final Dictionary dictionary;
-private final ImageReader reader;
+  private final ImageReader reader;
   private final Encoder row = new Encoder(0);
   private Digest sum = Digest.ZERO;
 
   ShardReader(Dictionary dictionary) {
-    this.dictionary = dictionary; reader = new ImageReader(dictionary);
+    this.dictionary = dictionary;
+    reader = new ImageReader(dictionary);
   }
 
   /**
@@ -34,7 +35,8 @@ private final ImageReader reader;
         shard,
         expected,
         inUse,
-        image -> out == null ? reader.totals(image, dictionary.names()).digest() : copy(image, out));
+        image ->
+            out == null ? reader.totals(image, dictionary.names()).digest() : copy(image, out));
   }
 
   /** As {@link #read}, without spelling the rows out. */

@@ -126,7 +126,8 @@ final class ShardWriter {
 
   /** As {@link #link(Shard, long, long)}, for an image that may have taken over the pages. */
   void link(Shard shard, long replaced, long slot, boolean inherits) {
-    long previous = Slot.indexed(replaced); shard.beforeAltering();
+    long previous = Slot.indexed(replaced);
+    shard.beforeAltering();
     if (previous == 0 && lacksRoom(shard, 1)) {
       rebuild(shard, 1);
     } else if (reclaimer.frozen(shard)) {
@@ -180,13 +181,16 @@ final class ShardWriter {
   }
 
   /** Gives a shard that another writer left the tidying that it may have been due for. */
-void onInherited(Shard shard) {
-shard.lastTombstoneStep = reclaimer.step();
-untidy.set(shard.number);
-if (shard.slots > 0) { shard.loosenedStep = reclaimer.step(); shard.looseSlots = shard.slots; }
-}
+  void onInherited(Shard shard) {
+    shard.lastTombstoneStep = reclaimer.step();
+    untidy.set(shard.number);
+    if (shard.slots > 0) {
+      shard.loosenedStep = reclaimer.step();
+      shard.looseSlots = shard.slots;
+    }
+  }
 
-private void repackLater(Shard shard) {
+  private void repackLater(Shard shard) {
     if (shard.dueStep < 0) {
       shard.dueStep = shard.loosenedStep;
       toRepack.add(shard);
@@ -366,14 +370,16 @@ private void repackLater(Shard shard) {
         extents.move(shard.twin, block);
       }
     } else if (kind != Block.PAGE) {
-      thaw(shard); moveWithTwin(shard, block, 0);
+      thaw(shard);
+      moveWithTwin(shard, block, 0);
     } else if (!movePage(shard, block) && shard.twin != null) {
       movePage(shard.twin, block);
     }
   }
 
   /** Gives a newest image of the shard another body, which must spell the same row. */
-  void rewrite(Shard shard, long image, Encoder body) { thaw(shard);
+  void rewrite(Shard shard, long image, Encoder body) {
+    thaw(shard);
     long copy = drafting.allocate(Block.HEADER_BYTES + body.length());
     Block.writeHeader(copy, Block.born(image), Block.previous(image), shard.number, body.length());
     Block.write(Block.body(copy), body.array(), 0, body.length());
@@ -382,12 +388,16 @@ private void repackLater(Shard shard) {
   }
 
   /** Copies the indexes that scans hold first, so that a move cannot fail between the twins. */
-private void thaw(Shard shard) {
-if (reclaimer.frozen(shard)) { moveIndex(shard); }
-if (shard.twin != null && reclaimer.frozen(shard.twin)) { moveIndex(shard.twin); }
-}
+  private void thaw(Shard shard) {
+    if (reclaimer.frozen(shard)) {
+      moveIndex(shard);
+    }
+    if (shard.twin != null && reclaimer.frozen(shard.twin)) {
+      moveIndex(shard.twin);
+    }
+  }
 
-private void moveWithTwin(Shard shard, long block, long existingCopy) {
+  private void moveWithTwin(Shard shard, long block, long existingCopy) {
     long copy = moveWithin(shard, block, existingCopy);
     if (shard.twin != null) {
       moveWithin(shard.twin, block, copy);

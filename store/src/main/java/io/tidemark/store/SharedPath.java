@@ -38,7 +38,9 @@ final class SharedPath implements AutoCloseable {
     Path lockFile = path.resolveSibling(path.getFileName() + ".lock");
     try {
       // Whoever can open it can lock it, so readers must not.
-      Files.createFile(lockFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      Files.createFile(
+          lockFile,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     } catch (FileAlreadyExistsException e) {
       // It stays for good.
     }
@@ -53,9 +55,11 @@ final class SharedPath implements AutoCloseable {
 
   /** Twice the cap leaves room for free units that no slab fits into. */
   private long limitBytes(long capBytes) throws IOException {
-    long wanted = Math.clamp(2 * Math.min(capBytes, MAX_FILE_BYTES), MIN_FILE_BYTES, MAX_FILE_BYTES);
+    long wanted =
+        Math.clamp(2 * Math.min(capBytes, MAX_FILE_BYTES), MIN_FILE_BYTES, MAX_FILE_BYTES);
     long total = Files.getFileStore(path.toAbsolutePath().resolveSibling("")).getTotalSpace();
-    return Math.max(Space.UNIT_BYTES, (total > 0 ? Math.min(wanted, total) : wanted) & -Space.UNIT_BYTES);
+    return Math.max(
+        Space.UNIT_BYTES, (total > 0 ? Math.min(wanted, total) : wanted) & -Space.UNIT_BYTES);
   }
 
   /** Maps the file that is there, if a table with this cap can go on in it. */
@@ -63,10 +67,13 @@ final class SharedPath implements AutoCloseable {
     Files.deleteIfExists(draft);
     long neededBytes = Math.min(capBytes, limitBytes(capBytes));
     int descriptor = Libc.open(path, true);
-    MappedFile file = MappedFile.map(descriptor, true, FileLabel.read(descriptor, path).limitBytes());
-    if (file.limitBytes < neededBytes || file.bytes() < FileLayout.load(file.origin + FileLayout.SIZE)) {
+    MappedFile file =
+        MappedFile.map(descriptor, true, FileLabel.read(descriptor, path).limitBytes());
+    if (file.limitBytes < neededBytes
+        || file.bytes() < FileLayout.load(file.origin + FileLayout.SIZE)) {
       file.close();
-      throw new IOException(file.limitBytes < neededBytes ? "it was made for a lower memory cap" : "it is cut short");
+      throw new IOException(
+          file.limitBytes < neededBytes ? "it was made for a lower memory cap" : "it is cut short");
     }
     // The last writer may have died between marking it and replacing it.
     Block.write(file.origin + FileLayout.SUPERSEDED, new byte[1], 0, 1);
@@ -74,9 +81,12 @@ final class SharedPath implements AutoCloseable {
   }
 
   MappedFile create(long capBytes) throws IOException {
-    var label = new FileLabel(limitBytes(capBytes), ThreadLocalRandom.current().nextLong(), FileLabel.thisBoot());
+    var label =
+        new FileLabel(
+            limitBytes(capBytes), ThreadLocalRandom.current().nextLong(), FileLabel.thisBoot());
     drafting = true;
-    MappedFile file = MappedFile.map(Libc.open(Files.createFile(draft), true), true, label.limitBytes());
+    MappedFile file =
+        MappedFile.map(Libc.open(Files.createFile(draft), true), true, label.limitBytes());
     try {
       file.grow();
     } catch (IOException e) {
@@ -113,7 +123,10 @@ final class SharedPath implements AutoCloseable {
     }
   }
 
-  /** Has its readers look at the path again, and says whether there is a file. Every layout has this byte. */
+  /**
+   * Has its readers look at the path again, and says whether there is a file. Every layout has this
+   * byte.
+   */
   private boolean markSuperseded() throws IOException {
     try (FileChannel old = FileChannel.open(path, WRITE, LinkOption.NOFOLLOW_LINKS)) {
       if (old.size() > FileLayout.SUPERSEDED) {

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
 
-/** Opens tables that live in a file, which outlives them and which an {@link AttachedTable} reads. */
+/**
+ * Opens tables that live in a file, which outlives them and which an {@link AttachedTable} reads.
+ */
 public final class SharedTables {
   private SharedTables() {}
 
@@ -22,7 +24,8 @@ public final class SharedTables {
    * @param onUnfit is told why a file was not taken over
    * @throws IOException if another process writes the table, or no file can be made
    */
-  public static Table open(Path path, TableSettings settings, Clock clock, Consumer<String> onUnfit) throws IOException {
+  public static Table open(Path path, TableSettings settings, Clock clock, Consumer<String> onUnfit)
+      throws IOException {
     var owned = new SharedPath(path);
     try {
       try {
@@ -45,7 +48,8 @@ public final class SharedTables {
     }
   }
 
-  private static Table takeOver(SharedPath owned, TableSettings settings, Clock clock) throws IOException {
+  private static Table takeOver(SharedPath owned, TableSettings settings, Clock clock)
+      throws IOException {
     var slabs = new FileSlabs(owned.openExisting(settings.memoryCapBytes()));
     try {
       var engine = new Engine(settings, clock, owned, slabs);

@@ -1,7 +1,7 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Shards;
 import io.tidemark.core.Digest;
+import io.tidemark.core.Shards;
 import io.tidemark.core.io.Clock;
 import java.util.Arrays;
 
@@ -39,25 +39,29 @@ final class Sharing {
   }
 
   /** Goes on with its time for views, and returns when its state was surely fresh. */
-long inheritTimes(FileState.Times times) {
-engine.viewClock.set(times.logLeadMillis(), 0);
-engine.viewClock.atLeast(times.leastSeconds());
-return Pauses.earliest(times.freshAsOfNanos(), times.wallLeadMillis(), clock);
-}
+  long inheritTimes(FileState.Times times) {
+    engine.viewClock.set(times.logLeadMillis(), 0);
+    engine.viewClock.atLeast(times.leastSeconds());
+    return Pauses.earliest(times.freshAsOfNanos(), times.wallLeadMillis(), clock);
+  }
 
-/** Moves on to a directory that no valid view reads, in which every shard must then be listed. */
+  /** Moves on to a directory that no valid view reads, in which every shard must then be listed. */
   void turnDirectory() {
     leftAt[directory] = engine.reclaimer.step();
     directory = (directory + 1) % leftAt.length;
     floor.raiseTo(leftAt[directory]);
-for (int shard = 0; shard < Shards.COUNT; shard++) { totals.beforeAltering(shard); }
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      totals.beforeAltering(shard);
+    }
   }
 
   /** The buckets go first, as readers ask for them second. */
   void list(Shard shard) {
     long entry = file.origin + FileLayout.entry(directory, shard.number);
     FileLayout.store(entry + Long.BYTES, offset(shard.buckets()) ^ shard.number);
-    FileLayout.store(entry, (offset(shard.index()) | (shard.refusesReads() ? FileState.REFUSED : 0)) ^ shard.number);
+    FileLayout.store(
+        entry,
+        (offset(shard.index()) | (shard.refusesReads() ? FileState.REFUSED : 0)) ^ shard.number);
   }
 
   private long offset(long word) {
@@ -66,14 +70,31 @@ for (int shard = 0; shard < Shards.COUNT; shard++) { totals.beforeAltering(shard
 
   void publish(State state, Digest digest) {
     long wallLeadMillis = Pauses.skewMillis(clock);
-    var times = new FileState.Times(engine.pauses.earliest(state.freshAsOfNanos()), wallLeadMillis, engine.viewClock.leadMillis(), engine.viewClock.seconds());
+    var times =
+        new FileState.Times(
+            engine.pauses.earliest(state.freshAsOfNanos()),
+            wallLeadMillis,
+            engine.viewClock.leadMillis(),
+            engine.viewClock.seconds());
     totals.write(state.shards(), state.step());
-    new FileState(file.origin, state.step(), directory, state.version(), state.position(), state.rows(), engine.groups, times, digest).publish();
+    new FileState(
+            file.origin,
+            state.step(),
+            directory,
+            state.version(),
+            state.position(),
+            state.rows(),
+            engine.groups,
+            times,
+            digest)
+        .publish();
     floor.onPublished(state.step());
     path.onPublished();
   }
 
-  /** Writes anew, or checks, what the file has of a shard beside its rows, and a share of the rest. */
+  /**
+   * Writes anew, or checks, what the file has of a shard beside its rows, and a share of the rest.
+   */
   void scrub(Shard shard, int shares) {
     shard.list();
     floor.raiseTo(0);

@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import java.util.function.LongSupplier;
+
 /** A run of memory cut into equal cells. Which cells are taken is kept here, on the heap. */
 final class Slab {
   private static final int PAGE_BYTES = 4096;
@@ -11,7 +12,7 @@ final class Slab {
   final int cells;
 
   /** Whether all of it is resident. Otherwise small pages become so as cells are taken. */
-final boolean whole;
+  final boolean whole;
 
   private final Cells books;
   private int used;
@@ -21,22 +22,27 @@ final boolean whole;
   boolean draining;
 
   /** Takes its memory last, so that none is lost if the heap has no room for the books. */
-Slab(int cellBytes, int cells, int units, long residentBytes, LongSupplier memory) {
-this.cellBytes = cellBytes; this.cells = cells; this.units = units; this.residentBytes = residentBytes;
-whole = residentBytes > 0;
-books = new Cells(cells);
-address = memory.getAsLong();
-}
+  Slab(int cellBytes, int cells, int units, long residentBytes, LongSupplier memory) {
+    this.cellBytes = cellBytes;
+    this.cells = cells;
+    this.units = units;
+    this.residentBytes = residentBytes;
+    whole = residentBytes > 0;
+    books = new Cells(cells);
+    address = memory.getAsLong();
+  }
 
-/** Takes the cell at an address, and says whether there is one that was free. */
-boolean claim(long block) {
-int offset = (int) (block - address);
-int cell = offset / cellBytes;
-if (offset < 0 || offset != cell * cellBytes || cell >= cells || books.wanted(cell)) { return false; }
-books.take(cell);
-used++;
-return true;
-}
+  /** Takes the cell at an address, and says whether there is one that was free. */
+  boolean claim(long block) {
+    int offset = (int) (block - address);
+    int cell = offset / cellBytes;
+    if (offset < 0 || offset != cell * cellBytes || cell >= cells || books.wanted(cell)) {
+      return false;
+    }
+    books.take(cell);
+    used++;
+    return true;
+  }
 
   /** Takes the lowest free cell, so that a slab on small pages touches as few as it can. */
   long take() {

@@ -1,7 +1,7 @@
 package io.tidemark.store;
 
-import java.util.stream.Stream;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Where an {@link Allocator} gets its memory: the process's own, or a shared file. */
 sealed interface SlabSource permits PrivateSlabs, FileSlabs {

@@ -1,21 +1,14 @@
 package io.tidemark.store;
 
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.io.IOException;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import com.sun.management.OperatingSystemMXBean;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The one range of addresses that all tables of a process share, handed out in huge-page units.
@@ -28,118 +21,155 @@ final class Space {
   static final int UNIT_BYTES = 1 << UNIT_BITS;
 
   /** Readable zeros after the last address, so that no length that a header can hold leads out. */
-private static final long MARGIN_BYTES = 1L << 32;
+  private static final long MARGIN_BYTES = 1L << 32;
 
-private static final long MIN_BYTES = 1L << 38;
+  private static final long MIN_BYTES = 1L << 38;
 
-/** A constant, so that the compiler folds its base and bounds into each access. */
-static final MemorySegment MEMORY = reserve();
+  /** A constant, so that the compiler folds its base and bounds into each access. */
+  static final MemorySegment MEMORY = reserve();
 
-/**
- * Addresses are below this power of two. It is far more than the memory, as a small table leaves
- * most of each unit untouched, and a file needs addresses for the largest size that it may reach.
- */
-static final long BYTES = MEMORY.byteSize() - MARGIN_BYTES;
+  /**
+   * Addresses are below this power of two. It is far more than the memory, as a small table leaves
+   * most of each unit untouched, and a file needs addresses for the largest size that it may reach.
+   */
+  static final long BYTES = MEMORY.byteSize() - MARGIN_BYTES;
 
-private static final BitSet TAKEN = new BitSet();
-private static int writableUnits = 1;
+  private static final BitSet TAKEN = new BitSet();
+  private static int writableUnits = 1;
 
-/** The start and the size of each region. They lie at the top, and units at the bottom. */
-private static final NavigableMap<Long, Long> REGIONS = new TreeMap<>(Map.of(BYTES, 0L));
+  /** The start and the size of each region. They lie at the top, and units at the bottom. */
+  private static final NavigableMap<Long, Long> REGIONS = new TreeMap<>(Map.of(BYTES, 0L));
 
-private Space() {}
+  private Space() {}
 
-/** The container's memory limit, or else the machine's memory. */
-static long machineBytes() {
-return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
-}
+  /** The container's memory limit, or else the machine's memory. */
+  static long machineBytes() {
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+        .getTotalMemorySize();
+  }
 
-/** Takes a run of units. They cost nothing until they are written. */
-static synchronized long take(int units) {
-int first = firstClearRun(TAKEN, 1, units);
-int end = first + units;
-if (end > writableUnits) {
-if (bytes(end) > REGIONS.firstKey()) { throw new OutOfMemoryError("the tables have no addresses left"); }
-try {
-// Only writable memory counts against a host that does not overcommit.
-Libc.call("mprotect", pointer(bytes(writableUnits)), bytes(end - writableUnits), Libc.PROT_READ_WRITE);
-} catch (IOException e) { throw new OutOfMemoryError("the system gives the table no more memory"); }
-writableUnits = end;
-}
-TAKEN.set(first, end);
-return bytes(first);
-}
+  /** Takes a run of units. They cost nothing until they are written. */
+  static synchronized long take(int units) {
+    int first = firstClearRun(TAKEN, 1, units);
+    int end = first + units;
+    if (end > writableUnits) {
+      if (bytes(end) > REGIONS.firstKey()) {
+        throw new OutOfMemoryError("the tables have no addresses left");
+      }
+      try {
+        // Only writable memory counts against a host that does not overcommit.
+        Libc.call(
+            "mprotect",
+            pointer(bytes(writableUnits)),
+            bytes(end - writableUnits),
+            Libc.PROT_READ_WRITE);
+      } catch (IOException e) {
+        throw new OutOfMemoryError("the system gives the table no more memory");
+      }
+      writableUnits = end;
+    }
+    TAKEN.set(first, end);
+    return bytes(first);
+  }
 
-static int firstClearRun(BitSet taken, int from, int length) {
-int first = taken.nextClearBit(from);
-for (int next; (next = taken.nextSetBit(first)) >= 0 && next < first + length; ) { first = taken.nextClearBit(next); }
-return first;
-}
+  static int firstClearRun(BitSet taken, int from, int length) {
+    int first = taken.nextClearBit(from);
+    for (int next; (next = taken.nextSetBit(first)) >= 0 && next < first + length; ) {
+      first = taken.nextClearBit(next);
+    }
+    return first;
+  }
 
-/** Takes one unit and makes it resident, as a huge page if the system has one to give. */
-static long takeHuge() {
-long address = take(1);
-Libc.attempt("madvise", pointer(address), UNIT_BYTES, Libc.MADV_HUGEPAGE);
-// A fault in Java code would keep a collection waiting, and with it every other thread.
-Libc.attempt("memset", pointer(address), 0, UNIT_BYTES);
-return address;
-}
+  /** Takes one unit and makes it resident, as a huge page if the system has one to give. */
+  static long takeHuge() {
+    long address = take(1);
+    Libc.attempt("madvise", pointer(address), UNIT_BYTES, Libc.MADV_HUGEPAGE);
+    // A fault in Java code would keep a collection waiting, and with it every other thread.
+    Libc.attempt("memset", pointer(address), 0, UNIT_BYTES);
+    return address;
+  }
 
-static void giveBackHuge(long address) {
-Libc.attempt("madvise", pointer(address), UNIT_BYTES, Libc.MADV_NOHUGEPAGE);
-giveBack(address, 1);
-}
+  static void giveBackHuge(long address) {
+    Libc.attempt("madvise", pointer(address), UNIT_BYTES, Libc.MADV_NOHUGEPAGE);
+    giveBack(address, 1);
+  }
 
-/** Returns a run's memory to the system. Runs are short, as the call blocks other mappings. */
-static void giveBack(long address, int units) {
-Libc.attempt("madvise", pointer(address), bytes(units), Libc.MADV_DONTNEED);
-int first = (int) (address >>> UNIT_BITS);
-synchronized (Space.class) { TAKEN.clear(first, first + units); }
-}
+  /** Returns a run's memory to the system. Runs are short, as the call blocks other mappings. */
+  static void giveBack(long address, int units) {
+    Libc.attempt("madvise", pointer(address), bytes(units), Libc.MADV_DONTNEED);
+    int first = (int) (address >>> UNIT_BITS);
+    synchronized (Space.class) {
+      TAKEN.clear(first, first + units);
+    }
+  }
 
-/** Takes addresses for a {@link MappedFile}, in whole units. */
-static synchronized long takeRegion(long size) throws IOException {
-for (long end : REGIONS.descendingKeySet()) {
-Map.Entry<Long, Long> below = REGIONS.lowerEntry(end);
-if (end - size >= (below == null ? Math.max(bytes(writableUnits), MIN_BYTES / 4) : below.getKey() + below.getValue())) {
-REGIONS.put(end - size, size);
-return end - size;
-}
-}
-throw new IOException("this process has no addresses left for another shared table: lower the tables' memory caps");
-}
+  /** Takes addresses for a {@link MappedFile}, in whole units. */
+  static synchronized long takeRegion(long size) throws IOException {
+    for (long end : REGIONS.descendingKeySet()) {
+      Map.Entry<Long, Long> below = REGIONS.lowerEntry(end);
+      if (end - size
+          >= (below == null
+              ? Math.max(bytes(writableUnits), MIN_BYTES / 4)
+              : below.getKey() + below.getValue())) {
+        REGIONS.put(end - size, size);
+        return end - size;
+      }
+    }
+    throw new IOException(
+        "this process has no addresses left for another shared table: lower the tables' memory caps");
+  }
 
-/** Puts zeros in the place of whatever is mapped in a region. */
-static synchronized void giveBackRegion(long start) {
-long size = Objects.requireNonNull(REGIONS.remove(start));
-Libc.attempt("mmap", pointer(start), size, Libc.PROT_READ, Libc.MAP_PRIVATE_ANONYMOUS_NORESERVE | Libc.MAP_FIXED, -1, 0);
-keepSmall(pointer(start), size);
-}
+  /** Puts zeros in the place of whatever is mapped in a region. */
+  static synchronized void giveBackRegion(long start) {
+    long size = Objects.requireNonNull(REGIONS.remove(start));
+    Libc.attempt(
+        "mmap",
+        pointer(start),
+        size,
+        Libc.PROT_READ,
+        Libc.MAP_PRIVATE_ANONYMOUS_NORESERVE | Libc.MAP_FIXED,
+        -1,
+        0);
+    keepSmall(pointer(start), size);
+  }
 
-private static long bytes(int units) {
+  private static long bytes(int units) {
     return (long) units << UNIT_BITS;
   }
 
   /** An address as the system knows it. */
-static long pointer(long address) { return MEMORY.address() + address; }
+  static long pointer(long address) {
+    return MEMORY.address() + address;
+  }
 
-/** Takes fewer addresses where the process may not have them all. */
-private static MemorySegment reserve() {
-for (long bytes = Slot.ADDRESS_LIMIT; ; bytes /= 2) {
-long size = bytes + MARGIN_BYTES;
-try {
-long start = Libc.call("mmap", 0, size + UNIT_BYTES, Libc.PROT_READ, Libc.MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0);
-long aligned = (start + UNIT_BYTES - 1) & -UNIT_BYTES;
-keepSmall(aligned, size);
-return MemorySegment.ofAddress(aligned).reinterpret(size);
-} catch (IOException e) {
-if (bytes == MIN_BYTES) { throw new OutOfMemoryError("cannot reserve " + size + " bytes of addresses: raise ulimit -v"); }
-}
-}
-}
+  /** Takes fewer addresses where the process may not have them all. */
+  private static MemorySegment reserve() {
+    for (long bytes = Slot.ADDRESS_LIMIT; ; bytes /= 2) {
+      long size = bytes + MARGIN_BYTES;
+      try {
+        long start =
+            Libc.call(
+                "mmap",
+                0,
+                size + UNIT_BYTES,
+                Libc.PROT_READ,
+                Libc.MAP_PRIVATE_ANONYMOUS_NORESERVE,
+                -1,
+                0);
+        long aligned = (start + UNIT_BYTES - 1) & -UNIT_BYTES;
+        keepSmall(aligned, size);
+        return MemorySegment.ofAddress(aligned).reinterpret(size);
+      } catch (IOException e) {
+        if (bytes == MIN_BYTES) {
+          throw new OutOfMemoryError(
+              "cannot reserve " + size + " bytes of addresses: raise ulimit -v");
+        }
+      }
+    }
+  }
 
-private static void keepSmall(long pointer, long size) {
-Libc.attempt("madvise", pointer, size, Libc.MADV_NOHUGEPAGE);
-Libc.attempt("madvise", pointer, size, Libc.MADV_DONTDUMP);
-}
+  private static void keepSmall(long pointer, long size) {
+    Libc.attempt("madvise", pointer, size, Libc.MADV_NOHUGEPAGE);
+    Libc.attempt("madvise", pointer, size, Libc.MADV_DONTDUMP);
+  }
 }

@@ -17,7 +17,8 @@ record State(
     long version,
     long position,
     long rows,
-    long freshAsOfNanos) implements ViewState {
+    long freshAsOfNanos)
+    implements ViewState {
   /** In a directory, says to ask the shard. */
   static final long UNLISTED = -1;
 
@@ -26,7 +27,8 @@ record State(
     volatile @Nullable State current;
   }
 
-  @Override public long index(int shard) {
+  @Override
+  public long index(int shard) {
     long listed = directory == null ? UNLISTED : directory.getAcquire(shard);
     if (listed != UNLISTED) {
       return listed;
@@ -37,7 +39,8 @@ record State(
     return shards[shard].index();
   }
 
-  @Override public long buckets(int shard) {
+  @Override
+  public long buckets(int shard) {
     long listed = directory == null ? UNLISTED : directory.getAcquire(Shards.COUNT + shard);
     return listed != UNLISTED ? listed : shards[shard].buckets();
   }

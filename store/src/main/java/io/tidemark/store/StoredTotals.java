@@ -11,9 +11,9 @@ import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 
 /**
- * The served shards' totals in a shared file, for a successor. Each shard has two copies, with their
- * steps. Before a step first alters a shard, it puts its number on the older copy. So a copy of a step
- * that was never published says that the shard has writes to undo. Belongs to the writer.
+ * The served shards' totals in a shared file, for a successor. Each shard has two copies, with
+ * their steps. Before a step first alters a shard, it puts its number on the older copy. So a copy
+ * of a step that was never published says that the shard has writes to undo. Belongs to the writer.
  */
 final class StoredTotals {
   private static final int WORDS = 6;
@@ -46,7 +46,9 @@ final class StoredTotals {
   void write(Shard[] shards, long step) {
     for (int number = altered.nextSetBit(0); number >= 0; number = altered.nextSetBit(number + 1)) {
       Shard shard = shards[number];
-      long[] words = {step, shard.digest().high(), shard.digest().low(), shard.rows, shard.rowBytes, 0};
+      long[] words = {
+        step, shard.digest().high(), shard.digest().low(), shard.rows, shard.rowBytes, 0
+      };
       words[WORDS - 1] = Seal.ofWords(words, WORDS - 1);
       second.flip(number);
       long at = copy(number, second.get(number));
@@ -71,7 +73,8 @@ final class StoredTotals {
     altered.set(shard, Math.max(firstStep, secondStep) > step);
     var words = new long[WORDS];
     MemorySegment.copy(MEMORY, JAVA_LONG, copy(shard, second.get(shard)), words, 0, WORDS);
-    Decoder.require(words[WORDS - 1] == Seal.ofWords(words, WORDS - 1), "a shard's totals are damaged");
+    Decoder.require(
+        words[WORDS - 1] == Seal.ofWords(words, WORDS - 1), "a shard's totals are damaged");
     return new Totals(new Digest(words[1], words[2]), words[3], words[4]);
   }
 

@@ -22,10 +22,16 @@ final class Sweep {
   private static void collect(Shard shard, long horizon, List<Change> changes) {
     var finder = new TagFinder();
     try {
-shard.content().forEach(slot -> {
-long image = Slot.address(slot);
-if (finder.anyExpired(Block.tags(image), Block.end(image), horizon)) { changes.add(Change.sweep(Block.key(image), horizon)); }
-});
-} catch (DivergedException | MalformedException e) { shard.markDamaged(); }
+      shard
+          .content()
+          .forEach(slot -> {
+            long image = Slot.address(slot);
+            if (finder.anyExpired(Block.tags(image), Block.end(image), horizon)) {
+              changes.add(Change.sweep(Block.key(image), horizon));
+            }
+          });
+    } catch (DivergedException | MalformedException e) {
+      shard.markDamaged();
+    }
   }
 }

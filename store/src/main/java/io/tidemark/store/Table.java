@@ -54,9 +54,13 @@ public final class Table implements AutoCloseable {
   private long freshAsOfNanos = UNKNOWN;
   private long anomalies;
 
-  public Table(TableSettings settings, Clock clock) { this(new Engine(settings, clock), settings); }
+  public Table(TableSettings settings, Clock clock) {
+    this(new Engine(settings, clock), settings);
+  }
 
-Table(Engine engine, TableSettings settings) { this.settings = settings; this.engine = engine;
+  Table(Engine engine, TableSettings settings) {
+    this.settings = settings;
+    this.engine = engine;
     scrubber = new ShardReader(engine.dictionary);
     Arrays.setAll(shards, Shard::new);
   }
@@ -309,12 +313,20 @@ Table(Engine engine, TableSettings settings) { this.settings = settings; this.en
     publish();
   }
 
-  /** Makes later views throw {@link NotHeldException} outside the {@linkplain Shards#groupOf groups} that have these bits. */
-public void holdGroups(long groups) { engine.groups = groups; publish(); }
+  /**
+   * Makes later views throw {@link NotHeldException} outside the {@linkplain Shards#groupOf groups}
+   * that have these bits.
+   */
+  public void holdGroups(long groups) {
+    engine.groups = groups;
+    publish();
+  }
 
-public long groups() { return engine.groups; }
+  public long groups() {
+    return engine.groups;
+  }
 
-/** Makes reads in these shards throw {@link DivergedException}, and allows them in the others. */
+  /** Makes reads in these shards throw {@link DivergedException}, and allows them in the others. */
   public void distrust(BitSet which) {
     distrusted = (BitSet) which.clone();
     markDistrusted();
@@ -405,7 +417,9 @@ public long groups() { return engine.groups; }
       shard.markDamaged();
     }
     engine.shards.repackIfLoose(shard);
-if (engine.sharing != null) { engine.sharing.scrub(shard, Shards.COUNT); }
+    if (engine.sharing != null) {
+      engine.sharing.scrub(shard, Shards.COUNT);
+    }
     return !shard.damaged();
   }
 
@@ -425,7 +439,7 @@ if (engine.sharing != null) { engine.sharing.scrub(shard, Shards.COUNT); }
       suspects.remove();
     }
     torn = true;
-int left = tidy(engine.reclaim(budget));
+    int left = tidy(engine.reclaim(budget));
     torn = false;
     if (engine.reclaimer.hasRetired()) {
       publish();
@@ -435,18 +449,22 @@ int left = tidy(engine.reclaim(budget));
   }
 
   private int tidy(int budget) {
-try {
-int left = engine.upkeep.work(shards, budget);
-if (engine.sharing != null) { engine.sharing.names.catchUp(); }
-return (stage == null || stage.kept()) && !engine.upkeep.folding() ? engine.renewal.work(shards, engine.rows, left) : left;
-} catch (TableFullException e) {
-// A shared file cannot grow. Each piece of this work allocates before it alters anything.
-return budget;
-}
-}
+    try {
+      int left = engine.upkeep.work(shards, budget);
+      if (engine.sharing != null) {
+        engine.sharing.names.catchUp();
+      }
+      return (stage == null || stage.kept()) && !engine.upkeep.folding()
+          ? engine.renewal.work(shards, engine.rows, left)
+          : left;
+    } catch (TableFullException e) {
+      // A shared file cannot grow. Each piece of this work allocates before it alters anything.
+      return budget;
+    }
+  }
 
-/**
- * Injects a fault: changes the last byte of a row in memory, behind the digest's back.
+  /**
+   * Injects a fault: changes the last byte of a row in memory, behind the digest's back.
    *
    * @throws IllegalArgumentException if there is no such row
    */
@@ -478,8 +496,10 @@ return budget;
       }
     } finally {
       stage = null;
-if (engine.sharing != null) { Arrays.stream(shards).forEach(shard -> shard.listIn(null, null)); }
-engine.close();
+      if (engine.sharing != null) {
+        Arrays.stream(shards).forEach(shard -> shard.listIn(null, null));
+      }
+      engine.close();
     }
   }
 
@@ -545,27 +565,31 @@ engine.close();
       freshAsOfNanos = UNKNOWN;
     }
     serve(staged, stagedVersion, stagedPosition, true);
-}
+  }
 
-/** Serves the last state of a shared file's writer before. */
-void inherit(Takeover takeover) {
-FileState last = takeover.last;
-engine.groups = last.groups();
-freshAsOfNanos = engine.shared().inheritTimes(last.times());
-serve(takeover.shards, last.version(), last.position(), false);
-}
+  /** Serves the last state of a shared file's writer before. */
+  void inherit(Takeover takeover) {
+    FileState last = takeover.last;
+    engine.groups = last.groups();
+    freshAsOfNanos = engine.shared().inheritTimes(last.times());
+    serve(takeover.shards, last.version(), last.position(), false);
+  }
 
-/** A shared file turns to another directory unless these are the shards that it lists. */
-private void serve(Shard[] staged, long stagedVersion, long stagedPosition, boolean turns) {
-for (Shard shard : shards) { shard.listIn(null, null); }
+  /** A shared file turns to another directory unless these are the shards that it lists. */
+  private void serve(Shard[] staged, long stagedVersion, long stagedPosition, boolean turns) {
+    for (Shard shard : shards) {
+      shard.listIn(null, null);
+    }
     if (!loaded) {
       engine.renewal.restart();
     }
     steps.clear();
     shards = staged;
     markDistrusted();
-    if (engine.sharing != null && turns) { engine.sharing.turnDirectory(); }
-directory = new AtomicLongArray(2 * Shards.COUNT);
+    if (engine.sharing != null && turns) {
+      engine.sharing.turnDirectory();
+    }
+    directory = new AtomicLongArray(2 * Shards.COUNT);
     for (Shard shard : shards) {
       shard.listIn(directory, engine.sharing);
     }
@@ -585,9 +609,12 @@ directory = new AtomicLongArray(2 * Shards.COUNT);
     }
     long step = engine.reclaimer.step();
     if (loaded) {
-      var state = new State(step, shards, directory, version, position, totals.rows(), freshAsOfNanos);
-if (engine.sharing != null) { engine.sharing.publish(state, totals.digest()); }
-published.current = state;
+      var state =
+          new State(step, shards, directory, version, position, totals.rows(), freshAsOfNanos);
+      if (engine.sharing != null) {
+        engine.sharing.publish(state, totals.digest());
+      }
+      published.current = state;
     }
     if (stage != null) {
       stage.publish(step, freshAsOfNanos);

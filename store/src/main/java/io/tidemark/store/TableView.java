@@ -20,10 +20,10 @@ public final class TableView implements AutoCloseable {
 
   private final ViewSource source;
 
-/** Where it last pinned a step, if its source has pins. */
-private long @Nullable [] place;
+  /** Where it last pinned a step, if its source has pins. */
+  private long @Nullable [] place;
 
-private long groups;
+  private long groups;
 
   /**
    * The state that it last opened. It stays after closing, so that reopening stores no reference.
@@ -44,9 +44,13 @@ private long groups;
   private @Nullable TagFinder finder;
   private @Nullable WholeTags spareTags;
 
-  TableView(Engine engine, State.Source published) { this(new LocalSource(engine, published)); }
+  TableView(Engine engine, State.Source published) {
+    this(new LocalSource(engine, published));
+  }
 
-TableView(ViewSource source) { this.source = source; }
+  TableView(ViewSource source) {
+    this.source = source;
+  }
 
   /**
    * Pins the newest state, letting go of any that the view has.
@@ -64,25 +68,35 @@ TableView(ViewSource source) { this.source = source; }
       if (pin(newest)) {
         // Storing a reference costs the collector's write barrier, which under G1 has a fence.
         if (state != newest) {
-          state = newest; groups = source.groups(newest);
+          state = newest;
+          groups = source.groups(newest);
         }
         step = newest.step();
         time = -1;
         return this;
       }
-      } }
+    }
+  }
 
-@SuppressWarnings("ReferenceEquality")
-private boolean pin(ViewState newest) {
-Pins pins = source.pins();
-if (pins == null) { return true; }
-if (place == null) { place = pins.firstPlace(); }
-if (!Pins.pin(place, newest.step())) { place = pins.pinAnywhere(newest.step()); }
-// The writer publishes and then looks for pins, so it has seen this one or not moved on.
-if (source.newest() == newest) { return true; }
-Pins.unpin(place, newest.step());
-return false;
-}
+  @SuppressWarnings("ReferenceEquality")
+  private boolean pin(ViewState newest) {
+    Pins pins = source.pins();
+    if (pins == null) {
+      return true;
+    }
+    if (place == null) {
+      place = pins.firstPlace();
+    }
+    if (!Pins.pin(place, newest.step())) {
+      place = pins.pinAnywhere(newest.step());
+    }
+    // The writer publishes and then looks for pins, so it has seen this one or not moved on.
+    if (source.newest() == newest) {
+      return true;
+    }
+    Pins.unpin(place, newest.step());
+    return false;
+  }
 
   /** As {@link #open}, with this {@link #time} in place of the clock's. */
   public TableView openAt(long seconds) {
@@ -104,16 +118,21 @@ return false;
   @Override
   public void close() {
     if (isOpen()) {
-      if (place != null) { Pins.unpin(place, step); }
+      if (place != null) {
+        Pins.unpin(place, step);
+      }
       step = Pins.NO_STEP;
       opening++;
     }
   }
 
   boolean isOf(State.Source states) {
-    return source instanceof LocalSource local && local.published().equals(states); }
+    return source instanceof LocalSource local && local.published().equals(states);
+  }
 
-boolean isOf(FileSource file) { return source.equals(file); }
+  boolean isOf(FileSource file) {
+    return source.equals(file);
+  }
 
   public boolean isOpen() {
     return step != Pins.NO_STEP;
@@ -177,37 +196,44 @@ boolean isOf(FileSource file) { return source.equals(file); }
   /** The block of the key's image in this state, or 0. */
   private long find(byte[] key, int offset, int length) {
     ViewState pinned = state();
-long keyHash = Shards.hash(key, offset, length);
-foundShard = Shards.of(keyHash);
-if ((groups >>> Shards.groupOf(foundShard) & 1) == 0) { throw new NotHeldException("the key is outside the slice that this host holds"); }
-while (true) {
-long readable = source.readableBytes();
-try {
-long image = search(pinned, keyHash, key, offset, length);
-requireValid(opening);
-return image;
-} catch (DivergedException | MalformedException e) {
-requireValid(opening);
-suspect(foundShard);
-if (source.readableBytes() == readable) { throw e instanceof DivergedException ? e : Block.damaged(foundShard); }
-}
-}
-}
+    long keyHash = Shards.hash(key, offset, length);
+    foundShard = Shards.of(keyHash);
+    if ((groups >>> Shards.groupOf(foundShard) & 1) == 0) {
+      throw new NotHeldException("the key is outside the slice that this host holds");
+    }
+    while (true) {
+      long readable = source.readableBytes();
+      try {
+        long image = search(pinned, keyHash, key, offset, length);
+        requireValid(opening);
+        return image;
+      } catch (DivergedException | MalformedException e) {
+        requireValid(opening);
+        suspect(foundShard);
+        if (source.readableBytes() == readable) {
+          throw e instanceof DivergedException ? e : Block.damaged(foundShard);
+        }
+      }
+    }
+  }
 
-private long search(ViewState pinned, long keyHash, byte[] key, int offset, int length) {
-int shard = Shards.of(keyHash);
-long slot = Index.find(pinned.index(shard), keyHash, key, offset, length);
-if (slot != 0 && Block.born(Slot.block(slot)) > step) { slot = Index.imageAt(step, slot, shard); }
-if (!Slot.hasAddress(slot)) { slot = Buckets.find(pinned.buckets(shard), keyHash, key, offset, length); }
-return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address(slot) : 0;
-}
+  private long search(ViewState pinned, long keyHash, byte[] key, int offset, int length) {
+    int shard = Shards.of(keyHash);
+    long slot = Index.find(pinned.index(shard), keyHash, key, offset, length);
+    if (slot != 0 && Block.born(Slot.block(slot)) > step) {
+      slot = Index.imageAt(step, slot, shard);
+    }
+    if (!Slot.hasAddress(slot)) {
+      slot = Buckets.find(pinned.buckets(shard), keyHash, key, offset, length);
+    }
+    return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address(slot) : 0;
+  }
 
   private boolean hasExpired(long image, int keyLength) {
     long tags = Block.body(image) + RowLayout.prefixBytes(keyLength) + keyLength;
     long end = Block.end(image);
     return TagFinder.mayExpire(tags, end) && !finder().anyLive(tags, end, time());
   }
-
 
   private ViewState state() {
     if (state == null || !isOpen()) {
@@ -227,9 +253,13 @@ return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address
   }
 
   /** Says that a read has met damage in a shard. */
-void suspect(int shard) { source.onDamage(state(), shard); }
+  void suspect(int shard) {
+    source.onDamage(state(), shard);
+  }
 
-Names dictionary() { return source.names(); }
+  Names dictionary() {
+    return source.names();
+  }
 
   TagFinder finder() {
     if (finder == null) {

@@ -154,8 +154,8 @@ public final class TagMatcher {
       Arrays.fill(ids, 0);
       Arrays.fill(sieve, (byte) 0);
       sieve[0] = 1;
-// Should a name fail to resolve, no ids of the era before are left.
-era = -1;
+      // Should a name fail to resolve, no ids of the era before are left.
+      era = -1;
       unresolved = names.length;
     }
     for (int index = 0; index < names.length; index++) {

@@ -73,7 +73,11 @@ final class Takeover {
   /** Claims the block of an index or of buckets, and returns the word that names it. */
   private long claimed(long word, int shard, long kind) {
     long block = Slot.block(word);
-    if (word != 0 && !(Block.sound(block, shard) && Block.kind(block) == kind && Block.length(block) == Long.BYTES * Slot.hash(word) && engine.allocator.claim(block))) {
+    if (word != 0
+        && !(Block.sound(block, shard)
+            && Block.kind(block) == kind
+            && Block.length(block) == Long.BYTES * Slot.hash(word)
+            && engine.allocator.claim(block))) {
       throw Block.damaged(shard);
     }
     return word;
@@ -110,7 +114,8 @@ final class Takeover {
   private void claimExtents(Shard shard) {
     long buckets = shard.buckets();
     for (int number = 0; number < Buckets.count(buckets); number++) {
-      long extent = engine.allocator.blockAround(Buckets.address(buckets, Buckets.entry(buckets, number)));
+      long extent =
+          engine.allocator.blockAround(Buckets.address(buckets, Buckets.entry(buckets, number)));
       if (!engine.allocator.inUse(extent) && !engine.allocator.claim(extent)) {
         shard.markDamaged();
       }

@@ -28,12 +28,16 @@ final class ViewClock {
     return seconds <= highest ? highest : highestSeconds.accumulateAndGet(seconds, Math::max);
   }
 
-  long leadMillis() { return leadMillis; }
+  long leadMillis() {
+    return leadMillis;
+  }
 
-long seconds() { return seconds(leadMillis); }
+  long seconds() {
+    return seconds(leadMillis);
+  }
 
-/** The same, by the lead that another process has set. */
-long seconds(long lead) {
+  /** The same, by the lead that another process has set. */
+  long seconds(long lead) {
     return atLeast(lead == UNSET ? 0 : (clock.nanos() / 1_000_000 + lead) / 1000);
   }
 }

@@ -24,7 +24,9 @@ sealed interface ViewSource permits LocalSource, FileSource {
   /** The time for a view of this state. */
   long seconds(ViewState state);
 
-  /** How much memory can be read. It may grow with {@link #onDamage}, and a read may then succeed. */
+  /**
+   * How much memory can be read. It may grow with {@link #onDamage}, and a read may then succeed.
+   */
   long readableBytes();
 
   /** Is told that a read in a shard has failed its checks. */

@@ -22,7 +22,8 @@ class DamagedFileTest {
   private int refusals;
 
   @Test
-  void readersAndSuccessorsAreRightOrRefuseAndALoadMendsIt(@TempDir Path folder) throws IOException {
+  void readersAndSuccessorsAreRightOrRefuseAndALoadMendsIt(@TempDir Path folder)
+      throws IOException {
     Path path = folder.resolve("table");
     int[][] parts = write(path);
     byte[] sound = Files.readAllBytes(path);

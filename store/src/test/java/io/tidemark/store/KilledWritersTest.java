@@ -28,10 +28,14 @@ class KilledWritersTest {
   private static final Clock CLOCK =
       new Clock() {
         @Override
-        public long nanos() { return System.nanoTime(); }
+        public long nanos() {
+          return System.nanoTime();
+        }
 
         @Override
-        public long wallMillis() { return System.currentTimeMillis(); }
+        public long wallMillis() {
+          return System.currentTimeMillis();
+        }
       };
 
   private final AtomicLong rightViews = new AtomicLong();
@@ -41,13 +45,22 @@ class KilledWritersTest {
   /** Says when it starts to open the table, and when it has checked what it took over. */
   static final class Writer {
     public static void main(String[] arguments) throws IOException {
-      Thread.ofPlatform().daemon().start(() -> {
-        ProcessHandle.current().parent().orElseThrow().onExit().join();
-        Runtime.getRuntime().halt(0);
-      });
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> {
+            ProcessHandle.current().parent().orElseThrow().onExit().join();
+            Runtime.getRuntime().halt(0);
+          });
       var random = new SplittableRandom(Long.parseLong(arguments[1]));
       System.out.println("opening");
-      Table table = SharedTables.open(Path.of(arguments[0]), SETTINGS, CLOCK, why -> { throw new AssertionError(why); });
+      Table table =
+          SharedTables.open(
+              Path.of(arguments[0]),
+              SETTINGS,
+              CLOCK,
+              why -> {
+                throw new AssertionError(why);
+              });
       Timeline.checkWhole(table);
       System.out.println("writing");
       while (true) {
@@ -59,7 +72,8 @@ class KilledWritersTest {
   }
 
   @Test
-  void noReadFailsOrIsWrongAndEachSuccessorGoesOnFromTheLastState(@TempDir Path folder) throws Exception {
+  void noReadFailsOrIsWrongAndEachSuccessorGoesOnFromTheLastState(@TempDir Path folder)
+      throws Exception {
     var random = new SplittableRandom(Seed.fresh());
     Path path = folder.resolve("table");
     try (Table first = SharedTables.open(path, SETTINGS, CLOCK, _ -> {})) {
@@ -67,7 +81,8 @@ class KilledWritersTest {
     }
     try (var attached = new AttachedTable(path, CLOCK)) {
       SplittableRandom own = random.split();
-      var reader = CompletableFuture.runAsync(() -> read(attached, own), task -> new Thread(task).start());
+      var reader =
+          CompletableFuture.runAsync(() -> read(attached, own), task -> new Thread(task).start());
       try {
         for (int kill = 0; kill < Integer.getInteger("kills", 12) && !reader.isDone(); kill++) {
           runAndKill(path, kill % 3 == 2, random);
@@ -78,20 +93,29 @@ class KilledWritersTest {
       reader.join();
       try (TableView view = attached.open(null)) {
         Timeline.checkAll(view);
-        System.out.printf("%s right views and %s expired, to position %d of version %d, in %d bytes%n", rightViews, expiredViews, view.position(), view.version(), Files.size(path));
+        System.out.printf(
+            "%s right views and %s expired, to position %d of version %d, in %d bytes%n",
+            rightViews, expiredViews, view.position(), view.version(), Files.size(path));
       }
     }
     assertThat(Files.size(path)).isLessThan(64 << 20);
   }
 
-  private static void runAndKill(Path path, boolean whileOpening, SplittableRandom random) throws Exception {
+  private static void runAndKill(Path path, boolean whileOpening, SplittableRandom random)
+      throws Exception {
     Path errors = path.resolveSibling("errors");
     Process writer =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
-                "--enable-native-access=ALL-UNNAMED", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-Xmx256m",
-                "-cp", System.getProperty("java.class.path"),
-                Writer.class.getName(), path.toString(), "" + random.nextLong())
+                "--enable-native-access=ALL-UNNAMED",
+                "-XX:+UseSerialGC",
+                "-XX:-UsePerfData",
+                "-Xmx256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Writer.class.getName(),
+                path.toString(),
+                "" + random.nextLong())
             .redirectError(errors.toFile())
             .start();
     try (BufferedReader said = writer.inputReader(UTF_8)) {

@@ -29,7 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A table in a file, and a reader that has mapped the file at another address. */
 class SharedTableTest {
-  private static final TableSettings SETTINGS = new TableSettings(256 << 20, Duration.ofSeconds(10));
+  private static final TableSettings SETTINGS =
+      new TableSettings(256 << 20, Duration.ofSeconds(10));
 
   private final Fixtures.ManualClock clock = new Fixtures.ManualClock();
   private final List<String> unfit = new ArrayList<>();
@@ -68,18 +69,23 @@ class SharedTableTest {
     int renewals = 0;
     for (int round = 1; round <= 30; round++) {
       TableView earlier = attached.open(null);
-      for (int i = 0; i < 60 && table.version() < earlier.version() + FileLayout.DIRECTORY_COUNT - 1; i++) {
+      for (int i = 0;
+          i < 60 && table.version() < earlier.version() + FileLayout.DIRECTORY_COUNT - 1;
+          i++) {
         Timeline.carryOn(table, random);
       }
       Timeline.checkAll(earlier);
-      int names = table.names(); passALifetime(); passALifetime(); renewals += table.names() < names ? 1 : 0; if (round % 12 == 0) {
+      int names = table.names();
+      passALifetime();
+      passALifetime();
+      renewals += table.names() < names ? 1 : 0;
+      if (round % 12 == 0) {
         replaceWriter(SETTINGS);
         Timeline.checkWhole(table);
       }
       Timeline.checkAll(attached.open(earlier));
-      
     }
-    System.out.println("RENEWALS " + renewals); assertThat(renewals).isPositive();
+    assertThat(renewals).isPositive();
     assertThat(unfit).isEmpty();
   }
 
@@ -127,7 +133,8 @@ class SharedTableTest {
   @Test
   void withNoWriterStalenessGrowsAndTagsExpire() {
     table.setTime(1_799_000_000_000L, clock.nanos());
-    apply(table, Change.put(bytes("capped"), Tags.of(Map.of("n", "1")).withDeadline(1_799_000_060)));
+    apply(
+        table, Change.put(bytes("capped"), Tags.of(Map.of("n", "1")).withDeadline(1_799_000_060)));
     table.freshAsOf(clock.nanos());
     table.close();
     assertThat(attached.open(null).get(bytes("capped"))).isNotNull();
@@ -140,8 +147,10 @@ class SharedTableTest {
 
   @Test
   void timeThatOnlyTheWallClockSawCountsAsStaleness() {
-    assertThat(Pauses.earliest(0, Pauses.skewMillis(clock) - 5000, clock)).isLessThanOrEqualTo(-5_000_000_000L);
-    assertThat(TimeNamespace.offsetNanos(List.of("monotonic   9   0", "boottime    -200   500"))).isEqualTo(-199_999_999_500L);
+    assertThat(Pauses.earliest(0, Pauses.skewMillis(clock) - 5000, clock))
+        .isLessThanOrEqualTo(-5_000_000_000L);
+    assertThat(TimeNamespace.offsetNanos(List.of("monotonic   9   0", "boottime    -200   500")))
+        .isEqualTo(-199_999_999_500L);
   }
 
   @Test
@@ -161,7 +170,8 @@ class SharedTableTest {
 
   @Test
   void aSecondWriterIsRefused() {
-    assertThatThrownBy(() -> SharedTables.open(path, SETTINGS, clock, unfit::add)).hasMessageContaining("another process is writing");
+    assertThatThrownBy(() -> SharedTables.open(path, SETTINGS, clock, unfit::add))
+        .hasMessageContaining("another process is writing");
     Timeline.applyNext(table);
     Timeline.checkAll(attached.open(null));
   }

@@ -1,12 +1,12 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Tags;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.settle;
 import static io.tidemark.store.Model.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Tags;
 import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -90,14 +90,17 @@ class SmallRowsTest {
   }
 
   @Test
-void aSweepDropsTheExpiredRowsOfBuckets() {
-keys(200, 1).forEach(key -> change(Change.put(bytes(key), Tags.of(Map.of("id", id())).withDeadline(100))));
-assertThat(table.shards()[0].slots).isLessThan(20);
-table.sweep(0, 100);
-assertThat(table.rows()).isZero();
-}
+  void aSweepDropsTheExpiredRowsOfBuckets() {
+    keys(200, 1)
+        .forEach(
+            key -> change(Change.put(bytes(key), Tags.of(Map.of("id", id())).withDeadline(100))));
+    assertThat(table.shards()[0].slots).isLessThan(20);
+    table.sweep(0, 100);
+    assertThat(table.rows()).isZero();
+  }
 
-@Test void aDeletedRowLeavesItsBucketWithTheNextScrub() {
+  @Test
+  void aDeletedRowLeavesItsBucketWithTheNextScrub() {
     List<String> keys = load(200, 1);
     change(Change.erase(keys.getFirst()));
     assertThat(table.scrub(0)).isTrue();

@@ -27,7 +27,9 @@ final class Timeline {
 
   /** In shard order. The first half of the shards have small rows. */
   static final List<String> KEYS =
-      Fixtures.crowdedKeys(1200, SHARDS).stream().sorted(Comparator.comparingInt(Model::shard)).toList();
+      Fixtures.crowdedKeys(1200, SHARDS).stream()
+          .sorted(Comparator.comparingInt(Model::shard))
+          .toList();
 
   /** Each position puts one row in this many anew. */
   private static final int TURN = 50;
@@ -65,8 +67,13 @@ final class Timeline {
     row.put("at", new Tag("" + putAt, Deadlines.NEVER));
     for (int tag = kind < 0 ? 0 : kind == 1 ? 150 : random.nextInt(30); tag > 0; tag--) {
       String name = "topic." + putAt / TURN + "." + random.nextInt(300);
-      String value = kind < 10 ? "text".repeat(random.nextInt(kind == 1 ? 100 : 5)) : "" + random.nextInt(20);
-      row.put(name, new Tag(value, kind % 3 == 0 ? START_SECONDS + putAt + random.nextInt(1, TURN) : Deadlines.NEVER));
+      String value =
+          kind < 10 ? "text".repeat(random.nextInt(kind == 1 ? 100 : 5)) : "" + random.nextInt(20);
+      row.put(
+          name,
+          new Tag(
+              value,
+              kind % 3 == 0 ? START_SECONDS + putAt + random.nextInt(1, TURN) : Deadlines.NEVER));
     }
     if (kind % 6 == 0 && row.size() > 1) {
       row.remove("at");
@@ -96,7 +103,10 @@ final class Timeline {
         changes.add(Change.increment(KEYS.get(key), "wide.50n", 1));
       } else if (!isBuilt(key) && (position - key) % TURN == 0) {
         Map<String, Tag> row = row(key, 0, position);
-        changes.add(row == null ? Change.delete(KEYS.get(key)) : Change.put(bytes(KEYS.get(key)), ExpiryModel.tags(row)));
+        changes.add(
+            row == null
+                ? Change.delete(KEYS.get(key))
+                : Change.put(bytes(KEYS.get(key)), ExpiryModel.tags(row)));
       }
     }
     changes.replaceAll(change -> change.at(START_SECONDS + position));
@@ -157,9 +167,12 @@ final class Timeline {
     assertThat(view.position() == 0 || view.time() >= START_SECONDS + view.position()).isTrue();
     Map<String, Tag> expected = model.at(view.time()).rows.get("");
     Row row = view.get(bytes(KEYS.get(key)));
-    assertThat(row == null ? null : ExpiryModel.of(row.tags())).as("%s at %d of version %d", KEYS.get(key), view.position(), view.version()).isEqualTo(expected);
+    assertThat(row == null ? null : ExpiryModel.of(row.tags()))
+        .as("%s at %d of version %d", KEYS.get(key), view.position(), view.version())
+        .isEqualTo(expected);
     if (row != null) {
-      String name = expected.keySet().stream().skip(key % expected.size()).findFirst().orElseThrow();
+      String name =
+          expected.keySet().stream().skip(key % expected.size()).findFirst().orElseThrow();
       assertThat(row.tag(name)).isEqualTo(expected.get(name).value());
       assertThat(row.has(AT)).isEqualTo(expected.containsKey("at"));
       assertThat(row.match(TagMatcher.of(name, "no such name"))).isEqualTo(1);

@@ -535,7 +535,9 @@ class AdmissionStoriesTest {
     restartWithRoomFor(512 << 10);
     fleet.isolate(List.of(host()));
     List<Change> small =
-        IntStream.range(0, 60_000).mapToObj(i -> Change.put("k" + i, Map.of("a", "b"))).toList();
+        IntStream.range(0, 24_000)
+            .mapToObj(i -> Change.put("k" + i, Map.of("a", "b".repeat(38))))
+            .toList();
     fleet.write(blobs("large", 20).keySet().stream().map(Change::delete).toList());
     until(fleet::isIdle);
     fleet.write(small);

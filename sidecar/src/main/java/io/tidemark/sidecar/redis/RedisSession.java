@@ -1,7 +1,7 @@
 package io.tidemark.sidecar.redis;
 
-import io.tidemark.client.NotHeldException;
 import io.tidemark.store.DivergedException;
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.ViewExpiredException;
 import java.util.ArrayList;

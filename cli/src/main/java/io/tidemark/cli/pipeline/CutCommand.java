@@ -2,6 +2,7 @@ package io.tidemark.cli.pipeline;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.StorePaths;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
@@ -50,6 +51,7 @@ public final class CutCommand extends Action {
   @Option(
       names = "--stamp",
       paramLabel = "DIR",
+      converter = StorePaths.class,
       description = "Write the cut to DIR/_stamp.json, for export, log and publish to read.")
   @Nullable Path stamp;
 
@@ -127,6 +129,7 @@ public final class CutCommand extends Action {
     @Option(
         names = "--stamp",
         paramLabel = "PATH",
+        converter = StorePaths.class,
         description = "Release the cut of this stamp file, or of the one in this folder.")
     @Nullable Path stamp;
 

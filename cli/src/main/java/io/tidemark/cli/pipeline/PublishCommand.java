@@ -5,6 +5,7 @@ import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.fleet.RolloutWait;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.Json;
@@ -52,12 +53,14 @@ public final class PublishCommand extends Action {
   @Parameters(
       arity = "1..*",
       paramLabel = "FILE",
+      converter = StorePaths.class,
       description = "Files or folders of parts: .jsonl, .csv or .parquet, plain, .gz or .zst.")
   List<Path> paths;
 
   @Option(
       names = "--stamp",
       paramLabel = "PATH",
+      converter = StorePaths.class,
       description =
           "A stamp file, or a folder with a _stamp.json. Default: the one in the build's folder.")
   @Nullable Path stampPath;
@@ -71,6 +74,7 @@ public final class PublishCommand extends Action {
   @Option(
       names = "--at-offsets",
       paramLabel = "FILE",
+      converter = StorePaths.class,
       description =
           "A JSON object with each source's last offset in the build. --at then covers only changes with no source, and defaults to 0.")
   @Nullable Path offsets;

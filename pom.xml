@@ -45,6 +45,7 @@
     <module>experiments/assigned-paths</module>
     <module>experiments/whole-row-delta</module>
     <module>experiments/fixed-width-rows</module>
+    <module>experiments/replica-designs</module>
     <module>experiments/whole-upload</module>
   </modules>
 

@@ -82,7 +82,8 @@ final class Staging implements StageBuilder.Owner {
   private final Sweep sweep;
   private final Consumer<End> onEnd;
   private final StageBuilder builder;
-  private final Trail trail = new Trail();
+  private final ReplayLag lag = new ReplayLag();
+private final Trail trail = new Trail();
   private final long startNanos;
 
   private Manifest.@Nullable Table target;
@@ -578,7 +579,14 @@ final class Staging implements StageBuilder.Owner {
         : null;
   }
 
-  /** The states that the stage has passed while level. */
+  /** Looks whether the stage is losing ground, and if so says that. Called a few times a second. */
+String problem() {
+  long behind = stage != null && builder.loaded() && sameHistory ? table.position() - stage.position() : 0;
+  lag.note(parts.env().clock().nanos(), Math.max(0, behind));
+  return lag.problem(step);
+}
+
+/** The states that the stage has passed while level. */
   Trail trail() {
     return trail;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.io.IOException;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Batch;
@@ -47,7 +48,10 @@ final class WholeLog implements Feed {
   /** Whether the log counts as being on the host's own disk. */
   boolean onDisk;
 
-  /** How often a stretch of log has been priced. */
+  /** No source has the log before this position. */
+long readableAfter;
+
+/** How often a stretch of log has been priced. */
   int pricings;
 
   /** Those of a subscriber that follows this feed. The caller closes the table. */
@@ -123,7 +127,7 @@ final class WholeLog implements Feed {
 
   @Override
   public CompletableFuture<List<Batch>> read(long after) {
-    return CompletableFuture.completedFuture(Batches.after(log, after));
+    return after < readableAfter ? CompletableFuture.failedFuture(new IOException("no source answered in time")) : CompletableFuture.completedFuture(Batches.after(log, after));
   }
 
   @Override

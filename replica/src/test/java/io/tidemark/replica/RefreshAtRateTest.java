@@ -1,0 +1,45 @@
+package io.tidemark.replica;
+
+import org.junit.jupiter.api.AfterEach;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Problem;
+import io.tidemark.simkit.Simulation;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.time.Duration.ofSeconds;
+/** A stage must overtake a table that does not wait for it. */
+class RefreshAtRateTest {
+  private final Simulation sim = new Simulation(Long.getLong("seed", 1));
+  private final Versions versions = new Versions(sim.host("origin"), sim.random());
+  private final Host host = new Host(sim, versions);
+
+  @AfterEach
+  void freeMemory() {
+    host.close();
+  }
+
+  @Test
+  void aStageThatLosesGroundIsAProblemUntilItCatchesUp() {
+    host.start();
+    long at = versions.feed.head();
+    Catalog before = versions.feed.catalog;
+    versions.publish();
+    Catalog after = versions.feed.catalog;
+    versions.feed.catalog = before;
+    versions.write();
+    sim.runFor(ofSeconds(1));
+
+    versions.feed.readableAfter = at + 1;
+    versions.feed.catalog = after;
+    sim.runFor(ofSeconds(5));
+    assertThat(host.replica.health().problems()).isEmpty();
+    versions.write();
+    sim.runFor(ofSeconds(7));
+
+    assertThat(host.replica.health().problems()).map(Problem::text)
+        .containsExactly("staging the delta to version 2 is losing ground: it is 200 changes behind the table");
+    versions.feed.readableAfter = 0;
+    host.assertLevel();
+    assertThat(host.replica.health().problems()).isEmpty();
+  }
+}

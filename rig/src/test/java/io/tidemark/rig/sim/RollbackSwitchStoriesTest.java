@@ -1,0 +1,82 @@
+package io.tidemark.rig.sim;
+
+import static io.tidemark.core.Health.State.LIVE;
+
+/** A rewrite has gone live under steady writes, and is rolled back. */
+class RollbackSwitchStoriesTest {
+  private final Simulation sim = new Simulation(Long.getLong("seed", 1));
+  private final Fleet fleet = new Fleet(sim, 1, 1, 2);
+  private final SimSubscriber host = fleet.subscribers().getFirst();
+
+  @BeforeEach
+  void serveARewrite() {
+    fleet.pipeline().chains = true;
+    fleet.start();
+    untilAllServe(1, 60);
+    sim.runUntil(fleet::isSettled, ofSeconds(60));
+    sim.afterEachEvent(() -> fleet.subscribers().stream().map(SimSubscriber::reader).filter(Objects::nonNull).forEach(Reader::check));
+    fleet.refresh(1, true);
+    untilAllServe(2, 60);
+    sim.runUntil(fleet::isSettled, ofSeconds(60));
+  }
+
+  @AfterEach
+  void freeMemory() {
+    fleet.freeMemory();
+  }
+
+  @Test
+  void everyHostSwitchesBackWithinTwoSecondsAndLoadsNothing() {
+    sim.runFor(ofSeconds(5));
+    List<Long> loads = loads();
+
+    fleet.rollBack(true);
+
+    untilAllServe(3, 2);
+    assertThat(loads()).isEqualTo(loads);
+    assertExact();
+  }
+
+  @Test
+  void aHostThatHasRestartedSinceLoadsTheRollbacksChain() {
+    sim.runFor(ofSeconds(20));
+    host.start();
+    untilAllServe(2, 60);
+
+    fleet.rollBack(true);
+
+    untilAllServe(3, 60);
+    assertThat(loads().getFirst()).isOne();
+    assertExact();
+  }
+
+  @Test
+  void aHostThatIsKilledAtItsSwitchNeverServesTheUndoneVersionAgain() {
+    sim.runFor(ofSeconds(20));
+    fleet.rollBack(true);
+    untilAllServe(3, 2);
+
+    fleet.isolate(List.of(host));
+    host.start();
+    sim.runFor(ofSeconds(40));
+    assertThat(host.subscription().replica().ready()).isFalse();
+    fleet.healNetwork();
+
+    untilAllServe(3, 60);
+    assertExact();
+  }
+
+  private List<Long> loads() {
+    return fleet.subscribers().stream().map(each -> each.subscription().replica().counts().snapshotLoads()).toList();
+  }
+
+  private void untilAllServe(long version, int seconds) {
+    sim.runUntil(() -> fleet.subscribers().stream().map(SimSubscriber::health).allMatch(health -> health.state() == LIVE && health.version() == version), ofSeconds(seconds));
+  }
+
+  private void assertExact() {
+    fleet.writing(false);
+    sim.runFor(ofSeconds(2));
+    fleet.subscribers().forEach(each -> each.reader().requireExact());
+  }
+}

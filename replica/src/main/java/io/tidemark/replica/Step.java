@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One staging and switch on the way to the right state.
  *
  * @param version the version that it leads to
- * @param deltas those of a chain, which follow the snapshot
+ * @param deltas those that follow the first transfer
  * @param shards those that it replaces from a snapshot; none for a delta
  * @param commit the history of that version's commit
  */
@@ -61,9 +61,10 @@ record Step(
     return of(Kind.SNAPSHOT, version, chain, allShards());
   }
 
-  static Step delta(long version, Transfer delta) {
-    return new Step(Kind.DELTA, version, delta, List.of(), new BitSet(), EpochHistory.NONE);
-  }
+  static Step delta(long version, Transfer delta) { return deltas(version, List.of(delta)); }
+
+/** Takes several deltas in a row, and serves none of the versions between. */
+static Step deltas(long version, List<Transfer> all) { return new Step(Kind.DELTA, version, all.getFirst(), all.subList(1, all.size()), new BitSet(), EpochHistory.NONE); }
 
   /** The way to a rollback from the version that it restores; null if there is none. */
   static @Nullable Step rollback(Catalog.Version version) {
@@ -148,7 +149,7 @@ record Step(
     return switch (kind) {
       case CHECKPOINT -> "the checkpoint";
       case SNAPSHOT -> (deltas.isEmpty() ? "the snapshot" : "the chain") + " of version " + version;
-      case DELTA -> "the delta to version " + version;
+      case DELTA -> (deltas.isEmpty() ? "the delta" : "the deltas") + " to version " + version;
       case ROLLBACK -> "the rows of version %d as version %d".formatted(transfer.base(), version);
       case REPAIR -> "a repair of " + shards.cardinality() + " shards";
     };

@@ -96,8 +96,22 @@ class ChainsTest {
   }
 
   @Test
-  void aHostThatMissedVersionsLoadsTheChainBesideItsTableWhileThatPassesTheDeltas() {
-    host.start();
+  void aHostThatMissedVersionsTakesTheirDeltasAsOneStepAndSoDoesItsRestart() {
+host.start();
+
+publishAmidWrites(9);
+
+host.assertLevel();
+assertThat(host.replica.counts().snapshotLoads()).isOne();
+host.start();
+host.assertLevel();
+assertThat(host.replica.counts().snapshotLoads()).isZero();
+}
+
+@Test
+void aHostWhoseVersionIsNotOnTheChainLoadsItBesideItsTableWhileThatPassesTheDeltas() { host.start();
+versions.publish();
+versions.cutSnapshot();
 
     publishAmidWrites(5);
 

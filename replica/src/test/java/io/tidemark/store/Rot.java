@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import java.util.List;
+import java.util.NavigableMap;
 import static org.junit.platform.commons.support.ReflectionSupport.tryToReadFieldValue;
 
 import java.util.Deque;
@@ -10,8 +12,8 @@ public final class Rot {
 
   /** Flips a bit in the edits that wait in the table's stage. */
   public static void inWaitingEdits(Table table) throws Exception {
-    var pending = (Deque<?>) field(field(field(table, "stage"), "edits"), "pending");
-    long body = Block.body((Long) field(pending.element(), "block"));
+    var pending = (NavigableMap<?, ?>) field(field(field(table, "stage"), "edits"), "pending");
+    long body = Block.body((Long) field(((List<?>) pending.firstEntry().getValue()).getFirst(), "block"));
     Block.write(body, new byte[] {(byte) (Block.word(body) ^ 1)}, 0, 1);
   }
 

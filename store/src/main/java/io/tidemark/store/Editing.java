@@ -29,16 +29,18 @@ final class Editing {
   private final Shard[] staged;
   private final Edits edits;
   private final long unchangedBefore;
-  private final @Nullable BitSet amended;
+  private final BitSet replaced;
+private final boolean first;
   private final byte[] entries;
   private final RowChunk.Cursor ahead;
   private final RowChunk.Cursor entry;
-  private final Encoder waiting = new Encoder(0);
+  
 
   /**
    * Served images made before the step {@code unchangedBefore} are as of the delta's position.
    *
-   * @param amended for a delta to the stage's own rows, the shards that take it
+   * @param replaced if the stage has replaced any shards, only those take the delta
+ * @param first whether the stage has taken nothing before this delta
    */
   Editing(
       Engine engine,
@@ -47,8 +49,7 @@ final class Editing {
       Edits edits,
       RowChunk chunk,
       long unchangedBefore,
-      @Nullable BitSet amended) {
-    this.amended = amended;
+      BitSet replaced, boolean first) { this.replaced = replaced; this.first = first;
     this.engine = engine;
     this.served = served;
     this.staged = staged;
@@ -67,16 +68,14 @@ final class Editing {
         rows.add(asChanges(ahead));
       }
       if (rows.isEmpty()) {
-        edits.add(waiting);
+        edits.flush();
         return false;
       }
       engine.prefetch.rows(rows, served);
       for (RowChanges row : rows) {
         entry.next();
-        if (amended == null) {
-          left -= fork(row.shard());
-        }
-        left -= amended == null || amended.get(row.shard()) ? COST * Block.cost(place(row)) : 1;
+        boolean wanted = replaced.isEmpty() || replaced.get(row.shard());
+left -= wanted ? fork(row.shard()) + COST * Block.cost(place(row)) : 1;
       }
     }
     return true;
@@ -109,18 +108,15 @@ final class Editing {
     Shard shard = staged[row.shard()];
     try {
       long slot = shard.find(row.keyHash, row.key);
-      Decoder.require(
-          slot == served[shard.number].find(row.keyHash, row.key), "a key is staged twice");
-      Decoder.require(
-          amended == null || Slot.live(slot), "a delta edits a row that its base lacks");
-      if (amended != null && row.changes.isEmpty()) {
-        return edits.applyNow(entries, entry, row.keyHash, shard, slot);
-      }
-      if (!Slot.live(slot)
-          || Block.born(Slot.address(slot)) >= unchangedBefore
-          || row.changes.isEmpty()) {
-        return placePartial(shard, row.keyHash, slot);
-      }
+      // A row that the stage has of its own stands at the delta's position.
+boolean own = replaced.get(shard.number) || slot != served[shard.number].find(row.keyHash, row.key);
+Decoder.require(!own || !first, "a key is staged twice");
+Decoder.require(replaced.isEmpty() || Slot.live(slot), "a delta edits a row that its base lacks");
+if (!Slot.live(slot) || (!own && (Block.born(Slot.address(slot)) >= unchangedBefore || row.changes.isEmpty()))) {
+  return placePartial(shard, row, slot);
+}
+if (own && replaced.isEmpty()) { edits.note(Edits.Note.EDITED, row.key, EditMerger.names(entries, entry)); }
+if (row.changes.isEmpty()) { return edits.applyNow(entries, entry, row, shard, slot); }
       long usedBefore = engine.allocator.usedBytes();
       var drafts = new ArrayList<Draft>(1);
       engine.drafting.allOrNone(
@@ -133,11 +129,11 @@ final class Editing {
     }
   }
 
-  private int placePartial(Shard shard, long keyHash, long previous) {
+  private int placePartial(Shard shard, RowChanges row, long previous) {
     byte[] partial = copy(entry.rowOffset(), entry.rowLength());
     engine.requireRoomToStage(partial.length);
-    engine.rows.put(shard, keyHash, previous, partial, partial.length);
-    RowChunk.addEdit(waiting, partial, copy(entry.removedOffset(), entry.removedLength()));
+    engine.rows.put(shard, row.keyHash, previous, partial, partial.length);
+    edits.note(Edits.Note.PARTIAL, row.key, EditMerger.names(entries, entry));
     return partial.length;
   }
 

@@ -1,5 +1,11 @@
 package io.tidemark.store;
 
+import java.util.ArrayList;
+import io.tidemark.core.Decoder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
@@ -11,141 +17,143 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A delta's tag edits to rows that have changed since its position, waiting for their stage to draw
- * level with the table.
+ * The tag edits of deltas to rows that have changed since their positions, waiting for their stage
+ * to draw level with the table.
  *
- * <p>Until then an edited key is staged as a partial row, which takes every logged change. As
- * changes act tag by tag, the whole row is then the edited names from the partial row and all other
- * tags from the served one.
+ * <p>Until then an edited key is staged as a partial row, which takes every logged change and any
+ * later delta. As changes act tag by tag, the whole row is then the edited names from the partial
+ * row and all other tags from the served one.
  */
 final class Edits {
-  /** One chunk's edits, off the heap. The hash guards them, as no scrub does. */
+  /** What a delta has done to a key. */
+  enum Note {
+    /** It has staged a partial row with these names. */
+    PARTIAL,
+    /** It has edited these names in a row that an earlier delta staged, which may be partial. */
+    EDITED,
+    /** It has replaced such a row with a whole one, or deleted it. */
+    REPLACED
+  }
+
+  /** Some notes of one shard, off the heap. The hash guards them, as no scrub does. */
   private record Pending(long block, int length, Digest hash) {}
 
-  private final Engine engine;
-  private final Deque<Pending> pending = new ArrayDeque<>();
-  private final Encoder partialRow = new Encoder(0);
-  private final Encoder servedRow = new Encoder(0);
-  private final Encoder merged = new Encoder(0);
-  private final TagCursor set = new TagCursor();
-  private final TagCursor removed = new TagCursor();
-  private final TagCursor partial = new TagCursor();
-  private final TagCursor served = new TagCursor();
-  private byte[] entries = {};
-  private RowChunk.@Nullable Cursor next;
+  /** A partial row, and the names in which it is right. */
+  private record Merge(RowChanges row, byte[] names) {}
+
+  private static final List<Note> NOTES = List.of(Note.values());
+
+private final Engine engine;
+  private final NavigableMap<Integer, List<Pending>> pending = new TreeMap<>();
+  private final Encoder notes = new Encoder(0);
+  private int notesShard;
+  private final Deque<Merge> merges = new ArrayDeque<>();
+  private final EditMerger merger = new EditMerger();
 
   Edits(Engine engine) {
     this.engine = engine;
   }
 
-  void add(Encoder edits) {
-    if (edits.length() > 0) {
-      long block = engine.shards.newBlock(0, edits.length());
-      Block.write(Block.body(block), edits.array(), 0, edits.length());
-      pending.add(
-          new Pending(block, edits.length(), Digest.ofBytes(edits.array(), 0, edits.length())));
+  /** The caller must {@link #flush} after its last. */
+  void note(Note what, byte[] key, byte[] names) {
+    int shard = Shards.of(key);
+    if (shard != notesShard) {
+      flush();
+      notesShard = shard;
+    }
+    notes.u8(NOTES.indexOf(what)).bytes(key).bytes(names);
+  }
+
+  void flush() {
+    if (notes.length() > 0) {
+      long block = engine.shards.newBlock(0, notes.length());
+      Block.write(Block.body(block), notes.array(), 0, notes.length());
+      pending.computeIfAbsent(notesShard, _ -> new ArrayList<>())
+          .add(new Pending(block, notes.length(), Digest.ofBytes(notes.array(), 0, notes.length())));
+      notes.length(0);
     }
   }
 
   boolean isEmpty() {
-    return next == null && pending.isEmpty();
+    return merges.isEmpty() && pending.isEmpty();
   }
 
   /** Merges about {@code budget} rows. The two sets of shards must be at the same position. */
   void merge(Shard[] staged, Shard[] live, int budget) {
     for (int left = budget; left > 0 && !isEmpty(); left--) {
-      RowChunk.Cursor edit = next == null ? takeChunk() : next;
-      long keyHash = Shards.hash(entries, edit.keyOffset(), edit.keyLength());
-      Shard shard = staged[Shards.of(keyHash)];
+      Merge next = merges.poll();
+      if (next == null) {
+        takeShard();
+        continue;
+      }
+      Shard shard = staged[next.row.shard()];
       try {
-        merge(edit, keyHash, shard, live[shard.number]);
-        left -= Block.cost(merged.length()) - 1;
+        left -= Block.cost(merge(next, shard, live[shard.number])) - 1;
       } catch (DivergedException | MalformedException e) {
         shard.markDamaged();
       }
-      next = edit.next() ? edit : null;
     }
   }
 
-  private RowChunk.Cursor takeChunk() {
-    Pending chunk = pending.element();
-    entries = new byte[chunk.length];
-    Block.read(Block.body(chunk.block), entries, 0, chunk.length);
-    if (!Digest.ofBytes(entries, 0, chunk.length).equals(chunk.hash)) {
-      throw new DivergedException("the memory of a staged delta is damaged");
+  private void takeShard() {
+    var partial = new LinkedHashMap<RowChanges, byte[]>();
+    for (Pending each : pending.firstEntry().getValue()) {
+      var bytes = new byte[each.length];
+      Block.read(Block.body(each.block), bytes, 0, each.length);
+      if (!Digest.ofBytes(bytes, 0, each.length).equals(each.hash)) {
+        throw new DivergedException("the memory of a staged delta is damaged");
+      }
+      for (var in = new Decoder(bytes); in.hasMore(); ) {
+        Note what = NOTES.get(in.u8());
+        var row = new RowChanges(in.bytes());
+        byte[] names = in.bytes();
+        switch (what) {
+          case PARTIAL -> partial.merge(row, names, EditMerger::union);
+          case EDITED -> partial.computeIfPresent(row, (_, earlier) -> EditMerger.union(earlier, names));
+          case REPLACED -> partial.remove(row);
+        }
+      }
     }
-    engine.reclaimer.retire(pending.remove().block);
-    var cursor = new RowChunk(0, Shards.COUNT, entries).cursor();
-    cursor.next();
-    return cursor;
+    retire(pending.pollFirstEntry().getValue());
+    partial.forEach((row, names) -> merges.add(new Merge(row, names)));
   }
 
-  private void merge(RowChunk.Cursor edit, long keyHash, Shard shard, Shard live) {
-    long partialSlot = shard.find(keyHash, entries, edit.keyOffset(), edit.keyLength());
-    long servedSlot = live.find(keyHash, entries, edit.keyOffset(), edit.keyLength());
+  /** Returns the size of the merged row. */
+  private int merge(Merge merge, Shard shard, Shard live) {
+    RowChanges row = merge.row;
+    long partialSlot = shard.find(row.keyHash, row.key);
+    long servedSlot = live.find(row.keyHash, row.key);
     if (!Slot.live(servedSlot)) {
-      return;
+      return 0;
     }
-    engine.rows.read(partialSlot, partialRow);
-    combine(entries, edit, servedSlot);
+    engine.rows.read(partialSlot, merger.partialRow);
+    engine.rows.read(servedSlot, merger.servedRow);
+    Encoder merged = merger.merge(row.key.length, merge.names);
     // Expiry may have taken the partial row, but not the tags that it lacked.
-    if (Slot.live(partialSlot) || merged.length() > edit.tagsOffset() - edit.rowOffset()) {
-      put(shard, keyHash, partialSlot);
-    }
+    boolean exists = Slot.live(partialSlot) || merged.length() > merger.partialRow.length();
+    return exists ? put(shard, row, partialSlot, merged) : 0;
   }
 
   /** Edits a row that stands at the delta's position, and returns its new size. */
-  int applyNow(byte[] chunk, RowChunk.Cursor edit, long keyHash, Shard shard, long slot) {
-    partialRow.length(0).raw(chunk, edit.rowOffset(), edit.rowLength());
-    combine(chunk, edit, slot);
-    put(shard, keyHash, slot);
+  int applyNow(byte[] entries, RowChunk.Cursor edit, RowChanges row, Shard shard, long slot) {
+    merger.partialRow.length(0).raw(entries, edit.rowOffset(), edit.rowLength());
+    engine.rows.read(slot, merger.servedRow);
+    return put(shard, row, slot, merger.merge(row.key.length, EditMerger.names(entries, edit)));
+  }
+
+  private int put(Shard shard, RowChanges row, long previous, Encoder merged) {
+    engine.requireRoomToStage(merged.length());
+    engine.rows.put(shard, row.keyHash, previous, merged.array(), merged.length());
     return merged.length();
   }
 
-  private void combine(byte[] chunk, RowChunk.Cursor edit, long servedSlot) {
-    engine.rows.read(servedSlot, servedRow);
-    int keyBytes = edit.tagsOffset() - edit.rowOffset();
-    boolean morePartial = open(partial, partialRow, keyBytes);
-    boolean moreServed = open(served, servedRow, keyBytes);
-    boolean moreSet = set.reset(chunk, edit.tagsOffset(), edit.tagsLength()).next();
-    boolean moreRemoved = removed.reset(chunk, edit.removedOffset(), edit.removedLength()).next();
-    merged.length(0).raw(chunk, edit.rowOffset(), keyBytes);
-    int copied = keyBytes;
-    while (moreSet || moreRemoved) {
-      int order = !moreRemoved ? -1 : !moreSet ? 1 : set.compareName(removed);
-      TagCursor name = order <= 0 ? set : removed;
-      while (moreServed && served.compareName(name) < 0) {
-        moreServed = served.next();
-      }
-      merged.raw(servedRow.array(), copied, served.start() - copied);
-      if (moreServed && served.compareName(name) == 0) {
-        moreServed = served.next();
-      }
-      copied = served.start();
-      while (morePartial && partial.compareName(name) < 0) {
-        morePartial = partial.next();
-      }
-      if (morePartial && partial.compareName(name) == 0) {
-        partial.copyTo(merged);
-      }
-      moreSet = order <= 0 ? set.next() : moreSet;
-      moreRemoved = order >= 0 ? removed.next() : moreRemoved;
-    }
-    merged.raw(servedRow.array(), copied, servedRow.length() - copied);
-  }
-
-  private void put(Shard shard, long keyHash, long previous) {
-    engine.requireRoomToStage(merged.length());
-    engine.rows.put(shard, keyHash, previous, merged.array(), merged.length());
-  }
-
-  private static boolean open(TagCursor tags, Encoder row, int keyBytes) {
-    return tags.reset(row.array(), keyBytes, row.length() - keyBytes).next();
-  }
-
   void discard() {
-    pending.forEach(chunk -> engine.reclaimer.retire(chunk.block));
+    pending.values().forEach(this::retire);
     pending.clear();
-    next = null;
+    merges.clear();
+  }
+
+  private void retire(List<Pending> blocks) {
+    blocks.forEach(each -> engine.reclaimer.retire(each.block));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
@@ -18,6 +20,9 @@ final class Filling {
   private final IntPredicate wanted;
   private final byte[] bytes;
   private final boolean delta;
+
+/** Is told of the rows that are replaced, if the stage has taken a delta or a snapshot before. */
+private final @Nullable Edits earlier;
   private int number;
   private int next;
 
@@ -31,7 +36,8 @@ final class Filling {
       BitSet replaced,
       PreparedChunk prepared,
       IntPredicate wanted,
-      boolean delta) {
+      boolean delta, @Nullable Edits earlier) {
+this.earlier = earlier;
     this.engine = engine;
     this.served = served;
     this.staged = staged;
@@ -82,7 +88,7 @@ final class Filling {
 
   @SuppressWarnings("ReferenceEquality")
   private void fork(PreparedChunk.Part part) {
-    if (delta && replaced.get(number)) {
+    if (earlier != null && staged[number] != served[number]) {
       staged[number].count(part.totals);
       return;
     }
@@ -169,7 +175,11 @@ final class Filling {
     Shard shard = staged[number];
     try {
       long previous = entry.findIn(shard, bytes);
-      Decoder.require(previous == entry.findIn(served[number], bytes), "a key is staged twice");
+      if (!replaced.get(number) && previous != entry.findIn(served[number], bytes)) {
+  if (earlier == null) { throw new MalformedException("a key is staged twice"); }
+  byte[] key = Arrays.copyOfRange(bytes, entry.keyOffset(), entry.keyOffset() + entry.keyLength());
+  earlier.note(Edits.Note.REPLACED, key, new byte[0]);
+}
       Totals before = engine.rows.totalsOf(previous);
       engine.shards.link(shard, previous, newImage(entry, previous));
       shard.count(Totals.NONE.minus(before));

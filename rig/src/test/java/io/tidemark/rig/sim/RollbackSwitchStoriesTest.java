@@ -1,5 +1,13 @@
 package io.tidemark.rig.sim;
 
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
+import java.util.Objects;
+import io.tidemark.simkit.Simulation;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.time.Duration.ofSeconds;
 import static io.tidemark.core.Health.State.LIVE;
 
 /** A rewrite has gone live under steady writes, and is rolled back. */

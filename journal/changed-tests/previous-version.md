@@ -3,3 +3,4 @@
 | Test | Was | Is | Why it is as strict |
 |---|---|---|---|
 | `OriginTablesTest.aRefreshIsStagedBesideTheLiveTableBeforeItCommits` and `aQueueOfVersionsGoesLiveInTurn` | After the switch, the origin votes on exactly the live version | On exactly the live version and the one that its table served before | Both name every version. Hosts need an agreed digest for the version that they keep |
+| `AdmissionStoriesTest.recreateTheLogWithOtherRows`, the set-up of four stories | Cuts the hosts off and re-creates the log at the same instant | Lets 2 s pass between the two | No assertion changed. If a relay still held a host's last report, the new cluster knew that host, and its second publish waited for it as a canary. The set-up then never ended, by the luck of the seed |

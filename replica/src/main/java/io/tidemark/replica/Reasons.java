@@ -18,12 +18,13 @@ final class Reasons {
   private Reasons() {}
 
   static List<Problem> problems(ReplicaParts parts, Planner planner, Keeper keeper) {
-Staging staging = planner.staging();
+    Staging staging = planner.staging();
     return Stream.of(
             Problem.Kind.TABLE.of(trouble(parts, planner)),
             Problem.Kind.TABLE.of(planner.admission().problem()),
             Problem.Kind.TABLE.of(planner.outcomes().problem()),
-            Problem.Kind.TABLE.of(staging == null ? "" : staging.problem()), keeper.problems(),
+            Problem.Kind.TABLE.of(staging == null ? "" : staging.problem()),
+            keeper.problems(),
             Problem.Kind.TABLE.of(planner.admission().obstacle()))
         .flatMap(List::stream)
         .toList();

@@ -1,6 +1,7 @@
 package io.tidemark.replica;
 
 import java.time.Duration;
+
 /** Tells whether a stage that replays the log is gaining on the table. */
 final class ReplayLag {
   private static final long PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
@@ -20,6 +21,9 @@ final class ReplayLag {
 
   /** Empty unless the stage has come no closer in the last period. */
   String problem(Step step) {
-    return losing ? "staging %s is losing ground: it is %d changes behind the table".formatted(step.describe(), changesBehind) : "";
+    return losing
+        ? "staging %s is losing ground: it is %d changes behind the table"
+            .formatted(step.describe(), changesBehind)
+        : "";
   }
 }

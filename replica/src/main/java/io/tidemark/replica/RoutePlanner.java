@@ -61,7 +61,7 @@ record RoutePlanner(
   @Nullable Step from(long version, long kept, long position, long wanted, long reloadSavesBytes) {
     Way byLog = throughDeltas(version, kept, position, wanted).get(wanted);
     byLog = byLog != null ? byLog : restOfChain(version, position, wanted);
-Step snapshot = snapshot(wanted);
+    Step snapshot = snapshot(wanted);
     if (snapshot == null || byLog == null || byLog.isSwitch()) {
       return byLog == null ? snapshot : byLog.first();
     }
@@ -75,20 +75,23 @@ Step snapshot = snapshot(wanted);
   }
 
   /** The deltas by which the wanted version's chain goes on from this one, as one step. */
-private @Nullable Way restOfChain(long version, long position, long wanted) {
-  for (Version target : versions) {
-    if (target.number() == wanted && target.chain() != null) {
-      List<Transfer> rest = target.chain().deltas().stream().dropWhile(delta -> delta.base() != version).toList();
-      if (!rest.isEmpty() && usable.test(rest)) {
-        return new Way(Step.deltas(wanted, rest).committedIn(history.upTo(target.commit())),
-           rest.stream().mapToLong(bytes).sum() + logBytes.applyAsLong(rest.getFirst().position(), position));
+  private @Nullable Way restOfChain(long version, long position, long wanted) {
+    for (Version target : versions) {
+      if (target.number() == wanted && target.chain() != null) {
+        List<Transfer> rest =
+            target.chain().deltas().stream().dropWhile(delta -> delta.base() != version).toList();
+        if (!rest.isEmpty() && usable.test(rest)) {
+          return new Way(
+              Step.deltas(wanted, rest).committedIn(history.upTo(target.commit())),
+              rest.stream().mapToLong(bytes).sum()
+                  + logBytes.applyAsLong(rest.getFirst().position(), position));
+        }
       }
     }
+    return null;
   }
-  return null;
-}
 
-private static List<Step> stepsTo(Version target) {
+  private static List<Step> stepsTo(Version target) {
     return Stream.concat(
             Stream.ofNullable(Step.rollback(target)),
             target.deltas().stream().map(delta -> Step.delta(target.number(), delta)))

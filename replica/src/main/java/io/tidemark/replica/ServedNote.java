@@ -173,7 +173,8 @@ record ServedNote(
 
   private static Step step(long version, EpochHistory commit, VersionChain links) {
     Transfer first = links.snapshot();
-    Step step = first.base() == 0 ? Step.chain(version, links) : Step.deltas(version, links.links());
+    Step step =
+        first.base() == 0 ? Step.chain(version, links) : Step.deltas(version, links.links());
     return step.committedIn(commit);
   }
 }

@@ -83,7 +83,7 @@ final class Staging implements StageBuilder.Owner {
   private final Consumer<End> onEnd;
   private final StageBuilder builder;
   private final ReplayLag lag = new ReplayLag();
-private final Trail trail = new Trail();
+  private final Trail trail = new Trail();
   private final long startNanos;
 
   private Manifest.@Nullable Table target;
@@ -580,13 +580,14 @@ private final Trail trail = new Trail();
   }
 
   /** Looks whether the stage is losing ground, and if so says that. Called a few times a second. */
-String problem() {
-  long behind = stage != null && builder.loaded() && sameHistory ? table.position() - stage.position() : 0;
-  lag.note(parts.env().clock().nanos(), Math.max(0, behind));
-  return lag.problem(step);
-}
+  String problem() {
+    long behind =
+        stage != null && builder.loaded() && sameHistory ? table.position() - stage.position() : 0;
+    lag.note(parts.env().clock().nanos(), Math.max(0, behind));
+    return lag.problem(step);
+  }
 
-/** The states that the stage has passed while level. */
+  /** The states that the stage has passed while level. */
   Trail trail() {
     return trail;
   }

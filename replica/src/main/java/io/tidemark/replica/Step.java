@@ -61,10 +61,20 @@ record Step(
     return of(Kind.SNAPSHOT, version, chain, allShards());
   }
 
-  static Step delta(long version, Transfer delta) { return deltas(version, List.of(delta)); }
+  static Step delta(long version, Transfer delta) {
+    return deltas(version, List.of(delta));
+  }
 
-/** Takes several deltas in a row, and serves none of the versions between. */
-static Step deltas(long version, List<Transfer> all) { return new Step(Kind.DELTA, version, all.getFirst(), all.subList(1, all.size()), new BitSet(), EpochHistory.NONE); }
+  /** Takes several deltas in a row, and serves none of the versions between. */
+  static Step deltas(long version, List<Transfer> all) {
+    return new Step(
+        Kind.DELTA,
+        version,
+        all.getFirst(),
+        all.subList(1, all.size()),
+        new BitSet(),
+        EpochHistory.NONE);
+  }
 
   /** The way to a rollback from the version that it restores; null if there is none. */
   static @Nullable Step rollback(Catalog.Version version) {

@@ -97,21 +97,22 @@ class ChainsTest {
 
   @Test
   void aHostThatMissedVersionsTakesTheirDeltasAsOneStepAndSoDoesItsRestart() {
-host.start();
+    host.start();
 
-publishAmidWrites(9);
+    publishAmidWrites(9);
 
-host.assertLevel();
-assertThat(host.replica.counts().snapshotLoads()).isOne();
-host.start();
-host.assertLevel();
-assertThat(host.replica.counts().snapshotLoads()).isZero();
-}
+    host.assertLevel();
+    assertThat(host.replica.counts().snapshotLoads()).isOne();
+    host.start();
+    host.assertLevel();
+    assertThat(host.replica.counts().snapshotLoads()).isZero();
+  }
 
-@Test
-void aHostWhoseVersionIsNotOnTheChainLoadsItBesideItsTableWhileThatPassesTheDeltas() { host.start();
-versions.publish();
-versions.cutSnapshot();
+  @Test
+  void aHostWhoseVersionIsNotOnTheChainLoadsItBesideItsTableWhileThatPassesTheDeltas() {
+    host.start();
+    versions.publish();
+    versions.cutSnapshot();
 
     publishAmidWrites(5);
 

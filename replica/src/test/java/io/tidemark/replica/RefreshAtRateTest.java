@@ -1,12 +1,14 @@
 package io.tidemark.replica;
 
-import org.junit.jupiter.api.AfterEach;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Problem;
 import io.tidemark.simkit.Simulation;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofSeconds;
+
 /** A stage must overtake a table that does not wait for it. */
 class RefreshAtRateTest {
   private final Simulation sim = new Simulation(Long.getLong("seed", 1));
@@ -36,8 +38,10 @@ class RefreshAtRateTest {
     versions.write();
     sim.runFor(ofSeconds(7));
 
-    assertThat(host.replica.health().problems()).map(Problem::text)
-        .containsExactly("staging the delta to version 2 is losing ground: it is 200 changes behind the table");
+    assertThat(host.replica.health().problems())
+        .map(Problem::text)
+        .containsExactly(
+            "staging the delta to version 2 is losing ground: it is 200 changes behind the table");
     versions.feed.readableAfter = 0;
     host.assertLevel();
     assertThat(host.replica.health().problems()).isEmpty();

@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.io.IOException;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Batch;
@@ -26,6 +25,7 @@ import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.log.Batches;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,9 +49,9 @@ final class WholeLog implements Feed {
   boolean onDisk;
 
   /** No source has the log before this position. */
-long readableAfter;
+  long readableAfter;
 
-/** How often a stretch of log has been priced. */
+  /** How often a stretch of log has been priced. */
   int pricings;
 
   /** Those of a subscriber that follows this feed. The caller closes the table. */
@@ -127,7 +127,9 @@ long readableAfter;
 
   @Override
   public CompletableFuture<List<Batch>> read(long after) {
-    return after < readableAfter ? CompletableFuture.failedFuture(new IOException("no source answered in time")) : CompletableFuture.completedFuture(Batches.after(log, after));
+    return after < readableAfter
+        ? CompletableFuture.failedFuture(new IOException("no source answered in time"))
+        : CompletableFuture.completedFuture(Batches.after(log, after));
   }
 
   @Override

@@ -1,10 +1,9 @@
 package io.tidemark.store;
 
-import java.util.List;
-import java.util.NavigableMap;
 import static org.junit.platform.commons.support.ReflectionSupport.tryToReadFieldValue;
 
-import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
 
 /** Damages memory that the store lets nobody reach. */
 public final class Rot {
@@ -13,7 +12,8 @@ public final class Rot {
   /** Flips a bit in the edits that wait in the table's stage. */
   public static void inWaitingEdits(Table table) throws Exception {
     var pending = (NavigableMap<?, ?>) field(field(field(table, "stage"), "edits"), "pending");
-    long body = Block.body((Long) field(((List<?>) pending.firstEntry().getValue()).getFirst(), "block"));
+    long body =
+        Block.body((Long) field(((List<?>) pending.firstEntry().getValue()).getFirst(), "block"));
     Block.write(body, new byte[] {(byte) (Block.word(body) ^ 1)}, 0, 1);
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.RowLayout;
 import io.tidemark.core.TagCursor;
+
 /** Makes a whole row from a partial one and the served one: see {@link Edits}. For one thread. */
 final class EditMerger {
   final Encoder partialRow = new Encoder(0);
@@ -21,7 +22,9 @@ final class EditMerger {
   }
 
   static byte[] union(byte[] names, byte[] others) {
-    return union(new TagCursor().reset(names, 0, names.length), new TagCursor().reset(others, 0, others.length));
+    return union(
+        new TagCursor().reset(names, 0, names.length),
+        new TagCursor().reset(others, 0, others.length));
   }
 
   private static byte[] union(TagCursor one, TagCursor other) {
@@ -38,11 +41,15 @@ final class EditMerger {
     return names.toBytes();
   }
 
-  /** The row with these names as in {@link #partialRow}, and all others as in {@link #servedRow}. */
+  /**
+   * The row with these names as in {@link #partialRow}, and all others as in {@link #servedRow}.
+   */
   Encoder merge(int keyLength, byte[] names) {
     int keyBytes = RowLayout.prefixBytes(keyLength) + keyLength;
-    boolean morePartial = partial.reset(partialRow.array(), keyBytes, partialRow.length() - keyBytes).next();
-    boolean moreServed = served.reset(servedRow.array(), keyBytes, servedRow.length() - keyBytes).next();
+    boolean morePartial =
+        partial.reset(partialRow.array(), keyBytes, partialRow.length() - keyBytes).next();
+    boolean moreServed =
+        served.reset(servedRow.array(), keyBytes, servedRow.length() - keyBytes).next();
     merged.length(0);
     int copied = 0;
     for (name.reset(names, 0, names.length); name.next(); ) {

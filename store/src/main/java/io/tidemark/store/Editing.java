@@ -2,14 +2,12 @@ package io.tidemark.store;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.RowLayout;
 import io.tidemark.core.Tags;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One chunk's tag edits on their way into a stage's shards, a few at a time.
@@ -30,17 +28,16 @@ final class Editing {
   private final Edits edits;
   private final long unchangedBefore;
   private final BitSet replaced;
-private final boolean first;
+  private final boolean first;
   private final byte[] entries;
   private final RowChunk.Cursor ahead;
   private final RowChunk.Cursor entry;
-  
 
   /**
    * Served images made before the step {@code unchangedBefore} are as of the delta's position.
    *
    * @param replaced if the stage has replaced any shards, only those take the delta
- * @param first whether the stage has taken nothing before this delta
+   * @param first whether the stage has taken nothing before this delta
    */
   Editing(
       Engine engine,
@@ -49,7 +46,10 @@ private final boolean first;
       Edits edits,
       RowChunk chunk,
       long unchangedBefore,
-      BitSet replaced, boolean first) { this.replaced = replaced; this.first = first;
+      BitSet replaced,
+      boolean first) {
+    this.replaced = replaced;
+    this.first = first;
     this.engine = engine;
     this.served = served;
     this.staged = staged;
@@ -75,7 +75,7 @@ private final boolean first;
       for (RowChanges row : rows) {
         entry.next();
         boolean wanted = replaced.isEmpty() || replaced.get(row.shard());
-left -= wanted ? fork(row.shard()) + COST * Block.cost(place(row)) : 1;
+        left -= wanted ? fork(row.shard()) + COST * Block.cost(place(row)) : 1;
       }
     }
     return true;
@@ -109,14 +109,22 @@ left -= wanted ? fork(row.shard()) + COST * Block.cost(place(row)) : 1;
     try {
       long slot = shard.find(row.keyHash, row.key);
       // A row that the stage has of its own stands at the delta's position.
-boolean own = replaced.get(shard.number) || slot != served[shard.number].find(row.keyHash, row.key);
-Decoder.require(!own || !first, "a key is staged twice");
-Decoder.require(replaced.isEmpty() || Slot.live(slot), "a delta edits a row that its base lacks");
-if (!Slot.live(slot) || (!own && (Block.born(Slot.address(slot)) >= unchangedBefore || row.changes.isEmpty()))) {
-  return placePartial(shard, row, slot);
-}
-if (own && replaced.isEmpty()) { edits.note(Edits.Note.EDITED, row.key, EditMerger.names(entries, entry)); }
-if (row.changes.isEmpty()) { return edits.applyNow(entries, entry, row, shard, slot); }
+      boolean own =
+          replaced.get(shard.number) || slot != served[shard.number].find(row.keyHash, row.key);
+      Decoder.require(!own || !first, "a key is staged twice");
+      Decoder.require(
+          replaced.isEmpty() || Slot.live(slot), "a delta edits a row that its base lacks");
+      if (!Slot.live(slot)
+          || (!own
+              && (Block.born(Slot.address(slot)) >= unchangedBefore || row.changes.isEmpty()))) {
+        return placePartial(shard, row, slot);
+      }
+      if (own && replaced.isEmpty()) {
+        edits.note(Edits.Note.EDITED, row.key, EditMerger.names(entries, entry));
+      }
+      if (row.changes.isEmpty()) {
+        return edits.applyNow(entries, entry, row, shard, slot);
+      }
       long usedBefore = engine.allocator.usedBytes();
       var drafts = new ArrayList<Draft>(1);
       engine.drafting.allOrNone(

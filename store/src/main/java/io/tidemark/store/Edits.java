@@ -1,20 +1,18 @@
 package io.tidemark.store;
 
-import java.util.ArrayList;
 import io.tidemark.core.Decoder;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
-import io.tidemark.core.TagCursor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * The tag edits of deltas to rows that have changed since their positions, waiting for their stage
@@ -43,7 +41,7 @@ final class Edits {
 
   private static final List<Note> NOTES = List.of(Note.values());
 
-private final Engine engine;
+  private final Engine engine;
   private final NavigableMap<Integer, List<Pending>> pending = new TreeMap<>();
   private final Encoder notes = new Encoder(0);
   private int notesShard;
@@ -68,8 +66,10 @@ private final Engine engine;
     if (notes.length() > 0) {
       long block = engine.shards.newBlock(0, notes.length());
       Block.write(Block.body(block), notes.array(), 0, notes.length());
-      pending.computeIfAbsent(notesShard, _ -> new ArrayList<>())
-          .add(new Pending(block, notes.length(), Digest.ofBytes(notes.array(), 0, notes.length())));
+      pending
+          .computeIfAbsent(notesShard, _ -> new ArrayList<>())
+          .add(
+              new Pending(block, notes.length(), Digest.ofBytes(notes.array(), 0, notes.length())));
       notes.length(0);
     }
   }
@@ -84,6 +84,9 @@ private final Engine engine;
       Merge next = merges.poll();
       if (next == null) {
         takeShard();
+        next = merges.poll();
+      }
+      if (next == null) {
         continue;
       }
       Shard shard = staged[next.row.shard()];
@@ -109,7 +112,8 @@ private final Engine engine;
         byte[] names = in.bytes();
         switch (what) {
           case PARTIAL -> partial.merge(row, names, EditMerger::union);
-          case EDITED -> partial.computeIfPresent(row, (_, earlier) -> EditMerger.union(earlier, names));
+          case EDITED ->
+              partial.computeIfPresent(row, (_, earlier) -> EditMerger.union(earlier, names));
           case REPLACED -> partial.remove(row);
         }
       }

@@ -1,13 +1,13 @@
 package io.tidemark.store;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.RowLayout;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** One chunk on its way into a stage's shards, a few rows at a time. */
 final class Filling {
@@ -21,8 +21,9 @@ final class Filling {
   private final byte[] bytes;
   private final boolean delta;
 
-/** Is told of the rows that are replaced, if the stage has taken a delta or a snapshot before. */
-private final @Nullable Edits earlier;
+  /** Is told of the rows that are replaced, if the stage has taken a delta or a snapshot before. */
+  private final @Nullable Edits earlier;
+
   private int number;
   private int next;
 
@@ -36,8 +37,9 @@ private final @Nullable Edits earlier;
       BitSet replaced,
       PreparedChunk prepared,
       IntPredicate wanted,
-      boolean delta, @Nullable Edits earlier) {
-this.earlier = earlier;
+      boolean delta,
+      @Nullable Edits earlier) {
+    this.earlier = earlier;
     this.engine = engine;
     this.served = served;
     this.staged = staged;
@@ -176,10 +178,13 @@ this.earlier = earlier;
     try {
       long previous = entry.findIn(shard, bytes);
       if (!replaced.get(number) && previous != entry.findIn(served[number], bytes)) {
-  if (earlier == null) { throw new MalformedException("a key is staged twice"); }
-  byte[] key = Arrays.copyOfRange(bytes, entry.keyOffset(), entry.keyOffset() + entry.keyLength());
-  earlier.note(Edits.Note.REPLACED, key, new byte[0]);
-}
+        if (earlier == null) {
+          throw new MalformedException("a key is staged twice");
+        }
+        byte[] key =
+            Arrays.copyOfRange(bytes, entry.keyOffset(), entry.keyOffset() + entry.keyLength());
+        earlier.note(Edits.Note.REPLACED, key, new byte[0]);
+      }
       Totals before = engine.rows.totalsOf(previous);
       engine.shards.link(shard, previous, newImage(entry, previous));
       shard.count(Totals.NONE.minus(before));

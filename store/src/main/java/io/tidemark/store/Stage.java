@@ -113,7 +113,14 @@ public final class Stage {
     engine.allocator.expect(0);
     editing =
         new Editing(
-            engine, served, shards, edits, editsOf(prepared), table.stepBefore(position), replaced, true);
+            engine,
+            served,
+            shards,
+            edits,
+            editsOf(prepared),
+            table.stepBefore(position),
+            replaced,
+            true);
   }
 
   /**
@@ -124,18 +131,38 @@ public final class Stage {
   }
 
   /**
-   * Takes a chunk of a delta from the staged version, for {@link #fill} to place. The stage must stand at exactly the delta's position. If it has replaced some shards, the others are left as they are.
-*/
+   * Takes a chunk of a delta from the staged version, for {@link #fill} to place. The stage must
+   * stand at exactly the delta's position. If it has replaced some shards, the others are left as
+   * they are.
+   */
   public void startAmending(PreparedChunk prepared) {
     require(awaitsDeltas, "the stage awaits no delta");
     phase = phase == Phase.SEALED ? Phase.LOADING : phase;
     requireBetweenChunks();
     totals = null;
     formerExcess = Digest.ZERO;
-overlaid = replaced.isEmpty();
-require(!overlaid || table.position() >= position, "the table has not reached the delta");
-filling = new Filling(engine, served, shards, replaced, prepared, overlaid ? _ -> true : replaced::get, true, edits);
-editing = new Editing(engine, served, shards, edits, editsOf(prepared), table.stepBefore(position), replaced, false);
+    overlaid = replaced.isEmpty();
+    require(!overlaid || table.position() >= position, "the table has not reached the delta");
+    filling =
+        new Filling(
+            engine,
+            served,
+            shards,
+            replaced,
+            prepared,
+            overlaid ? _ -> true : replaced::get,
+            true,
+            edits);
+    editing =
+        new Editing(
+            engine,
+            served,
+            shards,
+            edits,
+            editsOf(prepared),
+            table.stepBefore(position),
+            replaced,
+            false);
   }
 
   private static RowChunk editsOf(PreparedChunk prepared) {
@@ -144,9 +171,10 @@ editing = new Editing(engine, served, shards, edits, editsOf(prepared), table.st
 
   private void start(PreparedChunk prepared, IntPredicate wanted, boolean delta) {
     requireBetweenChunks();
-    filling = new Filling(engine, served, shards, replaced, prepared, wanted, delta, null); }
+    filling = new Filling(engine, served, shards, replaced, prepared, wanted, delta, null);
+  }
 
-private void requireBetweenChunks() {
+  private void requireBetweenChunks() {
     requirePhase(Phase.LOADING);
     require(filling == null && editing == null, "a chunk has rows left to place");
   }

@@ -1,30 +1,30 @@
 package io.tidemark.experiments.replica;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.core.Batch;
-import java.util.function.BiPredicate;
-import io.tidemark.rig.workload.Changes;
-import io.tidemark.rig.workload.Churn;
-import java.util.stream.Collectors;
 import io.tidemark.core.Encoder;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.Objects;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
-import io.tidemark.store.Stage;
+import io.tidemark.core.Tags;
+import io.tidemark.core.Write;
 import io.tidemark.net.SystemClock;
+import io.tidemark.rig.workload.Changes;
+import io.tidemark.rig.workload.Churn;
+import io.tidemark.rig.workload.Workload;
+import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
-import io.tidemark.core.Tags;
-import io.tidemark.rig.workload.Workload;
-import io.tidemark.core.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** The rig's table and its uneven traffic, as chunks and batches. */
 final class Data {
@@ -35,11 +35,21 @@ final class Data {
 
   Data(int rows, int changes, int batchChanges) {
     workload = new Workload(1, rows);
-    keysByShard = IntStream.range(0, rows).boxed().collect(Collectors.groupingBy(number -> Shards.of(workload.key(number).getBytes(UTF_8))));
+    keysByShard =
+        IntStream.range(0, rows)
+            .boxed()
+            .collect(
+                Collectors.groupingBy(number -> Shards.of(workload.key(number).getBytes(UTF_8))));
     snapshot = chunks((_, _) -> true);
-    List<Write> writes = IntStream.range(0, changes / batchChanges).parallel()
-        .mapToObj(batch -> Write.of(LongStream.range((long) batch * batchChanges, (batch + 1L) * batchChanges).mapToObj(number -> Changes.of(workload, number)).toList()))
-        .toList();
+    List<Write> writes =
+        IntStream.range(0, changes / batchChanges)
+            .parallel()
+            .mapToObj(batch ->
+                Write.of(
+                    LongStream.range((long) batch * batchChanges, (batch + 1L) * batchChanges)
+                        .mapToObj(number -> Changes.of(workload, number))
+                        .toList()))
+            .toList();
     for (Write write : writes) {
       long chain = log.isEmpty() ? Batch.FIRST_CHAIN : log.getLast().chain();
       log.add(Batch.of((long) log.size() * batchChanges, chain, 0, List.of(write)));
@@ -57,16 +67,19 @@ final class Data {
 
   /** The rows that pass a test, which may change them. */
   private List<RowChunk> chunks(BiPredicate<Integer, Map<String, String>> taken) {
-    return IntStream.range(0, Shards.COUNT).parallel().mapToObj(shard -> {
-      var entries = new Encoder();
-      for (int number : keysByShard.getOrDefault(shard, List.of())) {
-        Map<String, String> tags = Objects.requireNonNull(workload.initialRow(number));
-        if (taken.test(number, tags)) {
-          addRow(entries, workload.key(number).getBytes(UTF_8), Tags.of(tags));
-        }
-      }
-      return new RowChunk(shard, shard + 1, entries.toBytes());
-    }).toList();
+    return IntStream.range(0, Shards.COUNT)
+        .parallel()
+        .mapToObj(shard -> {
+          var entries = new Encoder();
+          for (int number : keysByShard.getOrDefault(shard, List.of())) {
+            Map<String, String> tags = Objects.requireNonNull(workload.initialRow(number));
+            if (taken.test(number, tags)) {
+              addRow(entries, workload.key(number).getBytes(UTF_8), Tags.of(tags));
+            }
+          }
+          return new RowChunk(shard, shard + 1, entries.toBytes());
+        })
+        .toList();
   }
 
   static void addRow(Encoder entries, byte[] key, Tags tags) {
@@ -79,7 +92,14 @@ final class Data {
     var table = new Table(TableSettings.defaults(), SystemClock.INSTANCE);
     Stage stage = table.stage(1, 0);
     snapshot.stream()
-        .gather(Gatherers.mapConcurrent(8, (RowChunk chunk) -> table.prepare(shards.test(chunk.firstShard()) ? chunk : new RowChunk(chunk.firstShard(), chunk.endShard(), new byte[0]))))
+        .gather(
+            Gatherers.mapConcurrent(
+                8,
+                (RowChunk chunk) ->
+                    table.prepare(
+                        shards.test(chunk.firstShard())
+                            ? chunk
+                            : new RowChunk(chunk.firstShard(), chunk.endShard(), new byte[0]))))
         .forEachOrdered(prepared -> {
           stage.startReplacing(prepared);
           while (stage.fill(Integer.MAX_VALUE)) {}

@@ -1,17 +1,17 @@
 package io.tidemark.experiments.replica;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
-import java.util.List;
-import java.util.Objects;
 import io.tidemark.core.RowChunk;
 import io.tidemark.store.Stage;
-import java.util.function.Supplier;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
 /** Refreshes a table, applies the log, and rolls back, on one thread. */
@@ -40,12 +40,14 @@ public final class Rollbacks {
     }
   }
 
-  private static void measure(String label, Design design, Data data, List<RowChunk> delta, Digest expected) {
+  private static void measure(
+      String label, Design design, Data data, List<RowChunk> delta, Digest expected) {
     try (Table table = data.load(_ -> true)) {
       Stage next = table.stage(2, 0);
       delta.forEach(next::overlay);
       var back = new ArrayList<Supplier<Stage>>();
-      double switching = Data.seconds(() -> back.add(design.switchTo(table, next, delta, data.log)));
+      double switching =
+          Data.seconds(() -> back.add(design.switchTo(table, next, delta, data.log)));
       while (table.work(10_000)) {}
       double following = Data.seconds(() -> follow(table, data.log));
       long bytes = table.memoryBytes();
@@ -53,7 +55,9 @@ public final class Rollbacks {
       if (!table.digest().equals(expected)) {
         throw new IllegalStateException(label + " gave the wrong table");
       }
-      System.out.printf("%s %8.2f %6.2f %11.3f %9d%n", label, switching, following, rollingBack, bytes / 1_000_000);
+      System.out.printf(
+          "%s %8.2f %6.2f %11.3f %9d%n",
+          label, switching, following, rollingBack, bytes / 1_000_000);
     }
   }
 
@@ -65,13 +69,15 @@ public final class Rollbacks {
   }
 
   /** The product's design. */
-  private static Supplier<Stage> keepStaged(Table table, Stage next, List<RowChunk> delta, List<Batch> log) {
+  private static Supplier<Stage> keepStaged(
+      Table table, Stage next, List<RowChunk> delta, List<Batch> log) {
     Stage before = next.switchOverKeepingServed();
     return () -> before;
   }
 
   /** Keeps only the rows that the delta replaces, packed, and rolls them forward on demand. */
-  private static Supplier<Stage> keepReplacedRows(Table table, Stage next, List<RowChunk> delta, List<Batch> log) {
+  private static Supplier<Stage> keepReplacedRows(
+      Table table, Stage next, List<RowChunk> delta, List<Batch> log) {
     List<byte[]> replaced;
     try (TableView view = table.newView().open()) {
       replaced = delta.stream().map(chunk -> replacedBy(chunk, view).pack()).toList();
@@ -81,8 +87,12 @@ public final class Rollbacks {
     return () -> {
       Stage before = table.stage(3, position);
       replaced.forEach(chunk -> before.overlay(RowChunk.unpack(chunk)));
-      log.stream().gather(Gatherers.windowFixed(100)).forEachOrdered(run ->
-          before.replay(run.stream().flatMap(batch -> batch.changes().stream()).toList(), run.getLast().through()));
+      log.stream()
+          .gather(Gatherers.windowFixed(100))
+          .forEachOrdered(run ->
+              before.replay(
+                  run.stream().flatMap(batch -> batch.changes().stream()).toList(),
+                  run.getLast().through()));
       return before;
     };
   }
@@ -90,7 +100,8 @@ public final class Rollbacks {
   private static RowChunk replacedBy(RowChunk chunk, TableView view) {
     var entries = new Encoder();
     for (var at = chunk.cursor(); at.next(); ) {
-      byte[] key = Arrays.copyOfRange(chunk.entries(), at.keyOffset(), at.keyOffset() + at.keyLength());
+      byte[] key =
+          Arrays.copyOfRange(chunk.entries(), at.keyOffset(), at.keyOffset() + at.keyLength());
       Data.addRow(entries, key, Objects.requireNonNull(view.get(key)).tags());
     }
     return new RowChunk(chunk.firstShard(), chunk.endShard(), entries.toBytes());

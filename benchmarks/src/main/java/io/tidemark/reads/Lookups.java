@@ -1,5 +1,6 @@
 package io.tidemark.reads;
 
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
@@ -39,7 +40,11 @@ public class Lookups {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final byte[] TAG = Dataset.TAG.getBytes(UTF_8);
 
-  private final byte[] buffer = new byte[Contender.BUFFER_BYTES];
+  private static final int BATCH = 16;
+
+private final byte[][] batchKeys = new byte[BATCH][];
+private final long[] batchAnswers = new long[BATCH];
+private final byte[] buffer = new byte[Contender.BUFFER_BYTES];
   private Contender store;
   private Contender.Reader reader;
   private Contender.Matcher matcher;
@@ -121,8 +126,17 @@ public class Lookups {
         requests.matchPrints[request], Dataset.fingerprint(matcher.match(requests.keys[request])));
   }
 
-  @Benchmark
-  public void findByString() {
+  /** As {@link #match}, for {@link #BATCH} keys in one call. */
+@Benchmark
+@OperationsPerInvocation(BATCH)
+public void batch() throws Exception {
+long first = count;
+for (int i = 0; i < BATCH; i++) { batchKeys[i] = requests.keys[next()]; }
+matcher.matchAll(batchKeys, batchAnswers);
+for (int i = 0; i < BATCH; i++) { Requests.check(requests.matchPrints[(int) (first + i) & (Requests.COUNT - 1)], Dataset.fingerprint(batchAnswers[i])); }
+}
+
+@Benchmark public void findByString() {
     int request = next();
     Requests.checkPresent(
         requests.rowPrints[request], ((MapStore) store).get(strings[request]) != null);

@@ -37,7 +37,7 @@ final class LookupsCommand extends Measurement {
   @Option(names = "--keys", split = ",", description = "Any of: ${COMPLETION-CANDIDATES}.")
   private List<Keys> keys = List.of(Keys.values());
 
-  @Option(names = "--reads", split = ",", description = "Any of: find, row, tag, match.")
+  @Option(names = "--reads", split = ",", description = "Any of: find, row, tag, match, batch.")
   private List<String> reads = List.of("find", "row", "tag", "match");
 
   @Option(names = "--rate", description = "Changes a second.")

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Utf8;
@@ -54,7 +55,16 @@ public final class View implements AutoCloseable {
     return view.get(key, offset, length, into);
   }
 
-  public long version() {
+  /** The rows of many keys, in their order, with null for each key that has none. Faster than one by one, as their cache misses overlap. */
+public List<@Nullable Row> getAll(List<byte[]> keys) { return view.getAll(keys); }
+
+/**
+ * The same with no garbage, for the first {@code count} keys. It points the caller's own rows at
+ * theirs, and returns how many {@linkplain Row#exists exist}.
+ */
+public int getAll(byte[][] keys, int count, Row[] into) { return view.getAll(keys, count, into); }
+
+public long version() {
     return view.version();
   }
 

@@ -32,7 +32,10 @@ public final class ReadJson {
 
   private static final String SHAPE = "the body must be {\"keys\": [...]}";
 
-  private ReadJson() {}
+  /** So many rows are still in the cache when their turn comes. */
+private static final int KEYS_AT_ONCE = 32;
+
+private ReadJson() {}
 
   public static List<byte[]> keys(Request request) throws IOException {
     byte[] body = request.bytes(MAX_REQUEST_BYTES);
@@ -70,15 +73,17 @@ public final class ReadJson {
       long position,
       @Nullable Long stalenessMillis,
       List<byte[]> keys,
-      Function<byte[], @Nullable Row> rows) {
+      Function<List<byte[]>, List<@Nullable Row>> rows) {
     var bytes = new HeldAnswer(request);
     try (JsonGenerator out = JsonStreams.generator(bytes)) {
       out.writeStartObject();
       out.writeNumberProperty("version", version).writeNumberProperty("position", position);
       out.writeName("staleness_ms").writeRawValue(String.valueOf(stalenessMillis));
       out.writeArrayPropertyStart("rows");
-      for (byte[] key : keys) {
-        Row row = rows.apply(key);
+      List<@Nullable Row> found = List.of();
+for (int i = 0; i < keys.size(); i++) {
+if (i % KEYS_AT_ONCE == 0) { found = rows.apply(keys.subList(i, Math.min(i + KEYS_AT_ONCE, keys.size()))); }
+Row row = found.get(i % KEYS_AT_ONCE);
         if (row == null) {
           out.writeNull();
         } else {

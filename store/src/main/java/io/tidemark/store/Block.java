@@ -119,7 +119,10 @@ final class Block {
     return word((address & (Space.BYTES - 1)) + (offset & 0xFFFFF));
   }
 
-  static int u8(long address) {
+  /** Loads the cache lines of a usual row all at once. The caller keeps the result. */
+static long readLines(long block) { return near(block, 0) + near(block, 64) + near(block, 128) + near(block, 192) + near(block, 256) + near(block, 320); }
+
+static int u8(long address) {
     return MEMORY.get(JAVA_BYTE, address) & 0xFF;
   }
 

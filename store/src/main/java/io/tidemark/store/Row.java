@@ -73,7 +73,10 @@ public final class Row {
     return view;
   }
 
-  public boolean has(byte[] name) {
+  /** Whether the last lookup into it found a row. If not, every other method throws. */
+public boolean exists() { return view != null && opening != NOWHERE; }
+
+public boolean has(byte[] name) {
     return present(find(name));
   }
 

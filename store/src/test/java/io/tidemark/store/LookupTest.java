@@ -92,7 +92,19 @@ class LookupTest {
   }
 
   @Test
-  void aReusedRowShowsOnlyWhatItsLastLookupFound() {
+void aBatchSaysOfEachKeyWhetherItHasARowAndIsRefusedIfOneHasRotted() {
+apply(table, put("a", 1), put("b", 2));
+byte[][] keys = {bytes("b"), bytes("none"), bytes("a"), bytes("b"), null};
+Row[] rows = {new Row(), new Row(), new Row(), new Row()};
+TableView view = table.newView().open();
+assertThat(view.getAll(keys, 4, rows)).isEqualTo(3);
+assertThat(rows).extracting(row -> row.exists() ? row.tag("v") : null).containsExactly("xx", null, "x", "xx");
+
+table.flipByte(bytes("a"));
+assertThatThrownBy(() -> view.getAll(keys, 4, rows)).isInstanceOf(DivergedException.class);
+}
+
+@Test void aReusedRowShowsOnlyWhatItsLastLookupFound() {
     apply(table, put("k", 1));
     TableView older = table.newView().open();
     apply(table, put("k", 2));

@@ -152,13 +152,14 @@ final class Timeline {
   }
 
   static void checkAll(TableView view) {
-    for (int key = 0; key < KEYS.size(); key++) {
-      check(view, key);
-    }
+    List<Row> rows = view.getAll(KEYS.stream().map(Model::bytes).toList());
+for (int key = 0; key < KEYS.size(); key++) { check(view, key, rows.get(key)); }
   }
 
   /** Reads a row whole, and by its names. */
-  static void check(TableView view, int key) {
+  static void check(TableView view, int key) { byte[] name = bytes(KEYS.get(key)); check(view, key, key % 2 == 0 ? view.get(name) : view.getAll(List.of(name)).getFirst()); }
+
+private static void check(TableView view, int key, Row row) {
     var model = new ExpiryModel();
     Map<String, Tag> stored = row(key, view.version(), view.position());
     if (stored != null) {
@@ -166,7 +167,7 @@ final class Timeline {
     }
     assertThat(view.position() == 0 || view.time() >= START_SECONDS + view.position()).isTrue();
     Map<String, Tag> expected = model.at(view.time()).rows.get("");
-    Row row = view.get(bytes(KEYS.get(key)));
+    
     assertThat(row == null ? null : ExpiryModel.of(row.tags()))
         .as("%s at %d of version %d", KEYS.get(key), view.position(), view.version())
         .isEqualTo(expected);

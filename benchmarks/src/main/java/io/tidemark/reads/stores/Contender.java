@@ -45,6 +45,11 @@ public interface Contender extends AutoCloseable {
   /** Finds a row and gives its answer for some {@link Wanted} names, or -1 if there is none. */
   interface Matcher {
     long match(byte[] key) throws Exception;
+
+/** The same for several keys, in one call if the store has one. */
+default void matchAll(byte[][] keys, long[] answers) throws Exception {
+for (int i = 0; i < keys.length; i++) { answers[i] = match(keys[i]); }
+}
   }
 
   /** Copies go into the caller's buffer, and return the length, or -1 for what is absent. */

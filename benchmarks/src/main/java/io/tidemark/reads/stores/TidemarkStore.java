@@ -1,5 +1,6 @@
 package io.tidemark.reads.stores;
 
+import java.util.Arrays;
 import io.tidemark.client.View;
 import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
@@ -97,18 +98,27 @@ public final class TidemarkStore implements Contender {
     @Override
     public Matcher matcher(Wanted wanted) {
       var matcher = TagMatcher.of(wanted.names.toArray(String[]::new));
-      return key -> {
-        try (View open = view.reopen()) {
-          if (!open.get(key, 0, key.length, row)) {
-            return -1;
-          }
-          long answer = row.match(matcher);
-          for (int i = 0; i < matcher.count(); i++) {
-            answer += matcher.number(matcher.found(i), 0);
-          }
-          return answer;
-        }
-      };
+      return new Matcher() {
+private Row[] rows = {};
+
+@Override public long match(byte[] key) {
+try (View open = view.reopen()) { return open.get(key, 0, key.length, row) ? answer(row) : -1; }
+}
+
+@Override public void matchAll(byte[][] keys, long[] answers) {
+if (rows.length < keys.length) { rows = new Row[keys.length]; Arrays.setAll(rows, _ -> new Row()); }
+try (View open = view.reopen()) {
+open.getAll(keys, keys.length, rows);
+for (int i = 0; i < keys.length; i++) { answers[i] = rows[i].exists() ? answer(rows[i]) : -1; }
+}
+}
+
+private long answer(Row found) {
+long answer = found.match(matcher);
+for (int i = 0; i < matcher.count(); i++) { answer += matcher.number(matcher.found(i), 0); }
+return answer;
+}
+};
     }
 
     @Override

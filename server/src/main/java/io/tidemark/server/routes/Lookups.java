@@ -33,7 +33,7 @@ public record Lookups(Versions versions, OriginTables tables, Consensus member, 
       long tookMillis = Math.ceilDiv(clock.nanos() - askedNanos, 1_000_000);
       Long stalenessMillis = feedLagMillis == null ? null : feedLagMillis + tookMillis;
       return ReadJson.answer(
-          request, view.version(), view.position(), stalenessMillis, keys, view::get);
+          request, view.version(), view.position(), stalenessMillis, keys, view::getAll);
     } catch (DivergedException | NotReadyException | ViewExpiredException e) {
       throw ApiException.unavailable(Failures.describe(e));
     }

@@ -64,7 +64,7 @@ final class Answers {
         }
       }
       case HEXISTS -> out.integer(find(words.get(1)) && row.has(words.get(2)) ? 1 : 0);
-      case EXISTS -> out.integer(words.stream().skip(1).filter(this::find).count());
+      case EXISTS -> out.integer(freshView().getAll(words.subList(1, words.size())).stream().filter(Objects::nonNull).count());
       case TYPE -> out.status(find(words.get(1)) ? "hash" : "none");
       case DBSIZE -> out.integer(freshView().rows());
       case INFO -> out.bulk(info());
@@ -181,7 +181,9 @@ final class Answers {
     }
   }
 
-  private boolean find(byte[] key) {
+  void readAhead(List<byte[]> keys) { view().getAll(keys); }
+
+private boolean find(byte[] key) {
     return freshView().get(key, 0, key.length, row);
   }
 

@@ -1,0 +1,69 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Shards;
+
+/**
+ * Brings what several lookups will read into the cache. Each is a chain of misses, and taken a link
+ * at a time for all, those overlap. It checks nothing, as the lookups themselves follow.
+ */
+final class ReadAhead {
+  static final int KEYS = 32;
+
+  private final long[] hashes = new long[KEYS];
+  private final long[] indexes = new long[KEYS];
+  private final long[] buckets = new long[KEYS];
+  private final long[] next = new long[KEYS];
+
+  /** Java has no prefetch instruction, and drops loads whose result goes nowhere. */
+  @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
+  private long loaded;
+
+  /** Returns the keys' hashes. */
+  long[] read(ViewState state, byte[][] keys, int first, int count) {
+    for (int i = 0; i < count; i++) {
+      hashes[i] = Shards.hash(keys[first + i], 0, keys[first + i].length);
+    }
+    try {
+      loaded = readSlots(state, count) + readRows(count);
+    } catch (DivergedException e) {
+      // The key's own lookup meets that too.
+    }
+    return hashes;
+  }
+
+  /** The loads have a loop of their own, so that all of them fit in the processor's window. */
+  private long readSlots(ViewState state, int count) {
+    long anyBuckets = 0;
+    for (int i = 0; i < count; i++) {
+      indexes[i] = state.index(Shards.of(hashes[i]));
+      buckets[i] = state.buckets(Shards.of(hashes[i]));
+      anyBuckets |= buckets[i];
+      next[i] = Index.homeAddress(indexes[i], hashes[i]);
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += Block.near(next[i], 0);
+    }
+    for (int i = 0; anyBuckets != 0 && i < count; i++) {
+      sum += Block.near(Index.homeAddress(buckets[i], hashes[i]), 0);
+    }
+    return sum;
+  }
+
+  private long readRows(int count) {
+    for (int i = 0; i < count; i++) {
+      long slot = Index.likely(indexes[i], hashes[i]);
+      next[i] = slot != 0 || buckets[i] == Buckets.NONE ? Slot.block(slot) : bucket(i);
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += Block.readLines(next[i]);
+    }
+    return sum;
+  }
+
+  private long bucket(int key) {
+    int number = Buckets.numberOf(hashes[key], Buckets.count(buckets[key]));
+    return Buckets.address(buckets[key], Buckets.entry(buckets[key], number));
+  }
+}

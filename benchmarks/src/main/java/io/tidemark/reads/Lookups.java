@@ -1,6 +1,5 @@
 package io.tidemark.reads;
 
-import org.openjdk.jmh.annotations.OperationsPerInvocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
@@ -15,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
@@ -42,9 +42,9 @@ public class Lookups {
 
   private static final int BATCH = 16;
 
-private final byte[][] batchKeys = new byte[BATCH][];
-private final long[] batchAnswers = new long[BATCH];
-private final byte[] buffer = new byte[Contender.BUFFER_BYTES];
+  private final byte[][] batchKeys = new byte[BATCH][];
+  private final long[] batchAnswers = new long[BATCH];
+  private final byte[] buffer = new byte[Contender.BUFFER_BYTES];
   private Contender store;
   private Contender.Reader reader;
   private Contender.Matcher matcher;
@@ -127,16 +127,23 @@ private final byte[] buffer = new byte[Contender.BUFFER_BYTES];
   }
 
   /** As {@link #match}, for {@link #BATCH} keys in one call. */
-@Benchmark
-@OperationsPerInvocation(BATCH)
-public void batch() throws Exception {
-long first = count;
-for (int i = 0; i < BATCH; i++) { batchKeys[i] = requests.keys[next()]; }
-matcher.matchAll(batchKeys, batchAnswers);
-for (int i = 0; i < BATCH; i++) { Requests.check(requests.matchPrints[(int) (first + i) & (Requests.COUNT - 1)], Dataset.fingerprint(batchAnswers[i])); }
-}
+  @Benchmark
+  @OperationsPerInvocation(BATCH)
+  public void batch() throws Exception {
+    long first = count;
+    for (int i = 0; i < BATCH; i++) {
+      batchKeys[i] = requests.keys[next()];
+    }
+    matcher.matchAll(batchKeys, batchAnswers);
+    for (int i = 0; i < BATCH; i++) {
+      Requests.check(
+          requests.matchPrints[(int) (first + i) & (Requests.COUNT - 1)],
+          Dataset.fingerprint(batchAnswers[i]));
+    }
+  }
 
-@Benchmark public void findByString() {
+  @Benchmark
+  public void findByString() {
     int request = next();
     Requests.checkPresent(
         requests.rowPrints[request], ((MapStore) store).get(strings[request]) != null);

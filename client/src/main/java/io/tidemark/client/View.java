@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Utf8;
@@ -8,6 +7,7 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.replica.Staleness;
 import io.tidemark.store.Row;
 import io.tidemark.store.TableView;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,16 +55,23 @@ public final class View implements AutoCloseable {
     return view.get(key, offset, length, into);
   }
 
-  /** The rows of many keys, in their order, with null for each key that has none. Faster than one by one, as their cache misses overlap. */
-public List<@Nullable Row> getAll(List<byte[]> keys) { return view.getAll(keys); }
+  /**
+   * The rows of many keys, in their order, with null for each key that has none. Faster than one by
+   * one, as their cache misses overlap.
+   */
+  public List<@Nullable Row> getAll(List<byte[]> keys) {
+    return view.getAll(keys);
+  }
 
-/**
- * The same with no garbage, for the first {@code count} keys. It points the caller's own rows at
- * theirs, and returns how many {@linkplain Row#exists exist}.
- */
-public int getAll(byte[][] keys, int count, Row[] into) { return view.getAll(keys, count, into); }
+  /**
+   * The same with no garbage, for the first {@code count} keys. It points the caller's own rows at
+   * theirs, and returns how many {@linkplain Row#exists exist}.
+   */
+  public int getAll(byte[][] keys, int count, Row[] into) {
+    return view.getAll(keys, count, into);
+  }
 
-public long version() {
+  public long version() {
     return view.version();
   }
 

@@ -33,9 +33,9 @@ public final class ReadJson {
   private static final String SHAPE = "the body must be {\"keys\": [...]}";
 
   /** So many rows are still in the cache when their turn comes. */
-private static final int KEYS_AT_ONCE = 32;
+  private static final int KEYS_AT_ONCE = 32;
 
-private ReadJson() {}
+  private ReadJson() {}
 
   public static List<byte[]> keys(Request request) throws IOException {
     byte[] body = request.bytes(MAX_REQUEST_BYTES);
@@ -81,9 +81,11 @@ private ReadJson() {}
       out.writeName("staleness_ms").writeRawValue(String.valueOf(stalenessMillis));
       out.writeArrayPropertyStart("rows");
       List<@Nullable Row> found = List.of();
-for (int i = 0; i < keys.size(); i++) {
-if (i % KEYS_AT_ONCE == 0) { found = rows.apply(keys.subList(i, Math.min(i + KEYS_AT_ONCE, keys.size()))); }
-Row row = found.get(i % KEYS_AT_ONCE);
+      for (int i = 0; i < keys.size(); i++) {
+        if (i % KEYS_AT_ONCE == 0) {
+          found = rows.apply(keys.subList(i, Math.min(i + KEYS_AT_ONCE, keys.size())));
+        }
+        Row row = found.get(i % KEYS_AT_ONCE);
         if (row == null) {
           out.writeNull();
         } else {

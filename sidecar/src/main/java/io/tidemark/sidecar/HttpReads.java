@@ -47,7 +47,8 @@ final class HttpReads {
   private Response answer(Request request, List<byte[]> keys) {
     try (View view = subscriber.view()) {
       Long staleness = known(view.staleness().millis());
-      return ReadJson.answer(request, view.version(), view.position(), staleness, keys, view::getAll);
+      return ReadJson.answer(
+          request, view.version(), view.position(), staleness, keys, view::getAll);
     }
   }
 

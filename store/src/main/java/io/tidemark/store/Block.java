@@ -120,9 +120,16 @@ final class Block {
   }
 
   /** Loads the cache lines of a usual row all at once. The caller keeps the result. */
-static long readLines(long block) { return near(block, 0) + near(block, 64) + near(block, 128) + near(block, 192) + near(block, 256) + near(block, 320); }
+  static long readLines(long block) {
+    return near(block, 0)
+        + near(block, 64)
+        + near(block, 128)
+        + near(block, 192)
+        + near(block, 256)
+        + near(block, 320);
+  }
 
-static int u8(long address) {
+  static int u8(long address) {
     return MEMORY.get(JAVA_BYTE, address) & 0xFF;
   }
 

@@ -74,9 +74,11 @@ final class Index {
   }
 
   /** Where a search for this hash starts, in an index or in the entries of buckets. */
-static long homeAddress(long index, long keyHash) { return Block.body(block(index)) + 8L * home(Slot.ofHash(keyHash), capacity(index)); }
+  static long homeAddress(long index, long keyHash) {
+    return Block.body(block(index)) + 8L * home(Slot.ofHash(keyHash), capacity(index));
+  }
 
-/** The slot that a search for this hash looks at first, which is mostly the key's own; or 0. */
+  /** The slot that a search for this hash looks at first, which is mostly the key's own; or 0. */
   static long first(long index, long keyHash) {
     return index == EMPTY ? 0 : get(index, home(Slot.ofHash(keyHash), capacity(index)));
   }

@@ -74,9 +74,11 @@ public final class Row {
   }
 
   /** Whether the last lookup into it found a row. If not, every other method throws. */
-public boolean exists() { return view != null && opening != NOWHERE; }
+  public boolean exists() {
+    return view != null && opening != NOWHERE;
+  }
 
-public boolean has(byte[] name) {
+  public boolean has(byte[] name) {
     return present(find(name));
   }
 

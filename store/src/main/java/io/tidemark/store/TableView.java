@@ -1,13 +1,13 @@
 package io.tidemark.store;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,7 @@ public final class TableView implements AutoCloseable {
   private int foundShard;
 
   private @Nullable ReadAhead ahead;
-private @Nullable TagFinder finder;
+  private @Nullable TagFinder finder;
   private @Nullable WholeTags spareTags;
 
   TableView(Engine engine, State.Source published) {
@@ -181,45 +181,57 @@ private @Nullable TagFinder finder;
    * @throws ViewExpiredException if the view is closed or has expired
    */
   public @Nullable Row get(byte[] key, int offset, int length) {
-    long found = find(Shards.hash(key, offset, length), key, offset, length); return found == 0 ? null : new Row().point(this, opening, found, length, foundShard);
+    long found = find(Shards.hash(key, offset, length), key, offset, length);
+    return found == 0 ? null : new Row().point(this, opening, found, length, foundShard);
   }
 
   /**
    * As {@link #get}, but points the caller's own row at the result, and says whether there is one.
    */
-  public boolean get(byte[] key, int offset, int length, Row into) { return get(Shards.hash(key, offset, length), key, offset, length, into); }
+  public boolean get(byte[] key, int offset, int length, Row into) {
+    return get(Shards.hash(key, offset, length), key, offset, length, into);
+  }
 
-/**
- * Looks up the first {@code count} keys, with their cache misses overlapping, and returns how many
- * have rows. Each of the caller's rows then says whether it {@link Row#exists}. Throws as {@link #get} does.
- */
-public int getAll(byte[][] keys, int count, Row[] into) {
-if (ahead == null) { ahead = new ReadAhead(); }
-ViewState pinned = state();
-for (int i = 0; i < count; i++) { into[i].clear(); }
-int found = 0;
-for (int first = 0; first < count; first += ReadAhead.KEYS) {
-int size = Math.min(count - first, ReadAhead.KEYS);
-long[] hashes = ahead.read(pinned, keys, first, size);
-for (int i = 0; i < size; i++) {
-byte[] key = keys[first + i];
-found += get(hashes[i], key, 0, key.length, into[first + i]) ? 1 : 0;
-}
-}
-return found;
-}
+  /**
+   * Looks up the first {@code count} keys, with their cache misses overlapping, and returns how
+   * many have rows. Each of the caller's rows then says whether it {@link Row#exists}. Throws as
+   * {@link #get} does.
+   */
+  public int getAll(byte[][] keys, int count, Row[] into) {
+    if (ahead == null) {
+      ahead = new ReadAhead();
+    }
+    ViewState pinned = state();
+    for (int i = 0; i < count; i++) {
+      into[i].clear();
+    }
+    int found = 0;
+    for (int first = 0; first < count; first += ReadAhead.KEYS) {
+      int size = Math.min(count - first, ReadAhead.KEYS);
+      long[] hashes = ahead.read(pinned, keys, first, size);
+      for (int i = 0; i < size; i++) {
+        byte[] key = keys[first + i];
+        found += get(hashes[i], key, 0, key.length, into[first + i]) ? 1 : 0;
+      }
+    }
+    return found;
+  }
 
-/** The same with new rows, and null for each key that has none. */
-public List<@Nullable Row> getAll(List<byte[]> keys) {
-var rows = new Row[keys.size()];
-Arrays.setAll(rows, _ -> new Row());
-getAll(keys.toArray(new byte[0][]), rows.length, rows);
-var found = new ArrayList<@Nullable Row>(rows.length);
-for (Row row : rows) { found.add(row.exists() ? row : null); }
-return found;
-}
+  /** The same with new rows, and null for each key that has none. */
+  public List<@Nullable Row> getAll(List<byte[]> keys) {
+    var rows = new Row[keys.size()];
+    Arrays.setAll(rows, _ -> new Row());
+    getAll(keys.toArray(new byte[0][]), rows.length, rows);
+    var found = new ArrayList<@Nullable Row>(rows.length);
+    for (Row row : rows) {
+      found.add(row.exists() ? row : null);
+    }
+    return found;
+  }
 
-private boolean get(long keyHash, byte[] key, int offset, int length, Row into) { into.clear(); long found = find(keyHash, key, offset, length);
+  private boolean get(long keyHash, byte[] key, int offset, int length, Row into) {
+    into.clear();
+    long found = find(keyHash, key, offset, length);
     if (found != 0) {
       into.point(this, opening, found, length, foundShard);
     }
@@ -227,7 +239,8 @@ private boolean get(long keyHash, byte[] key, int offset, int length, Row into) 
   }
 
   /** The block of the key's image in this state, or 0. */
-  private long find(long keyHash, byte[] key, int offset, int length) { ViewState pinned = state();
+  private long find(long keyHash, byte[] key, int offset, int length) {
+    ViewState pinned = state();
     foundShard = Shards.of(keyHash);
     if ((groups >>> Shards.groupOf(foundShard) & 1) == 0) {
       throw new NotHeldException("the key is outside the slice that this host holds");

@@ -92,19 +92,22 @@ class LookupTest {
   }
 
   @Test
-void aBatchSaysOfEachKeyWhetherItHasARowAndIsRefusedIfOneHasRotted() {
-apply(table, put("a", 1), put("b", 2));
-byte[][] keys = {bytes("b"), bytes("none"), bytes("a"), bytes("b"), null};
-Row[] rows = {new Row(), new Row(), new Row(), new Row()};
-TableView view = table.newView().open();
-assertThat(view.getAll(keys, 4, rows)).isEqualTo(3);
-assertThat(rows).extracting(row -> row.exists() ? row.tag("v") : null).containsExactly("xx", null, "x", "xx");
+  void aBatchSaysOfEachKeyWhetherItHasARowAndIsRefusedIfOneHasRotted() {
+    apply(table, put("a", 1), put("b", 2));
+    byte[][] keys = {bytes("b"), bytes("none"), bytes("a"), bytes("b"), null};
+    Row[] rows = {new Row(), new Row(), new Row(), new Row()};
+    TableView view = table.newView().open();
+    assertThat(view.getAll(keys, 4, rows)).isEqualTo(3);
+    assertThat(rows)
+        .extracting(row -> row.exists() ? row.tag("v") : null)
+        .containsExactly("xx", null, "x", "xx");
 
-table.flipByte(bytes("a"));
-assertThatThrownBy(() -> view.getAll(keys, 4, rows)).isInstanceOf(DivergedException.class);
-}
+    table.flipByte(bytes("a"));
+    assertThatThrownBy(() -> view.getAll(keys, 4, rows)).isInstanceOf(DivergedException.class);
+  }
 
-@Test void aReusedRowShowsOnlyWhatItsLastLookupFound() {
+  @Test
+  void aReusedRowShowsOnlyWhatItsLastLookupFound() {
     apply(table, put("k", 1));
     TableView older = table.newView().open();
     apply(table, put("k", 2));

@@ -153,13 +153,18 @@ final class Timeline {
 
   static void checkAll(TableView view) {
     List<Row> rows = view.getAll(KEYS.stream().map(Model::bytes).toList());
-for (int key = 0; key < KEYS.size(); key++) { check(view, key, rows.get(key)); }
+    for (int key = 0; key < KEYS.size(); key++) {
+      check(view, key, rows.get(key));
+    }
   }
 
   /** Reads a row whole, and by its names. */
-  static void check(TableView view, int key) { byte[] name = bytes(KEYS.get(key)); check(view, key, key % 2 == 0 ? view.get(name) : view.getAll(List.of(name)).getFirst()); }
+  static void check(TableView view, int key) {
+    byte[] name = bytes(KEYS.get(key));
+    check(view, key, key % 2 == 0 ? view.get(name) : view.getAll(List.of(name)).getFirst());
+  }
 
-private static void check(TableView view, int key, Row row) {
+  private static void check(TableView view, int key, Row row) {
     var model = new ExpiryModel();
     Map<String, Tag> stored = row(key, view.version(), view.position());
     if (stored != null) {
@@ -167,7 +172,7 @@ private static void check(TableView view, int key, Row row) {
     }
     assertThat(view.position() == 0 || view.time() >= START_SECONDS + view.position()).isTrue();
     Map<String, Tag> expected = model.at(view.time()).rows.get("");
-    
+
     assertThat(row == null ? null : ExpiryModel.of(row.tags()))
         .as("%s at %d of version %d", KEYS.get(key), view.position(), view.version())
         .isEqualTo(expected);

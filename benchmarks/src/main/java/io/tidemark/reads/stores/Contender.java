@@ -46,10 +46,12 @@ public interface Contender extends AutoCloseable {
   interface Matcher {
     long match(byte[] key) throws Exception;
 
-/** The same for several keys, in one call if the store has one. */
-default void matchAll(byte[][] keys, long[] answers) throws Exception {
-for (int i = 0; i < keys.length; i++) { answers[i] = match(keys[i]); }
-}
+    /** The same for several keys, in one call if the store has one. */
+    default void matchAll(byte[][] keys, long[] answers) throws Exception {
+      for (int i = 0; i < keys.length; i++) {
+        answers[i] = match(keys[i]);
+      }
+    }
   }
 
   /** Copies go into the caller's buffer, and return the length, or -1 for what is absent. */

@@ -1,6 +1,5 @@
 package io.tidemark.reads.stores;
 
-import java.util.Arrays;
 import io.tidemark.client.View;
 import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
@@ -12,6 +11,7 @@ import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
 import io.tidemark.store.TagMatcher;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 
@@ -99,26 +99,37 @@ public final class TidemarkStore implements Contender {
     public Matcher matcher(Wanted wanted) {
       var matcher = TagMatcher.of(wanted.names.toArray(String[]::new));
       return new Matcher() {
-private Row[] rows = {};
+        private Row[] rows = {};
 
-@Override public long match(byte[] key) {
-try (View open = view.reopen()) { return open.get(key, 0, key.length, row) ? answer(row) : -1; }
-}
+        @Override
+        public long match(byte[] key) {
+          try (View open = view.reopen()) {
+            return open.get(key, 0, key.length, row) ? answer(row) : -1;
+          }
+        }
 
-@Override public void matchAll(byte[][] keys, long[] answers) {
-if (rows.length < keys.length) { rows = new Row[keys.length]; Arrays.setAll(rows, _ -> new Row()); }
-try (View open = view.reopen()) {
-open.getAll(keys, keys.length, rows);
-for (int i = 0; i < keys.length; i++) { answers[i] = rows[i].exists() ? answer(rows[i]) : -1; }
-}
-}
+        @Override
+        public void matchAll(byte[][] keys, long[] answers) {
+          if (rows.length < keys.length) {
+            rows = new Row[keys.length];
+            Arrays.setAll(rows, _ -> new Row());
+          }
+          try (View open = view.reopen()) {
+            open.getAll(keys, keys.length, rows);
+            for (int i = 0; i < keys.length; i++) {
+              answers[i] = rows[i].exists() ? answer(rows[i]) : -1;
+            }
+          }
+        }
 
-private long answer(Row found) {
-long answer = found.match(matcher);
-for (int i = 0; i < matcher.count(); i++) { answer += matcher.number(matcher.found(i), 0); }
-return answer;
-}
-};
+        private long answer(Row found) {
+          long answer = found.match(matcher);
+          for (int i = 0; i < matcher.count(); i++) {
+            answer += matcher.number(matcher.found(i), 0);
+          }
+          return answer;
+        }
+      };
     }
 
     @Override

@@ -64,7 +64,11 @@ final class Answers {
         }
       }
       case HEXISTS -> out.integer(find(words.get(1)) && row.has(words.get(2)) ? 1 : 0);
-      case EXISTS -> out.integer(freshView().getAll(words.subList(1, words.size())).stream().filter(Objects::nonNull).count());
+      case EXISTS ->
+          out.integer(
+              freshView().getAll(words.subList(1, words.size())).stream()
+                  .filter(Objects::nonNull)
+                  .count());
       case TYPE -> out.status(find(words.get(1)) ? "hash" : "none");
       case DBSIZE -> out.integer(freshView().rows());
       case INFO -> out.bulk(info());
@@ -181,9 +185,11 @@ final class Answers {
     }
   }
 
-  void readAhead(List<byte[]> keys) { view().getAll(keys); }
+  void readAhead(List<byte[]> keys) {
+    view().getAll(keys);
+  }
 
-private boolean find(byte[] key) {
+  private boolean find(byte[] key) {
     return freshView().get(key, 0, key.length, row);
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.sidecar.redis;
 
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -13,6 +12,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.tidemark.core.MalformedException;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.Sockets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +38,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final MemoryBudget.Share requests;
   private final RedisSession session;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
-  /** Where each of the commands at hand ends in the input. */
-private final int[] ends = new int[16];
 
-private boolean open = true;
+  /** Where each of the commands at hand ends in the input. */
+  private final int[] ends = new int[16];
+
+  private boolean open = true;
   private boolean serving;
   private @Nullable Future<?> stuck;
 
@@ -71,7 +72,8 @@ private boolean open = true;
   private void serve(ChannelHandlerContext context) {
     serving = true;
     try {
-      while (open && context.channel().isWritable() && serveSome(context)) {} } catch (MalformedException e) {
+      while (open && context.channel().isWritable() && serveSome(context)) {}
+    } catch (MalformedException e) {
       replies.error("ERR Protocol error: " + e.getMessage());
       open = false;
     }
@@ -139,29 +141,38 @@ private boolean open = true;
     context.channel().closeFuture().addListener(_ -> last.cancel(false));
   }
 
-  /** Answers the next few commands, whose rows it first looks up at once. Says whether there were any. */
-private boolean serveSome(ChannelHandlerContext context) {
-var commands = new ArrayList<List<byte[]>>();
-try {
-List<byte[]> words;
-while (commands.size() < ends.length && (words = Requests.next(input)) != null) {
-ends[commands.size()] = input.readerIndex();
-commands.add(words);
-}
-} catch (MalformedException e) {
-// It is met again, once those before it have their answers.
-if (commands.isEmpty()) { throw e; }
-}
-session.readAhead(commands);
-for (int i = 0; i < commands.size() && open && (i == 0 || context.channel().isWritable()); i++) {
-input.readerIndex(ends[i]);
-open = commands.get(i).isEmpty() || session.handle(commands.get(i));
-if (replies.size() > FLUSH_BYTES) { replies.send(context.channel()); }
-}
-return !commands.isEmpty();
-}
+  /**
+   * Answers the next few commands, whose rows it first looks up at once. Says whether there were
+   * any.
+   */
+  private boolean serveSome(ChannelHandlerContext context) {
+    var commands = new ArrayList<List<byte[]>>();
+    try {
+      List<byte[]> words;
+      while (commands.size() < ends.length && (words = Requests.next(input)) != null) {
+        ends[commands.size()] = input.readerIndex();
+        commands.add(words);
+      }
+    } catch (MalformedException e) {
+      // It is met again, once those before it have their answers.
+      if (commands.isEmpty()) {
+        throw e;
+      }
+    }
+    session.readAhead(commands);
+    for (int i = 0;
+        i < commands.size() && open && (i == 0 || context.channel().isWritable());
+        i++) {
+      input.readerIndex(ends[i]);
+      open = commands.get(i).isEmpty() || session.handle(commands.get(i));
+      if (replies.size() > FLUSH_BYTES) {
+        replies.send(context.channel());
+      }
+    }
+    return !commands.isEmpty();
+  }
 
-private void dropInput() {
+  private void dropInput() {
     input.release();
     input = Unpooled.EMPTY_BUFFER;
   }

@@ -53,17 +53,29 @@ final class RedisSession {
     return transaction == null ? 0 : Math.min(queuedBytes, Requests.MAX_BYTES);
   }
 
-  /** Brings the rows of a pipeline's commands into the cache. Each is still answered from its own view. */
-void readAhead(List<List<byte[]>> commands) {
-if (commands.size() < 2) { return; }
-try {
-answers.readAhead(commands.stream().filter(words -> words.size() > 1).map(words -> words.get(1)).toList());
-} catch (Refusal | NotHeldException | NotReadyException | DivergedException | ViewExpiredException e) {
-// The command that it concerns will say so.
-} finally { answers.release(); }
-}
+  /**
+   * Brings the rows of a pipeline's commands into the cache. Each is still answered from its own
+   * view.
+   */
+  void readAhead(List<List<byte[]>> commands) {
+    if (commands.size() < 2) {
+      return;
+    }
+    try {
+      answers.readAhead(
+          commands.stream().filter(words -> words.size() > 1).map(words -> words.get(1)).toList());
+    } catch (Refusal
+        | NotHeldException
+        | NotReadyException
+        | DivergedException
+        | ViewExpiredException e) {
+      // The command that it concerns will say so.
+    } finally {
+      answers.release();
+    }
+  }
 
-private void refuse(int start, Answers.Settings before, String code, RuntimeException reason) {
+  private void refuse(int start, Answers.Settings before, String code, RuntimeException reason) {
     spoiled = true;
     answers.restore(before);
     out.truncate(start);

@@ -19,7 +19,7 @@ Each find has a test. All but the last were seen to fail without their fix; the 
 |---|---|
 | Leave the doubled writes out of the copy | The log does not say whose each change is, and a writer that started again at 1 may have sent other ones |
 | Stop a copy only where fingerprints match | A copy has the last 64 of a writer, and those that were sent again can be earlier |
-| Stop for a load's later attempts too | `--again` in both clusters may be meant, and 0.3.0 allowed it. So a repeat that is run again at the standby still counts twice if the primary is then copied |
+| Stop only for a load's first attempt, as `--again` in both clusters may be meant | Built first. A repeat that was run again at the standby ended at 30 for 20. If the first attempt was in the same piece, the repeat's note hid it too: 40 for 20 |
 | Refuse every number 1 past 64 copied writes | It needs no new field, but stops every program that follows the manual of 0.3.0. The field costs 9 bytes for each named writer in a batch |
 | Put the finished runs of 0.3.0 into new backups | Neither a subscriber's backup nor one of 0.3.0 would have them |
 
@@ -55,4 +55,9 @@ For those three, no evidence was found that refuses no right input. But the guar
 ## Not tried
 
 Kafka, TLS, the way back, lists of erased keys across histories, sources' late tries, the fixes to the verdict on a version, releases before 0.3.0, and large tables.
-A copy that ends inside a batch, as one of over 16 MiB can, has no cursors. By reading, the check for having gone on in both clusters then comes one piece late, as it does for followed files.
+
+## A suspicion that was wrong
+
+A copy that ended inside a batch would have no cursors, and the check for having gone on in both clusters would come one piece late. The follower cuts a batch only if it is too large for one write, and none is.
+A batch is one entry, and since 0.2.0 an entry is either 256 KiB at most, which is under 38,000 changes, or one proposal, which was held to a write's limits. The 24 MiB that a batch may take are for offsets and cursors.
+`WriterTakeoverTest` now copies writes of 100,000 changes among small ones. It passed with no change to the product.

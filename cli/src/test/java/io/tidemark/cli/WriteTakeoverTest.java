@@ -173,6 +173,11 @@ class WriteTakeoverTest {
     try (var _ = new FollowerStandIn(standby)) {
       for (int round = 1; round <= 2; round++) {
         ok(primary.run("write", file, "--name", "job", "--again"));
+        if (round > 1) {
+          assertThat(standby.run("follow", "--from", primary.url(), "--until-end").code()).isOne();
+          assertThat(standby.head()).isEqualTo(6);
+          ok(standby.run("follow", "--from", primary.url(), "--until-end", "--allow-doubled-lines"));
+        }
         level(standby, primary);
         ok(standby.run("write", file, "--name", "job", "--again"));
         assertThat(standby.head()).isEqualTo(6L * round);

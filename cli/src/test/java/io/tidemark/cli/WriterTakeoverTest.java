@@ -1,5 +1,8 @@
 package io.tidemark.cli;
 
+import io.tidemark.core.Limits;
+import java.util.concurrent.CompletableFuture;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +67,10 @@ class WriterTakeoverTest {
     } catch (RefusedException e) {
       return (e.code() + " " + e.field("next_seq", "") + e.field("copied_seq", "")).strip();
     }
+  }
+
+  private Path load(int by) throws IOException {
+    return Files.writeString(dir.resolve("load"), "{\"op\":\"increment\",\"key\":\"u\",\"name\":\"n\",\"by\":%d}".formatted(by));
   }
 
   /** Each adds its own number. */
@@ -156,8 +163,7 @@ class WriterTakeoverTest {
   @Test
   void norIsALoadThatWasRunAgainUnlessDoublesAreAllowed() throws IOException {
     Path file =
-        Files.writeString(
-            dir.resolve("load"), "{\"op\":\"increment\",\"key\":\"u\",\"name\":\"n\",\"by\":10}");
+        load(10);
     copy(primary, standby);
     ok(primary.run("write", file, "--name", "monday"));
     takeOver(standby);
@@ -174,11 +180,72 @@ class WriterTakeoverTest {
     assertThat(standby.rows()).containsExactly(total(23));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsARepeatOfALoadThatWasRunInBoth(boolean firstWasCopied) throws IOException {
+    Path file = load(10);
+    copy(primary, standby);
+    ok(primary.run("write", file, "--name", "monday"));
+    if (firstWasCopied) {
+      copy(primary, standby);
+    }
+    ok(primary.run("write", file, "--name", "monday", "--again"));
+    takeOver(standby);
+    ok(standby.run("write", file, "--name", "monday"));
+    ok(standby.run("write", file, "--name", "monday", "--again"));
+
+    Outcome again = standby.run("follow", "--from", primary.url(), "--until-end");
+    assertThat(standby.rows()).containsExactly(total(20));
+    assertThat(again.err()).contains("--allow-doubled-lines");
+
+    ok(standby.run("follow", "--from", primary.url(), "--until-end", "--allow-doubled-lines"));
+    write(primary, "other", 1, 1);
+    copy(primary, standby);
+    assertThat(standby.rows()).containsExactly(total(firstWasCopied ? 31 : 41));
+  }
+
+  @Test
+  void aRepeatThatWasCopiedWholeDoesNotStopALaterCopy() throws IOException {
+    Path file = load(10);
+    ok(primary.run("write", file, "--name", "monday"));
+    copy(primary, standby);
+    ok(primary.run("write", file, "--name", "monday", "--again"));
+    copy(primary, standby);
+    takeOver(standby);
+    ok(standby.run("write", file, "--name", "monday", "--again"));
+    write(primary, "other", 1, 1);
+
+    copy(primary, standby);
+    assertThat(standby.rows()).containsExactly(total(31));
+  }
+
+  /** A copy has cursors only if it ends where a batch does, so no batch may be too large for one. */
+  @Test
+  void theLargestWritesAmongSmallOnesAreCopiedWithTheirNumbers() {
+    copy(primary, standby);
+    String changes = String.join(",", Collections.nCopies(Limits.WRITE_CHANGES, "{\"op\":\"delete\",\"key\":\"x\"}"));
+    var large = CompletableFuture.runAsync(() -> {
+      for (int seq = 1; seq <= 2; seq++) {
+        primary.write("{\"writer\":\"large\",\"seq\":%d,\"changes\":[%s]}".formatted(seq, changes));
+      }
+    });
+    int small = 0;
+    do {
+      small++;
+      write(primary, "small", small, small);
+    } while (!large.isDone());
+    large.join();
+
+    copy(primary, standby);
+    takeOver(standby);
+    assertThat(add(standby, "large", 2, 1)).isEqualTo("writer_not_copied 2");
+    assertThat(add(standby, "small", 1, 1)).isEqualTo("writer_not_copied " + small);
+  }
+
   @Test
   void writersAndLoadsThatHadBeenCopiedWholeDoNotStopALaterCopy() throws IOException {
     Path file =
-        Files.writeString(
-            dir.resolve("load"), "{\"op\":\"increment\",\"key\":\"u\",\"name\":\"n\",\"by\":100}");
+        load(100);
     write(primary, "going-on", 1, 2);
     write(primary, "starting-again", 1, 2);
     ok(primary.run("write", file, "--name", "monday"));

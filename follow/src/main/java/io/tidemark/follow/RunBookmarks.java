@@ -90,7 +90,7 @@ final class RunBookmarks {
     takeList(through - piece.size(), moved);
     for (LoggedChange change : piece) {
       for (var each : Objects.requireNonNullElse(change.bookmarks(), List.<Cursors.Bookmark>of())) {
-        if (Bookmark.isOfFirstLoad(each.name(), each.note())) {
+        if (Bookmark.isOfNamedLoad(each.name(), each.note())) {
           open.remove(each.name()); // Its number here may be that of a run in this cluster.
         }
         if (take(each, moved) && isOfRun(each)) {

@@ -41,11 +41,9 @@ public record Bookmark(
    */
   public static final String UNSURE = "?";
 
-  /**
-   * Whether it is a named load's that no --again has repeated: its note has format 1 and attempt 1.
-   */
-  public static boolean isOfFirstLoad(String name, String note) {
-    return name.startsWith(OF_LOAD) && note.startsWith("1 1 ");
+  /** Whether it is a named load's own, whose note starts with its format, and no pointer. */
+  public static boolean isOfNamedLoad(String name, String note) {
+    return name.startsWith(OF_LOAD) && note.startsWith("1 ");
   }
 
   public static boolean isLoaded(String name, String note) {

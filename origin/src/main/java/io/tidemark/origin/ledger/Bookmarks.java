@@ -179,7 +179,7 @@ final class Bookmarks {
                 .formatted(cursor.name()));
       } else if (!claim.allowsDoubles()
           && claim.hasChanges()
-          && Bookmark.isOfFirstLoad(cursor.name(), cursor.note())
+          && Bookmark.isOfNamedLoad(cursor.name(), cursor.note())
           && hasForked(cursor)) {
         return new Outcome.Refused(
             Outcome.Reason.FOLLOWED_TWICE,
@@ -195,7 +195,9 @@ final class Bookmarks {
     return kept != null
         && kept.last.fingerprint() != SEEDED
         && kept.copied != null
-        && !kept.copied.equals(Follows.of(Bookmark.lastSure(cursor.note())));
+        && !kept.copied.equals(Follows.of(Bookmark.lastSure(cursor.note())))
+        // A load that has only been marked as finished brings no lines.
+        && !kept.copied.equals(Follows.of(cursor.note().replace(Bookmark.LOADED, "")));
   }
 
   /** Takes another log's. Returns a name forgotten for it. */
@@ -205,7 +207,7 @@ final class Bookmarks {
     }
     // A run here keeps its own bookmark.
     Kept kept = unfinished.getOrDefault(cursor.name(), finished.get(cursor.name()));
-    if (Bookmark.isOfFirstLoad(cursor.name(), cursor.note())) {
+    if (Bookmark.isOfNamedLoad(cursor.name(), cursor.note())) {
       unfinished.computeIfPresent(
           cursor.name(), (_, own) -> new Kept(own.last, own.receipt, Follows.of(cursor.note())));
     }

@@ -15,3 +15,5 @@ to drop both, which they do about five seconds after they start. The export race
 To look for others of the kind, the tests that open released folders were run with the wall clock 1,000 days ahead (libfaketime), and a pause of 8 s after each start.
 Two more would have failed from 2027-02-06 on. Each publishes with a stamp of its release, whose cut lasts 30 days, and such a stamp is rightly refused once its cut has gone.
 Their origins now run with the wall clock set back to the day of the folders. No assertion changed.
+
+A second reading found both as strict: only how the origins start has changed. The two tests of stamps are now skipped where libfaketime is missing. CI installs it.

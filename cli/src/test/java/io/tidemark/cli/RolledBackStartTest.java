@@ -42,6 +42,7 @@ class RolledBackStartTest {
               .formatted(changes)
               .replace('\'', '"'));
       assertThat(origin.run("rollback", "--wait").code()).isZero();
+      assertThat(origin.run("set-aside").out()).contains("t-0", "rolled_back");
 
       publish(origin, 200);
       assertThat(origin.rows()).containsExactlyInAnyOrderElementsOf(rows(40).lines().toList());

@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.client.http.Call;
 import io.tidemark.net.tls.Permission;
@@ -298,6 +299,11 @@ class WriteResumeTest extends WriteStory {
       this.behind = behind;
       this.start = start;
       server.lines(Permission.WRITE, this);
+      String lookup = Bookmark.EARLIER_FOLLOWERS_PATH;
+      server.get(
+          lookup,
+          Permission.WRITE,
+          _ -> Response.of(Response.JSON, behind.http().call(Call.get(lookup))));
       server.start();
     }
 

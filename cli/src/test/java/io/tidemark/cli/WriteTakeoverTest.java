@@ -176,7 +176,9 @@ class WriteTakeoverTest {
         if (round > 1) {
           assertThat(standby.run("follow", "--from", primary.url(), "--until-end").code()).isOne();
           assertThat(standby.head()).isEqualTo(6);
-          ok(standby.run("follow", "--from", primary.url(), "--until-end", "--allow-doubled-lines"));
+          ok(
+              standby.run(
+                  "follow", "--from", primary.url(), "--until-end", "--allow-doubled-lines"));
         }
         level(standby, primary);
         ok(standby.run("write", file, "--name", "job", "--again"));

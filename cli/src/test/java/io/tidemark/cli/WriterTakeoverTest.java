@@ -1,17 +1,17 @@
 package io.tidemark.cli;
 
-import io.tidemark.core.Limits;
-import java.util.concurrent.CompletableFuture;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
+import io.tidemark.core.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,7 +70,9 @@ class WriterTakeoverTest {
   }
 
   private Path load(int by) throws IOException {
-    return Files.writeString(dir.resolve("load"), "{\"op\":\"increment\",\"key\":\"u\",\"name\":\"n\",\"by\":%d}".formatted(by));
+    return Files.writeString(
+        dir.resolve("load"),
+        "{\"op\":\"increment\",\"key\":\"u\",\"name\":\"n\",\"by\":%d}".formatted(by));
   }
 
   /** Each adds its own number. */
@@ -162,8 +164,7 @@ class WriterTakeoverTest {
 
   @Test
   void norIsALoadThatWasRunAgainUnlessDoublesAreAllowed() throws IOException {
-    Path file =
-        load(10);
+    Path file = load(10);
     copy(primary, standby);
     ok(primary.run("write", file, "--name", "monday"));
     takeOver(standby);
@@ -219,16 +220,22 @@ class WriterTakeoverTest {
     assertThat(standby.rows()).containsExactly(total(31));
   }
 
-  /** A copy has cursors only if it ends where a batch does, so no batch may be too large for one. */
+  /**
+   * A copy has cursors only if it ends where a batch does, so no batch may be too large for one.
+   */
   @Test
   void theLargestWritesAmongSmallOnesAreCopiedWithTheirNumbers() {
     copy(primary, standby);
-    String changes = String.join(",", Collections.nCopies(Limits.WRITE_CHANGES, "{\"op\":\"delete\",\"key\":\"x\"}"));
-    var large = CompletableFuture.runAsync(() -> {
-      for (int seq = 1; seq <= 2; seq++) {
-        primary.write("{\"writer\":\"large\",\"seq\":%d,\"changes\":[%s]}".formatted(seq, changes));
-      }
-    });
+    String changes =
+        String.join(
+            ",", Collections.nCopies(Limits.WRITE_CHANGES, "{\"op\":\"delete\",\"key\":\"x\"}"));
+    var large =
+        CompletableFuture.runAsync(() -> {
+          for (int seq = 1; seq <= 2; seq++) {
+            primary.write(
+                "{\"writer\":\"large\",\"seq\":%d,\"changes\":[%s]}".formatted(seq, changes));
+          }
+        });
     int small = 0;
     do {
       small++;
@@ -244,8 +251,7 @@ class WriterTakeoverTest {
 
   @Test
   void writersAndLoadsThatHadBeenCopiedWholeDoNotStopALaterCopy() throws IOException {
-    Path file =
-        load(100);
+    Path file = load(100);
     write(primary, "going-on", 1, 2);
     write(primary, "starting-again", 1, 2);
     ok(primary.run("write", file, "--name", "monday"));

@@ -196,4 +196,37 @@ class SmallBuildsTest {
         .atMost(Duration.ofMinutes(1))
         .untilAsserted(() -> assertThat(dir.resolve("origin/scratch")).isEmptyDirectory());
   }
+
+  private void feed(String source, int offset, int key) {
+    origin.write(
+        "{\"source\": \"%s\", \"after\": %d, \"through\": %d, \"changes\": [{\"op\": \"increment\", \"key\": \"u%d\", \"name\": \"n\", \"by\": 1, \"offset\": %d}]}"
+            .formatted(source, offset - 1, offset, key, offset));
+  }
+
+  @Test
+  void aBuildByOffsetsThatLagUnevenlyIsADeltaTooAndItsBackupRestores() throws IOException {
+    feed("slow", 0, 1);
+    feed("fast", 0, 2);
+    feed("fast", 1, 1);
+    List<String> lines = table();
+    lines.set(1, row(1, 1));
+    lines.set(2, row(2, 1));
+    lines.set(3, row(3, 9));
+    Path offsets = Files.writeString(dir.resolve("offsets.json"), "{\"slow\": -1, \"fast\": 1}");
+    ok(
+        origin.run(
+            "publish",
+            Files.write(dir.resolve("night.jsonl"), lines),
+            "--at-offsets",
+            offsets,
+            "--wait"));
+    assertThat(chain().deltas()).singleElement().matches(delta -> delta.bytes() < 100);
+
+    lines.set(1, row(1, 2));
+    ok(origin.run("backup", "--to", dir.resolve("backup")));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", dir.resolve("backup")));
+      assertThat(new TreeSet<>(restored.rows())).isEqualTo(new TreeSet<>(lines));
+    }
+  }
 }

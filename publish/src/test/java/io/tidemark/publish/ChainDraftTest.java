@@ -1,14 +1,30 @@
 package io.tidemark.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.publish.Fingerprints;
+import io.tidemark.api.publish.Guess;
+import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.publish.UploadBlock;
+import io.tidemark.api.publish.UploadNames;
+import io.tidemark.core.Change;
+import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.VersionChain;
+import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
+import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.export.Export;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -68,5 +84,59 @@ class ChainDraftTest {
     origin.chunks.tamper = rows -> new RowChunk(rows.firstShard(), rows.endShard(), new byte[0]);
     assertThatThrownBy(() -> change(1)).hasMessageContaining("does not lead to the build's rows");
     assertThat(origin.history().all()).hasSize(1);
+  }
+
+  @Test
+  void aPreparedCutsLinesAreKnownUnparsedAndCountAsTheirRows() throws IOException {
+    origin.write(Change.setTags("u1", Map.of("long", "é\"".repeat(100))));
+    Hold cut = origin.hold("cut-1", Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ZERO).join();
+    var export = new ByteArrayOutputStream();
+    Export.at(1, 1, origin).writeTo(export, origin.site, new Job());
+    String line =
+        export
+            .toString(UTF_8)
+            .lines()
+            .filter(each -> each.contains("long"))
+            .findAny()
+            .orElseThrow();
+    var request =
+        new PublishRequest(
+            "",
+            1,
+            null,
+            null,
+            List.of("line"),
+            null,
+            EnumSet.allOf(Guess.class),
+            false,
+            false,
+            false,
+            null,
+            null,
+            null,
+            null,
+            cut.name(),
+            null,
+            null);
+
+    try (var preparation = new Preparation(origin.site)) {
+      preparation.start(cut);
+      try (var publication =
+          new Publication(origin.site, request, new Job(), () -> null, preparation)) {
+        var block = new UploadBlock(TestOrigin.prints(publication), UploadNames.none());
+        for (String other :
+            List.of(line.replace("long", "lung"), line + " ", "{\"key\":\"u1", line)) {
+          byte[] text = other.getBytes(UTF_8);
+          assertThat(block.addIfKnown(0, 1, text, 0, text.length)).isEqualTo(other.equals(line));
+        }
+        publication.add(block.pack().getFirst());
+        publication.finish(1, block.digest().toString());
+      }
+    }
+    table.row("u1").put("long", "é\"".repeat(100));
+    byte[] row = Model.encode("u1", table.row("u1"));
+    assertThat(origin.table(2).digest()).isEqualTo(Digest.ofRow(row, 0, row.length));
+    assertThat(origin.history().live().orElseThrow().terms().basis().files())
+        .isEqualTo(Fingerprints.hash(row, 0, row.length).toString());
   }
 }

@@ -76,6 +76,13 @@ class SmallBuildsNightsTest {
         } else if (build == 26) {
           cluster.origins.forEach(NodeProcess::close);
           cluster.start();
+        } else if (build == 44) {
+          NodeProcess learner = cluster.join("origin-4");
+          cluster.run("origins", "add", "origin-4=127.0.0.1:" + learner.port);
+          String at = run("cut", "--quiet").out().strip();
+          assertThat(new TreeSet<>(learner.awaitReady().lines("/v1/export?at=" + at)))
+              .isEqualTo(lines(live));
+          run("cut", "release", at);
         }
         memoryBytes =
             build <= BUILDS / 4 ? Math.max(memoryBytes, memoryBytes(bidder)) : memoryBytes;
@@ -196,11 +203,11 @@ class SmallBuildsNightsTest {
     }
   }
 
-  /** What the tables of the origins and a subscriber take together. */
+  /** What the tables of the first origins and a subscriber take together. */
   private long memoryBytes(NodeProcess subscriber) throws Exception {
     double bytes = 0;
     for (NodeProcess node :
-        Stream.concat(cluster.origins.stream(), Stream.of(subscriber)).toList()) {
+        Stream.concat(cluster.origins.stream().limit(3), Stream.of(subscriber)).toList()) {
       bytes +=
           node.lines("/metrics").stream()
               .filter(line ->

@@ -1,0 +1,31 @@
+package io.tidemark.publish.build;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.publish.Partitions;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WorkersTest {
+  @ParameterizedTest
+  @ValueSource(longs = {100_000_000, 1_000_000_000})
+  void theRowsInMemoryDoNotGrowWithTheTable(long rows) {
+    var held = new AtomicLong();
+    var most = new AtomicLong();
+    long each = rows / Partitions.COUNT;
+    try (var workers = new Workers(12)) {
+      workers.<Long>eachPartition(
+          new Job(),
+          "counting",
+          Partitions.COUNT,
+          new Weight(0, rows),
+          _ -> {
+            most.accumulateAndGet(held.getAndAdd(each), Math::max);
+            return () -> -each;
+          },
+          held::addAndGet);
+    }
+    assertThat(most).hasValueLessThanOrEqualTo(3_000_000);
+  }
+}

@@ -1,5 +1,6 @@
 package io.tidemark.rig;
 
+import io.tidemark.rig.timing.TablesCommand;
 import io.tidemark.cli.EnvironmentDefaults;
 import io.tidemark.cli.LogLines;
 import io.tidemark.cli.Quantities;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       WireCommand.class,
       WritesCommand.class,
       TimingsCommand.class,
+TablesCommand.class,
       SimCommand.class,
       TreeCommand.class,
       ReportCommand.class,

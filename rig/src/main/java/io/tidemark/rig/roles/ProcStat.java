@@ -8,7 +8,7 @@ import java.nio.file.Path;
 public record ProcStat(String name, long cpuMillis, int nice, int threads) {
   private static final int MILLIS_PER_TICK = 10;
 
-  static ProcStat read(Path folder) throws IOException {
+  public static ProcStat read(Path folder) throws IOException {
     String stat = Files.readString(folder.resolve("stat"));
     // The name may hold spaces and brackets.
     int nameEnd = stat.lastIndexOf(')');

@@ -189,6 +189,12 @@ final class Fleet {
     era().writer.write(changes);
   }
 
+  /** The same for a write that is too large to send again and again. */
+  void writeOnce(List<Change> changes) {
+    write(changes);
+    era().writer.sendNoMore();
+  }
+
   void writing(boolean on) {
     writing = on;
   }
@@ -314,6 +320,12 @@ final class Fleet {
   /** Starts all the origins from these copies. */
   void goBackTo(DiskCopies copies) {
     replaceOrigins(new Era(copies.era()), origin -> giveCopy(origin, copies));
+  }
+
+  /** Takes a named table's model back, as its cluster's origins are about to go. */
+  void continueFrom(DiskCopies copies) {
+    truth().supersede(sim.nanos());
+    eras.add(new Era(copies.era()));
   }
 
   /** For an origin that is down. */

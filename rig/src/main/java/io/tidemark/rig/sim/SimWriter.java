@@ -56,7 +56,11 @@ final class SimWriter {
     send(changes);
   }
 
-  void resendIfDue() {
+  void sendNoMore() {
+resendAt = Long.MAX_VALUE;
+}
+
+void resendIfDue() {
     if (unanswered != null && fleet.sim().nanos() >= resendAt) {
       send(unanswered);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.rig.timing;
 
+import java.util.stream.Stream;
 import io.tidemark.formats.Json;
 import io.tidemark.rig.cluster.Commands;
 import java.io.IOException;
@@ -28,6 +29,13 @@ final class Site {
 
   Path file(String name) {
     return folder.resolve(name);
+  }
+
+  /** Starts a command that runs until it is ended, with its output in a file of this name. */
+  Process start(String name, List<String> words) throws IOException {
+    var builder = new ProcessBuilder(Stream.concat(Stream.of(launcher.toString()), words.stream()).toList());
+    builder.environment().put("TIDEMARK_ORIGIN", origins());
+    return builder.directory(folder.toFile()).redirectErrorStream(true).redirectOutput(file(name).toFile()).start();
   }
 
   double up() throws IOException {

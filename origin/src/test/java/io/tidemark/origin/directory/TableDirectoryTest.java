@@ -1,0 +1,73 @@
+package io.tidemark.origin.directory;
+
+import java.util.List;
+import java.util.Map;
+import io.tidemark.origin.ledger.Outcome;
+import io.tidemark.core.Point;
+import io.tidemark.core.TableName;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+class TableDirectoryTest {
+  private TableDirectory directory = TableDirectory.EMPTY;
+  private long index;
+
+  private static TableCommand create(int id, String name) {
+    return new TableCommand.Create(new UUID(0, id), new TableName(name), true, false, new RateLimits(5, 0));
+  }
+
+  /** Every command and every state passes through its encoding. */
+  private Outcome.Reason apply(TableCommand sent) {
+    TableCommand command = TableCommand.of(sent.toProposal());
+    Outcome.Refused refusal = directory.refusal(command);
+    if (refusal != null) {
+      return refusal.reason();
+    }
+    TableDirectory next = directory.apply(command, new Point(1, ++index));
+    directory = ClusterSnapshot.of(new ClusterSnapshot(index, next, 0, List.of(), Map.of()).toRope()).directory();
+    assertThat(directory).isEqualTo(next);
+    return null;
+  }
+
+  @Test
+  void lateCopiesNeitherReviveADroppedTableNorDropItsNamesake() {
+    apply(create(1, "ids"));
+    TableDefinition first = directory.tables().getFirst();
+    assertThat(apply(create(1, "ids"))).isNull();
+    assertThat(apply(create(2, "ids"))).isEqualTo(Outcome.Reason.TABLE_EXISTS);
+    apply(new TableCommand.Drop(first.logId()));
+    apply(create(1, "ids"));
+    apply(new TableCommand.Limit(first.number(), 1L, null));
+    assertThat(directory.tables()).isEmpty();
+    assertThat(directory.limits()).isEmpty();
+
+    apply(create(3, "ids"));
+    apply(new TableCommand.Drop(first.logId()));
+    assertThat(directory.tables()).singleElement()
+        .matches(second -> second.number() > first.number() && !second.logId().equals(first.logId()));
+    assertThat(directory.dropped()).containsExactly(first.logId());
+  }
+
+  @Test
+  void theSameRequestInAnotherHistoryMakesAnotherLog() {
+    assertThat(directory.apply(create(1, "ids"), new Point(1, 9)).tables().getFirst().logId())
+        .isNotEqualTo(directory.apply(create(1, "ids"), new Point(2, 9)).tables().getFirst().logId());
+  }
+
+  @Test
+  void theLimitCountsTheDefaultTable() {
+    assertThat(apply(create(0, "default"))).isEqualTo(Outcome.Reason.TABLE_EXISTS);
+    for (int i = 1; i < TableName.MAX_TABLES; i++) {
+      assertThat(apply(create(i, "t" + i))).isNull();
+    }
+    assertThat(apply(create(0, "more"))).isEqualTo(Outcome.Reason.TOO_MANY_TABLES);
+    apply(new TableCommand.Drop(directory.tables().getFirst().logId()));
+    assertThat(apply(create(0, "more"))).isNull();
+  }
+
+  @Test
+  void namesAreSafeInAPathAndAUrl() {
+    assertThat(List.of("a", "user_ids-2", "x".repeat(63))).allMatch(TableName::isValid);
+    assertThat(List.of("", "A", "1a", "..", "a/b", "a.b", "a b", "a\n", "é", "x".repeat(64))).noneMatch(TableName::isValid);
+  }
+}

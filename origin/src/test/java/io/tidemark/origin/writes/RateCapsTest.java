@@ -1,0 +1,58 @@
+package io.tidemark.origin.writes;
+
+import io.tidemark.core.Change;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.tidemark.origin.ledger.IdempotencyKey;
+import java.util.List;
+import io.tidemark.origin.ledger.Outcome;
+import io.tidemark.origin.ledger.Proposal;
+import io.tidemark.origin.directory.RateLimits;
+import io.tidemark.api.write.Receipt;
+import io.tidemark.origin.consensus.peers.Router;
+import io.tidemark.simkit.Simulation;
+import org.junit.jupiter.api.Test;
+import io.tidemark.core.Write;
+import static org.assertj.core.api.Assertions.assertThat;
+class RateCapsTest {
+  private final Simulation sim = new Simulation(1);
+  private final RateCaps caps = new RateCaps(sim.host("leader").clock());
+  private Outcome answer = new Outcome.Saved(new Receipt(0, 0, List.of()));
+
+  private boolean passes(String writer, int changes, RateLimits limits) {
+    var save = new Proposal.Save(new IdempotencyKey.Numbered(writer, 1, 0),
+        List.of(Write.of(Collections.nCopies(changes, Change.delete("k")))), false, List.of());
+    return caps.submit(save, limits, _ -> CompletableFuture.completedFuture(answer)).join().equals(answer);
+  }
+
+  @Test
+  void aGreedyWriterGetsItsCapAndAModestOneAllThatItAsks() {
+    var limits = new RateLimits(1000, 500);
+    int greedy = 0;
+    for (int millis = 0; millis < 10_000; millis++) {
+      greedy += passes("greedy", 10, limits) ? 10 : 0;
+      assertThat(millis % 10 != 0 || passes("modest", 4, limits)).isTrue();
+      sim.runFor(Duration.ofMillis(1));
+    }
+    assertThat(greedy).isBetween(5000, 5510);
+  }
+
+  @Test
+  void aWriteOverTheCapIsTakenAndPaidForByAll() {
+    var limits = new RateLimits(100, 0);
+    assertThat(passes("a", 1000, limits)).isTrue();
+    sim.runFor(Duration.ofSeconds(8));
+    assertThat(passes("b", 1, limits)).isFalse();
+    sim.runFor(Duration.ofSeconds(2));
+    assertThat(passes("b", 1, limits)).isTrue();
+  }
+
+  @Test
+  void aWriteThatIsNotSavedCostsNothing() {
+    answer = Router.BUSY;
+    for (int i = 0; i < 5; i++) {
+      assertThat(passes("a", 1000, new RateLimits(100, 100))).isTrue();
+    }
+  }
+}

@@ -43,6 +43,7 @@
     <module>benchmarks</module>
     <module>experiments/mapped-store</module>
     <module>experiments/assigned-paths</module>
+    <module>experiments/group-per-table</module>
     <module>experiments/whole-row-delta</module>
     <module>experiments/fixed-width-rows</module>
     <module>experiments/replica-designs</module>

@@ -346,8 +346,6 @@ class SicknessTest {
     throw new AssertionError("every leader was replaced");
   }
 
-  
-
   @Test
   void theLargestEntriesDelayNoHeartbeatAndLookLikeNoSickness() {
     var fleet = new Fleet(seed, 3);

@@ -1,6 +1,7 @@
 package io.tidemark.net;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * The memory that all callers of one port may hold between them. Safe on any thread.
@@ -14,9 +15,25 @@ public final class MemoryBudget {
   private final long totalBytes;
   private final AtomicLong freeBytes;
 
+  private final AtomicLong partBytes = new AtomicLong();
+  private final BooleanSupplier hasRivals;
+
   public MemoryBudget(long totalBytes) {
+    this(totalBytes, new AtomicLong(totalBytes), () -> false);
+  }
+
+  private MemoryBudget(long totalBytes, AtomicLong freeBytes, BooleanSupplier hasRivals) {
     this.totalBytes = totalBytes;
-    this.freeBytes = new AtomicLong(totalBytes);
+    this.freeBytes = freeBytes;
+    this.hasRivals = hasRivals;
+  }
+
+  /**
+   * The same memory, for one table's callers. While it has rivals, all of its shares count as one,
+   * so that many modest callers of one table cannot crowd out another's.
+   */
+  public MemoryBudget part(BooleanSupplier rivals) {
+    return new MemoryBudget(totalBytes, freeBytes, rivals);
   }
 
   /** An empty share, for one connection or request. */
@@ -33,11 +50,13 @@ public final class MemoryBudget {
     /** Makes the share this large, or returns false and leaves it. Shrinking never fails. */
     public synchronized boolean resize(long bytes) {
       long more = bytes - heldBytes;
+      long counted = more > 0 && hasRivals.getAsBoolean() ? partBytes.get() + more : bytes;
       while (more != 0) {
         long free = freeBytes.get();
-        if (more > 0 && free - more < bytes / HEADROOM_DIVISOR) {
+        if (more > 0 && free - more < counted / HEADROOM_DIVISOR) {
           return false;
         } else if (freeBytes.compareAndSet(free, free - more)) {
+          partBytes.addAndGet(more);
           break;
         }
       }

@@ -1,6 +1,5 @@
 package io.tidemark.rig;
 
-import io.tidemark.rig.timing.TablesCommand;
 import io.tidemark.cli.EnvironmentDefaults;
 import io.tidemark.cli.LogLines;
 import io.tidemark.cli.Quantities;
@@ -14,6 +13,7 @@ import io.tidemark.rig.roles.SubscriberCommand;
 import io.tidemark.rig.sim.SimCommand;
 import io.tidemark.rig.swarm.SwarmCommand;
 import io.tidemark.rig.swarm.SwarmSimCommand;
+import io.tidemark.rig.timing.TablesCommand;
 import io.tidemark.rig.timing.TimingsCommand;
 import io.tidemark.rig.tree.TreeCommand;
 import io.tidemark.rig.wire.WireCommand;
@@ -42,7 +42,7 @@ import picocli.CommandLine.ScopeType;
       WireCommand.class,
       WritesCommand.class,
       TimingsCommand.class,
-TablesCommand.class,
+      TablesCommand.class,
       SimCommand.class,
       TreeCommand.class,
       ReportCommand.class,

@@ -2,6 +2,8 @@ package io.tidemark.stream;
 
 import io.tidemark.core.Role;
 import java.time.Duration;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * The stream's tunables.
@@ -21,6 +23,7 @@ import java.time.Duration;
  * @param askedBytesPerSecond what a standby spends on children whose primary is late
  * @param historyBytesPerSecond what a parent spends on children that are catching up
  * @param sealedChanges the length of a stretch of log that is sealed for the bulk plane
+ * @param heapShareBytes the most that a window may take of a heap that other tables share
  */
 public record StreamSettings(
     long windowBytes,
@@ -31,7 +34,50 @@ public record StreamSettings(
     Duration patience,
     long askedBytesPerSecond,
     long historyBytesPerSecond,
-    long sealedChanges) {
+    long sealedChanges,
+    LongSupplier heapShareBytes) {
+  private static final int HEAP_PARTS = 8;
+
+  public StreamSettings(
+      long windowBytes,
+      long segmentBytes,
+      long diskBytes,
+      Duration frameInterval,
+      Duration frameTimePerChild,
+      Duration patience,
+      long askedBytesPerSecond,
+      long historyBytesPerSecond,
+      long sealedChanges) {
+    this(
+        windowBytes,
+        segmentBytes,
+        diskBytes,
+        frameInterval,
+        frameTimePerChild,
+        patience,
+        askedBytesPerSecond,
+        historyBytesPerSecond,
+        sealedChanges,
+        () -> Long.MAX_VALUE);
+  }
+
+  /** The same, with the windows of several tables held to an eighth of the heap between them. */
+  public StreamSettings sharedBy(IntSupplier tables, long heapBytes) {
+    return new StreamSettings(
+        windowBytes,
+        segmentBytes,
+        diskBytes,
+        frameInterval,
+        frameTimePerChild,
+        patience,
+        askedBytesPerSecond,
+        historyBytesPerSecond,
+        sealedChanges,
+        () -> {
+          int count = tables.getAsInt();
+          return count > 1 ? heapBytes / HEAP_PARTS / count : Long.MAX_VALUE;
+        });
+  }
 
   public static StreamSettings defaults() {
     return new StreamSettings(
@@ -57,7 +103,8 @@ public record StreamSettings(
         patience,
         askedBytesPerSecond,
         historyBytesPerSecond,
-        sealedChanges);
+        sealedChanges,
+        heapShareBytes);
   }
 
   /** The longest {@link #frameInterval} that may be set. */
@@ -75,11 +122,14 @@ public record StreamSettings(
         patience,
         askedBytesPerSecond,
         historyBytesPerSecond,
-        sealedChanges);
+        sealedChanges,
+        heapShareBytes);
   }
 
   /** The size of the window in a node of this role. */
   public long windowBytes(Role role) {
-    return role == Role.SUBSCRIBER ? windowBytes / 32 : windowBytes;
+    return role == Role.SUBSCRIBER
+        ? windowBytes / 32
+        : Math.min(windowBytes, heapShareBytes.getAsLong());
   }
 }

@@ -65,7 +65,7 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     this.credentials = credentials;
     this.limits = limits;
-    this.memory = new MemoryBudget(limits.memoryBytes());
+    this.memory = new MemoryBudget(limits.memoryBytes()).part(() -> !tables.isEmpty());
     this.guard =
         new BrowserGuard(credentials == null && listen.isLoopback() ? listen.host() : null);
     this.port = this;
@@ -84,7 +84,7 @@ public final class HttpServer implements AutoCloseable {
     this.port = port;
     credentials = port.credentials;
     limits = port.limits;
-    memory = port.memory;
+    memory = port.memory.part(() -> true);
     guard = port.guard;
     loops = port.loops;
     address = port.address;
@@ -209,6 +209,7 @@ public final class HttpServer implements AutoCloseable {
       }
       HttpServer view = ofNode ? wholeNode : existing(table);
       Routes.Route route = view.routes.find(request);
+      request.chargeTo(view.memory);
       admit(request, route.permission(), ofNode ? null : table);
       (table.isDefault() ? port : view).precondition.accept(request);
       Response response = route.handler().handle(request);

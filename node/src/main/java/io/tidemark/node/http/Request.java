@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.TableName;
+import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.http.HttpConnection;
 import java.io.IOException;
 import java.io.InputStream;
@@ -79,6 +80,10 @@ public final class Request {
   /** Whether the caller's certificate still has the role that its route needs. */
   BooleanSupplier admitted() {
     return admitted;
+  }
+
+  void chargeTo(MemoryBudget part) {
+    body.memory().moveTo(part);
   }
 
   void grantedTables(Predicate<TableName> test) {

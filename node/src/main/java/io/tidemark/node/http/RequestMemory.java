@@ -4,11 +4,17 @@ import io.tidemark.net.MemoryBudget;
 
 /** One request's share of its port's memory, held until its answer has been sent. */
 final class RequestMemory {
-  private final MemoryBudget.Share share;
+  private MemoryBudget.Share share;
   private long answerBytes;
 
   RequestMemory(MemoryBudget budget) {
     this.share = budget.share();
+  }
+
+  /** Counts against a table's part of the memory. It holds nothing yet. */
+  void moveTo(MemoryBudget part) {
+    share.release();
+    share = part.share();
   }
 
   /** Takes this much more, or throws a 429, or a 413 if waiting could never help. */

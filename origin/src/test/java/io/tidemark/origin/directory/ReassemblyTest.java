@@ -1,5 +1,8 @@
 package io.tidemark.origin.directory;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Rope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -7,10 +10,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import io.tidemark.core.Rope;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 class ReassemblyTest {
   private Reassembly reassembly = new Reassembly();
 
@@ -24,7 +26,10 @@ class ReassemblyTest {
     var unsent = new ArrayList<Iterator<byte[]>>();
     var entries = new HashMap<Long, byte[]>();
     for (long table = 0; table < 12; table++) {
-      entries.put(table, new byte[Math.max(1, (int) (12 - table) * EntryPiece.PIECE_BYTES - 1 + random.nextInt(3))]);
+      entries.put(
+          table,
+          new byte
+              [Math.max(1, (int) (12 - table) * EntryPiece.PIECE_BYTES - 1 + random.nextInt(3))]);
       random.nextBytes(entries.get(table));
       unsent.add(EntryPiece.cut(table, entries.get(table)));
     }
@@ -34,7 +39,8 @@ class ReassemblyTest {
       assertThat(whole.isEmpty()).isEqualTo(next.hasNext());
       if (!next.hasNext()) {
         unsent.remove(next);
-        assertThat(Arrays.equals(Reassembly.join(whole), entries.remove(whole.getFirst().table()))).isTrue();
+        assertThat(Arrays.equals(Reassembly.join(whole), entries.remove(whole.getFirst().table())))
+            .isTrue();
       }
       passThroughSnapshot();
     }
@@ -42,11 +48,17 @@ class ReassemblyTest {
   }
 
   private void passThroughSnapshot() {
-    var ledgers = new TreeMap<>(Map.of(0L, Rope.of(new byte[] {5, 1}), 7L, Rope.of(new byte[] {9, 5, 2}).slice(1, 2)));
-    Rope stored = new ClusterSnapshot(-1, TableDirectory.EMPTY, reassembly.term(), reassembly.held(), ledgers).toRope();
+    var ledgers =
+        new TreeMap<>(
+            Map.of(0L, Rope.of(new byte[] {5, 1}), 7L, Rope.of(new byte[] {9, 5, 2}).slice(1, 2)));
+    Rope stored =
+        new ClusterSnapshot(-1, TableDirectory.EMPTY, reassembly.term(), reassembly.held(), ledgers)
+            .toRope();
     var read = ClusterSnapshot.of(Rope.of(stored.toBytes()));
     assertThat(read.index()).isEqualTo(-1);
-    assertThat(read.ledgers().values()).map(Rope::toBytes).containsExactly(new byte[] {5, 1}, new byte[] {5, 2});
+    assertThat(read.ledgers().values())
+        .map(Rope::toBytes)
+        .containsExactly(new byte[] {5, 1}, new byte[] {5, 2});
     reassembly = new Reassembly();
     read.unfinished().forEach(piece -> reassembly.add(read.term(), piece));
   }
@@ -64,6 +76,7 @@ class ReassemblyTest {
     byte[] bare = {4, 1, 2};
     assertThat(EntryPiece.cut(TableDefinition.DEFAULT, bare).next()).isEqualTo(bare);
     assertThat(EntryPiece.of(bare).table()).isEqualTo(TableDefinition.DEFAULT);
-    assertThat(ClusterSnapshot.of(Rope.of(bare)).ledgers().get(TableDefinition.DEFAULT).toBytes()).isEqualTo(bare);
+    assertThat(ClusterSnapshot.of(Rope.of(bare)).ledgers().get(TableDefinition.DEFAULT).toBytes())
+        .isEqualTo(bare);
   }
 }

@@ -1,19 +1,22 @@
 package io.tidemark.origin.directory;
 
-import java.util.List;
-import java.util.Map;
-import io.tidemark.origin.ledger.Outcome;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.core.Point;
 import io.tidemark.core.TableName;
-import org.junit.jupiter.api.Test;
+import io.tidemark.origin.ledger.Outcome;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 class TableDirectoryTest {
   private TableDirectory directory = TableDirectory.EMPTY;
   private long index;
 
   private static TableCommand create(int id, String name) {
-    return new TableCommand.Create(new UUID(0, id), new TableName(name), true, false, new RateLimits(5, 0));
+    return new TableCommand.Create(
+        new UUID(0, id), new TableName(name), true, false, new RateLimits(5, 0));
   }
 
   /** Every command and every state passes through its encoding. */
@@ -24,7 +27,9 @@ class TableDirectoryTest {
       return refusal.reason();
     }
     TableDirectory next = directory.apply(command, new Point(1, ++index));
-    directory = ClusterSnapshot.of(new ClusterSnapshot(index, next, 0, List.of(), Map.of()).toRope()).directory();
+    directory =
+        ClusterSnapshot.of(new ClusterSnapshot(index, next, 0, List.of(), Map.of()).toRope())
+            .directory();
     assertThat(directory).isEqualTo(next);
     return null;
   }
@@ -43,15 +48,18 @@ class TableDirectoryTest {
 
     apply(create(3, "ids"));
     apply(new TableCommand.Drop(first.logId()));
-    assertThat(directory.tables()).singleElement()
-        .matches(second -> second.number() > first.number() && !second.logId().equals(first.logId()));
+    assertThat(directory.tables())
+        .singleElement()
+        .matches(
+            second -> second.number() > first.number() && !second.logId().equals(first.logId()));
     assertThat(directory.dropped()).containsExactly(first.logId());
   }
 
   @Test
   void theSameRequestInAnotherHistoryMakesAnotherLog() {
     assertThat(directory.apply(create(1, "ids"), new Point(1, 9)).tables().getFirst().logId())
-        .isNotEqualTo(directory.apply(create(1, "ids"), new Point(2, 9)).tables().getFirst().logId());
+        .isNotEqualTo(
+            directory.apply(create(1, "ids"), new Point(2, 9)).tables().getFirst().logId());
   }
 
   @Test
@@ -68,6 +76,7 @@ class TableDirectoryTest {
   @Test
   void namesAreSafeInAPathAndAUrl() {
     assertThat(List.of("a", "user_ids-2", "x".repeat(63))).allMatch(TableName::isValid);
-    assertThat(List.of("", "A", "1a", "..", "a/b", "a.b", "a b", "a\n", "é", "x".repeat(64))).noneMatch(TableName::isValid);
+    assertThat(List.of("", "A", "1a", "..", "a/b", "a.b", "a b", "a\n", "é", "x".repeat(64)))
+        .noneMatch(TableName::isValid);
   }
 }

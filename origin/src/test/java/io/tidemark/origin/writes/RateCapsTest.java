@@ -1,29 +1,37 @@
 package io.tidemark.origin.writes;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import io.tidemark.core.Write;
+import io.tidemark.origin.consensus.peers.Router;
+import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.ledger.IdempotencyKey;
-import java.util.List;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
-import io.tidemark.origin.directory.RateLimits;
-import io.tidemark.api.write.Receipt;
-import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.simkit.Simulation;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import io.tidemark.core.Write;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RateCapsTest {
   private final Simulation sim = new Simulation(1);
   private final RateCaps caps = new RateCaps(sim.host("leader").clock());
   private Outcome answer = new Outcome.Saved(new Receipt(0, 0, List.of()));
 
   private boolean passes(String writer, int changes, RateLimits limits) {
-    var save = new Proposal.Save(new IdempotencyKey.Numbered(writer, 1, 0),
-        List.of(Write.of(Collections.nCopies(changes, Change.delete("k")))), false, List.of());
-    return caps.submit(save, limits, _ -> CompletableFuture.completedFuture(answer)).join().equals(answer);
+    var save =
+        new Proposal.Save(
+            new IdempotencyKey.Numbered(writer, 1, 0),
+            List.of(Write.of(Collections.nCopies(changes, Change.delete("k")))),
+            false,
+            List.of());
+    return caps.submit(save, limits, _ -> CompletableFuture.completedFuture(answer))
+        .join()
+        .equals(answer);
   }
 
   @Test

@@ -57,10 +57,10 @@ final class SimWriter {
   }
 
   void sendNoMore() {
-resendAt = Long.MAX_VALUE;
-}
+    resendAt = Long.MAX_VALUE;
+  }
 
-void resendIfDue() {
+  void resendIfDue() {
     if (unanswered != null && fleet.sim().nanos() >= resendAt) {
       send(unanswered);
     }

@@ -1,6 +1,5 @@
 package io.tidemark.rig.timing;
 
-import java.util.stream.Stream;
 import io.tidemark.formats.Json;
 import io.tidemark.rig.cluster.Commands;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -33,9 +33,14 @@ final class Site {
 
   /** Starts a command that runs until it is ended, with its output in a file of this name. */
   Process start(String name, List<String> words) throws IOException {
-    var builder = new ProcessBuilder(Stream.concat(Stream.of(launcher.toString()), words.stream()).toList());
+    var builder =
+        new ProcessBuilder(Stream.concat(Stream.of(launcher.toString()), words.stream()).toList());
     builder.environment().put("TIDEMARK_ORIGIN", origins());
-    return builder.directory(folder.toFile()).redirectErrorStream(true).redirectOutput(file(name).toFile()).start();
+    return builder
+        .directory(folder.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(file(name).toFile())
+        .start();
   }
 
   double up() throws IOException {

@@ -1,18 +1,24 @@
 package io.tidemark.rig.timing;
 
-import java.util.concurrent.Callable;
-import java.time.Duration;
 import io.tidemark.net.FileTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code rig tables}. */
-@Command(name = "tables", description = "Measures what idle tables cost, or how a busy table delays a quiet one. Needs curl.")
+@Command(
+    name = "tables",
+    description =
+        "Measures what idle tables cost, or how a busy table delays a quiet one. Needs curl.")
 public final class TablesCommand implements Callable<Integer> {
-  private enum Trial { IDLE, NEIGHBOURS }
+  private enum Trial {
+    IDLE,
+    NEIGHBOURS
+  }
 
   @Parameters(description = "${COMPLETION-CANDIDATES}")
   private Trial trial = Trial.IDLE;

@@ -1,28 +1,29 @@
 package io.tidemark.rig.sim;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.Base64;
-import org.junit.jupiter.api.BeforeEach;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.core.Change;
-import java.util.Collections;
-import java.time.Duration;
 import io.tidemark.core.Features;
 import io.tidemark.core.Health;
+import io.tidemark.core.TableName;
+import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.simkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
-import io.tidemark.simkit.Simulation;
-import io.tidemark.origin.directory.TableDefinition;
-import io.tidemark.core.TableName;
-import org.junit.jupiter.api.Test;
 import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
 
 /** Stories of a cluster with the default table and a named one. */
 class TableStoriesTest {
@@ -100,7 +101,8 @@ class TableStoriesTest {
   void aLargeWriteCostsNoElectionWhereAllLinksAreSlow(boolean inDefault) {
     cluster.origins().forEach(origin -> origin.host.linkRate(25_000_000));
     long term = term();
-    Duration worst = worstBeside(inDefault ? cluster : ads, inDefault ? ads : cluster, megabytes(15));
+    Duration worst =
+        worstBeside(inDefault ? cluster : ads, inDefault ? ads : cluster, megabytes(15));
     assertThat(term()).isEqualTo(term);
     // The write needs 10 s for its two copies.
     assertThat(worst).isLessThan(ofMillis(500));
@@ -122,7 +124,10 @@ class TableStoriesTest {
     Optional<String> awaited;
     do {
       sim.runFor(ofMillis(5));
-      awaited = sim.await(leader.life().origin().memberChanges().add(added.node.name(), added.node.address()), ofSeconds(10));
+      awaited =
+          sim.await(
+              leader.life().origin().memberChanges().add(added.node.name(), added.node.address()),
+              ofSeconds(10));
       if (leader.life().origin().consensus().members().voters().contains(added.node.name())) {
         assertThat(ads.twinOf(added).serves()).isTrue();
       }
@@ -133,7 +138,7 @@ class TableStoriesTest {
   @Test
   void aHostKeepsATableThatTheOriginsLostAndIsNotToldThatItWasDropped() {
     DiskCopies copies = cluster.copyOrigins();
-DiskCopies adsCopies = ads.copyOrigins();
+    DiskCopies adsCopies = ads.copyOrigins();
     Fleet ids = live(new TableName("ids"));
     timeOneChange(ids);
     UUID lost = ids.truth().logId();
@@ -152,7 +157,7 @@ DiskCopies adsCopies = ads.copyOrigins();
   @Test
   void aNamedTablesHostNoticesThatItsHistoryHasForked() {
     DiskCopies copies = cluster.copyOrigins();
-DiskCopies adsCopies = ads.copyOrigins();
+    DiskCopies adsCopies = ads.copyOrigins();
     timeOneChange(ads);
     ads.continueFrom(adsCopies);
     cluster.goBackTo(copies);

@@ -44,6 +44,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ public final class OriginNode implements RunningNode {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Origin.Loops loops;
   private final Origin origin;
+  private final AtomicInteger tableCount = new AtomicInteger(1);
   private final Map<TableName, ServedTable> tables = new ConcurrentHashMap<>();
 
   /** Returns once it listens. It is ready later, when it has caught up with the others. */
@@ -103,7 +105,7 @@ public final class OriginNode implements RunningNode {
             consensusOptions,
             ControlSettings.of(options.logRetention(), options.waveInterval()),
             options.bulk().sharing(),
-            StreamSettings.defaults());
+            StreamSettings.defaults().sharedBy(tableCount::get, Runtime.getRuntime().maxMemory()));
     origin = new Origin(loops, host.disk(), settings, opened);
     opened.push(() -> {
       origin.chores().close();
@@ -225,9 +227,11 @@ public final class OriginNode implements RunningNode {
           new ServedTable(host, node, options, table, of, threads, routes, tables.values());
       show(table.name(), served);
       routes.serveAs(table.name());
+      tableCount.incrementAndGet();
       return new NamedTables.Service(
           served.rollbacks(),
           () -> {
+            tableCount.decrementAndGet();
             routes.close();
             if (tables.remove(table.name(), served)) {
               host.http().metrics().remove(table.name());

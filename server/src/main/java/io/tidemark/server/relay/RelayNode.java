@@ -70,7 +70,8 @@ public final class RelayNode implements RunningNode {
                 ? credentials == null || credentials.mayUse(table, Set.of(Grant.RELAY))
                 : named.contains(table);
     host = new NodeHost(Role.RELAY, options);
-    opener = table -> new RelayedTable(host, table, directories.apply(table), bulk, stream);
+    StreamSettings shared = stream.sharedBy(tables::size, Runtime.getRuntime().maxMemory());
+    opener = table -> new RelayedTable(host, table, directories.apply(table), bulk, shared);
     take(TableName.DEFAULT);
     resume();
     var http = host.http();

@@ -114,7 +114,7 @@ public final class History {
     this.bulk = bulk;
     this.sources = sources;
     this.connections = new Connections(env, role);
-    this.cache = new StretchCache(settings.windowBytes(role));
+    this.cache = new StretchCache(() -> settings.windowBytes(role));
     this.unfinished = new Unfinished(env);
     this.aheadChanges = settings.sealedChanges();
   }

@@ -7,15 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** Stretches of old log that were read lately, so that a crowd costs one read. */
 final class StretchCache {
-  private final long limitBytes;
+  private final LongSupplier limitBytes;
   private final TreeMap<Long, List<Batch>> byAfter = new TreeMap<>();
   private final ArrayDeque<Long> oldestFirst = new ArrayDeque<>();
   private long bytes;
 
-  StretchCache(long limitBytes) {
+  StretchCache(LongSupplier limitBytes) {
     this.limitBytes = limitBytes;
   }
 
@@ -25,7 +26,7 @@ final class StretchCache {
       oldestFirst.add(after);
       bytes += Batches.weight(batches);
     }
-    while (bytes > limitBytes && oldestFirst.size() > 1) {
+    while (bytes > limitBytes.getAsLong() && oldestFirst.size() > 1) {
       bytes -= Batches.weight(Objects.requireNonNull(byAfter.remove(oldestFirst.remove())));
     }
   }

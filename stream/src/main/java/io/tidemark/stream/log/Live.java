@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ public final class Live {
   private volatile @Nullable Tick newestTick;
   private volatile @Nullable Catalog catalog;
 
-  public Live(Clock clock, long windowBytes) {
+  public Live(Clock clock, LongSupplier windowBytes) {
     window = new Window(clock, windowBytes);
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.core.io.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The newest batches, without gaps, in memory. All children's cursors share it. */
@@ -17,7 +18,7 @@ public final class Window {
   private record Arrival(long nanos, long bytesBefore) {}
 
   private final Clock clock;
-  private final long limitBytes;
+  private final LongSupplier limitBytes;
 
   // Entries below the start are evicted. They are removed in bulk, as removal shifts the rest.
   private final ArrayList<Batch> batches = new ArrayList<>();
@@ -28,7 +29,7 @@ public final class Window {
   private long chain = Batch.FIRST_CHAIN;
   private volatile long head;
 
-  public Window(Clock clock, long limitBytes) {
+  public Window(Clock clock, LongSupplier limitBytes) {
     this.clock = clock;
     this.limitBytes = limitBytes;
   }
@@ -133,7 +134,7 @@ public final class Window {
     while (start < batches.size()) {
       Arrival oldest = arrivals.get(start);
       long grace = now - oldest.nanos() < YOUNG_NANOS ? Limits.BATCH_BYTES : 0;
-      if (totalBytes - oldest.bytesBefore() <= limitBytes + grace) {
+      if (totalBytes - oldest.bytesBefore() <= limitBytes.getAsLong() + grace) {
         break;
       }
       start++;
@@ -141,7 +142,7 @@ public final class Window {
     if (start > 0
         && (start == batches.size()
             || arrivals.get(start).bytesBefore() - arrivals.getFirst().bytesBefore()
-                > limitBytes / 16)) {
+                > limitBytes.getAsLong() / 16)) {
       batches.subList(0, start).clear();
       arrivals.subList(0, start).clear();
       start = 0;

@@ -63,7 +63,7 @@ public final class Uplink {
     this.env = env;
     this.bulk = bulk;
     Role role = self.role();
-    live = new Live(env.clock(), settings.windowBytes(role));
+    live = new Live(env.clock(), () -> settings.windowBytes(role));
     log = new BatchLog(env, disk, settings.segmentBytes(), false);
     history = new History(env, role, live, log, bulk, this::sources, settings);
     catalogFile =

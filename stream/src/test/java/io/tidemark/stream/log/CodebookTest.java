@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class CodebookTest {
   private final Simulation sim = new Simulation(Seed.fresh());
   private final Env env = sim.host("relay").env();
-  private final Window window = new Window(env.clock(), 8 << 20);
+  private final Window window = new Window(env.clock(), () -> 8 << 20);
   private final Codebooks books = new Codebooks(env, window);
   private String name = "segment-of-interest-";
 

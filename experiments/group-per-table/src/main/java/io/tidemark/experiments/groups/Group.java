@@ -1,30 +1,30 @@
 package io.tidemark.experiments.groups;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.core.io.Disk;
-import io.tidemark.consensus.raft.EntryId;
-import io.tidemark.core.io.Env;
-import io.tidemark.net.FileDisk;
-import java.util.function.Function;
-import java.util.HashMap;
-import io.tidemark.core.io.Link;
-import java.util.List;
 import io.tidemark.consensus.Machine;
-import java.util.Map;
-import io.tidemark.consensus.raft.Members;
-import io.tidemark.core.io.Network;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.tidemark.core.io.Plane;
 import io.tidemark.consensus.RaftDriver;
-import io.tidemark.core.Rope;
-import java.util.Set;
-import io.tidemark.core.TableName;
-import io.tidemark.net.Transport;
-import java.util.TreeMap;
+import io.tidemark.consensus.raft.EntryId;
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.Rope;
+import io.tidemark.core.TableName;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Network;
+import io.tidemark.core.io.Plane;
+import io.tidemark.net.FileDisk;
+import io.tidemark.net.Transport;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One Raft group of three, with a journal, a loop and links of its own at each node. */
 final class Group {
@@ -36,23 +36,29 @@ final class Group {
     nodes.forEach((name, node) -> addresses.put(name, node.address()));
     nodes.forEach((name, node) -> {
       Env env = node.tables().open(table).env(node.streamEnv());
-      var settings = new Settings(name, Members.founders(addresses), Set.of(), Settings.SNAPSHOT_BYTES);
-      members.add(new Member(table.isDefault() ? env : onSharedPlane(env), new FileDisk(dir.resolve(name + "-" + table)), settings));
+      var settings =
+          new Settings(name, Members.founders(addresses), Set.of(), Settings.SNAPSHOT_BYTES);
+      members.add(
+          new Member(
+              table.isDefault() ? env : onSharedPlane(env),
+              new FileDisk(dir.resolve(name + "-" + table)),
+              settings));
     });
   }
 
   private static Env onSharedPlane(Env env) {
-    var network = new Network() {
-      @Override
-      public Link connect(String address, Plane plane, Link.Receiver receiver) {
-        return env.network().connect(address, Plane.CONTROL, receiver);
-      }
+    var network =
+        new Network() {
+          @Override
+          public Link connect(String address, Plane plane, Link.Receiver receiver) {
+            return env.network().connect(address, Plane.CONTROL, receiver);
+          }
 
-      @Override
-      public void listen(Plane plane, Function<Link, Link.Receiver> acceptor) {
-        env.network().listen(Plane.CONTROL, acceptor);
-      }
-    };
+          @Override
+          public void listen(Plane plane, Function<Link, Link.Receiver> acceptor) {
+            env.network().listen(Plane.CONTROL, acceptor);
+          }
+        };
     return new Env(env.clock(), env.loop(), env.workers(), network, env.random());
   }
 
@@ -67,7 +73,10 @@ final class Group {
   /** Completes with whether the entry is known to be committed. */
   CompletableFuture<Boolean> commit(byte[] entry) {
     var done = new CompletableFuture<Boolean>();
-    leader().ifPresentOrElse(leader -> leader.env.loop().execute(() -> leader.propose(entry, done)), () -> done.complete(false));
+    leader()
+        .ifPresentOrElse(
+            leader -> leader.env.loop().execute(() -> leader.propose(entry, done)),
+            () -> done.complete(false));
     return done;
   }
 

@@ -1,26 +1,27 @@
 package io.tidemark.experiments.groups;
 
+import io.tidemark.cli.LogLines;
+import io.tidemark.core.TableName;
 import io.tidemark.net.Address;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Collections;
-import java.time.Duration;
-import java.util.concurrent.Executors;
 import io.tidemark.net.FileTrees;
-import java.nio.file.Files;
+import io.tidemark.net.Transport;
+import io.tidemark.net.Urgency;
+import io.tidemark.node.NodeHost;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import io.tidemark.cli.LogLines;
-import io.tidemark.node.NodeHost;
-import java.nio.file.Path;
-import java.util.concurrent.ScheduledExecutorService;
-import io.tidemark.core.TableName;
-import java.util.concurrent.TimeUnit;
-import io.tidemark.net.Transport;
 import java.util.TreeMap;
-import io.tidemark.net.Urgency;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
 /** Runs the same entries through one group and through a group for each table, in one process. */
 public final class Trial {
   private static final Duration PHASE = Duration.ofSeconds(6);
@@ -41,7 +42,8 @@ public final class Trial {
 
   public static void main(String[] args) throws IOException, InterruptedException {
     LogLines.install();
-    System.out.println("| Groups | Load | % of a core an origin | Quiet commit, median ms | Worst | Lost | Flood, MB/s |");
+    System.out.println(
+        "| Groups | Load | % of a core an origin | Quiet commit, median ms | Worst | Lost | Flood, MB/s |");
     new Trial().run(1);
     new Trial().run(args.length == 0 ? 100 : Integer.parseInt(args[0]));
   }
@@ -51,7 +53,8 @@ public final class Trial {
     var nodes = new TreeMap<String, Transport>();
     try {
       for (String name : List.of("a", "b", "c")) {
-        nodes.put(name, new Transport(Address.ANY_LOOPBACK_PORT, null, Urgency.LIVE, NodeHost::exit));
+        nodes.put(
+            name, new Transport(Address.ANY_LOOPBACK_PORT, null, Urgency.LIVE, NodeHost::exit));
       }
       for (int i = 0; i < count; i++) {
         groups.add(new Group(count == 1 ? TableName.DEFAULT : new TableName("t" + i), nodes, dir));
@@ -71,7 +74,11 @@ public final class Trial {
     every(TICK, () -> groups.forEach(group -> group.commit(new byte[150])));
     Thread.sleep(PHASE);
     measure("Ticks");
-    every(BEAT, () -> IntStream.range(0, BUSY_TABLES).forEach(i -> groups.get(i % groups.size()).commit(new byte[1000])));
+    every(
+        BEAT,
+        () ->
+            IntStream.range(0, BUSY_TABLES)
+                .forEach(i -> groups.get(i % groups.size()).commit(new byte[1000])));
     Thread.sleep(PHASE);
     measure("And ten busy tables");
     IntStream.range(0, PIECES_IN_FLIGHT).forEach(_ -> flood());
@@ -83,10 +90,15 @@ public final class Trial {
   }
 
   private void flood() {
-    groups.getFirst().commit(PIECE).thenAcceptAsync(saved -> {
-      floodBytes.addAndGet(saved ? PIECE.length : 0);
-      flood();
-    }, timers);
+    groups
+        .getFirst()
+        .commit(PIECE)
+        .thenAcceptAsync(
+            saved -> {
+              floodBytes.addAndGet(saved ? PIECE.length : 0);
+              flood();
+            },
+            timers);
   }
 
   private void measure(String load) throws InterruptedException {
@@ -102,8 +114,16 @@ public final class Trial {
     }
     Collections.sort(waits);
     double nanos = System.nanoTime() - start;
-    System.out.printf(Locale.ROOT, "| %d | %s | %.0f | %.1f | %.1f | %d | %.0f |%n", groups.size(), load, 100 * (cpuNanos() - cpu) / nanos / 3,
-        waits.get(waits.size() / 2) / 1e6, waits.getLast() / 1e6, lost, floodBytes.get() * 1e3 / nanos);
+    System.out.printf(
+        Locale.ROOT,
+        "| %d | %s | %.0f | %.1f | %.1f | %d | %.0f |%n",
+        groups.size(),
+        load,
+        100 * (cpuNanos() - cpu) / nanos / 3,
+        waits.get(waits.size() / 2) / 1e6,
+        waits.getLast() / 1e6,
+        lost,
+        floodBytes.get() * 1e3 / nanos);
   }
 
   private static long cpuNanos() {

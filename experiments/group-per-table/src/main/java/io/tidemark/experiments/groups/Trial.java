@@ -43,7 +43,7 @@ public final class Trial {
   public static void main(String[] args) throws IOException, InterruptedException {
     LogLines.install();
     System.out.println(
-        "| Groups | Load | % of a core an origin | Quiet commit, median ms | Worst | Lost | Flood, MB/s |");
+        "| Groups | Load | Percent of a core an origin | Quiet commit, median ms | Worst | Lost | Flood, MB/s |");
     new Trial().run(1);
     new Trial().run(args.length == 0 ? 100 : Integer.parseInt(args[0]));
   }

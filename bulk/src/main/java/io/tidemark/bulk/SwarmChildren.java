@@ -4,6 +4,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +27,9 @@ final class SwarmChildren {
   private static final int INTRODUCTIONS = 20;
   private static final int MAX_GROUPS = 64;
 
-  /** The children of one role in one zone or one other region, who trade among themselves. */
+  /**
+   * The children of one role and slice in one zone or one other region, who trade among themselves.
+   */
   private static final class Group {
     final List<Neighbour> members = new ArrayList<>();
 
@@ -38,7 +41,7 @@ final class SwarmChildren {
     long[] givenAt = new long[0];
   }
 
-  private record Key(Role role, String region, String zone) {}
+  private record Key(Role role, String region, String zone, Slice slice) {}
 
   private final SwarmHost site;
   private final Holdings holdings;
@@ -201,7 +204,8 @@ final class SwarmChildren {
   }
 
   private Key keyOf(Node child) {
-    return new Key(child.role(), child.region(), child.sameRegion(site.self) ? child.zone() : "");
+    String zone = child.sameRegion(site.self) ? child.zone() : "";
+    return new Key(child.role(), child.region(), zone, child.slice());
   }
 
   private Group groupOf(Neighbour child) {

@@ -26,6 +26,8 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
    * @param base the version that a delta applies to; 0 for a snapshot
    * @param chain the hash chain at the position
    * @param rowBytes the encoded size of all rows of the state
+   * @param groups none if a release before 0.4.0 wrote it
+   * @param held those that it describes: all, except in the checkpoint of a slice
    */
   public record Table(
       UUID logId,
@@ -35,16 +37,49 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
       long chain,
       Digest digest,
       long rows,
-      long rowBytes) {
-    /** The same state, as a rollback reaches it by an empty delta from the version restored. */
-    public Table restoredAs(long rollback, long restored) {
-      return new Table(logId, rollback, restored, position, chain, digest, rows, rowBytes);
+      long rowBytes,
+      GroupDigests groups,
+      Groups held) {
+    /** Of a whole table, with no digests of its groups. */
+    public Table(
+        UUID logId,
+        long version,
+        long base,
+        long position,
+        long chain,
+        Digest digest,
+        long rows,
+        long rowBytes) {
+      this(
+          logId,
+          version,
+          base,
+          position,
+          chain,
+          digest,
+          rows,
+          rowBytes,
+          GroupDigests.NONE,
+          Groups.ALL);
     }
 
-    /** Reserved: 9 for the table's name, 10 for its groups' digests, 11 for its horizons. */
+    /** That of its rows in these groups; null if it does not tell. */
+    public @Nullable Digest digestOf(Groups some) {
+      return some.equals(held) ? digest : groups.of(some);
+    }
+
+    /** The same state, as a rollback reaches it by an empty delta from the version restored. */
+    public Table restoredAs(long rollback, long restored) {
+      return new Table(
+          logId, rollback, restored, position, chain, digest, rows, rowBytes, groups, held);
+    }
+
+    /** Reserved: 9 for the table's name, 11 for its horizons. */
     void write(FieldWriter out) {
       out.uuid(1, logId).uint(2, version).uint(3, base).uint(4, position).fixed(5, chain);
       out.value(6, digest, Digest::encode).uint(7, rows).uint(8, rowBytes);
+      groups.write(out, 10);
+      held.write(out, 12);
     }
 
     static Table read(FieldReader in) {
@@ -56,7 +91,9 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
           in.fixed(5),
           in.value(6, Digest::decode),
           in.uint(7),
-          in.uint(8));
+          in.uint(8),
+          GroupDigests.read(in, 10),
+          Groups.read(in, 12));
     }
 
     /** As releases up to 0.3.0 stored it. */
@@ -75,7 +112,7 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
 
   /**
    * One chunk, which covers the shards or the log positions from {@code from} up to {@code to}. The
-   * chunks of a table cover every shard once, in order.
+   * chunks of a table cover every shard that it holds once, in order.
    *
    * @param rawBytes its size before compression; for rows, about their size in a table
    */

@@ -9,9 +9,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * @param zone its failure domain, whose name need only be unique in its region
  * @param address where other nodes reach it, as {@code HOST:PORT}; empty if it does not listen
  * @param http the URL of its HTTP interface, or empty
+ * @param slice the part of the table that it holds; only a subscriber holds less than the whole
  */
 public record Node(
-    String name, Role role, String region, String zone, String address, String http) {
+    String name, Role role, String region, String zone, String address, String http, Slice slice) {
   /** The region of every node that names none. */
   public static final String DEFAULT_REGION = "default";
 
@@ -19,6 +20,11 @@ public record Node(
 
   /** Set in the role's byte when a region follows. Release 0.1 stored nodes without one. */
   private static final int HAS_REGION = 0x80;
+
+  /** One that holds the whole table. */
+  public Node(String name, Role role, String region, String zone, String address, String http) {
+    this(name, role, region, zone, address, http, Slice.WHOLE);
+  }
 
   /** A node in the default region. */
   public Node(String name, Role role, String zone, String address, String http) {
@@ -38,6 +44,10 @@ public record Node(
     Limits.check("a zone", zone.getBytes(UTF_8).length, NAME_BYTES);
   }
 
+  public Node holding(Slice part) {
+    return new Node(name, role, region, zone, address, http, part);
+  }
+
   public boolean sameRegion(Node other) {
     return region.equals(other.region);
   }
@@ -50,6 +60,7 @@ public record Node(
   public void write(FieldWriter out) {
     out.string(1, name).constant(2, role).string(3, region.equals(DEFAULT_REGION) ? "" : region);
     out.string(4, zone).string(5, address).string(6, http);
+    out.message(7, slice.isWhole() ? null : slice, Slice::write);
   }
 
   public static Node read(FieldReader in) {
@@ -59,7 +70,8 @@ public record Node(
         in.has(3) ? in.string(3) : DEFAULT_REGION,
         in.string(4),
         in.string(5),
-        in.string(6));
+        in.string(6),
+        in.has(7) ? in.message(7, Slice::read) : Slice.WHOLE);
   }
 
   /** As releases up to 0.3.0 stored it. */

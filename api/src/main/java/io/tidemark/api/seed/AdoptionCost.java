@@ -33,6 +33,8 @@ public record AdoptionCost(
    * Subscribers of one history and one version, whose positions can be compared.
    *
    * @param unfit whether they are outdated or have diverged
+   * @param sliced whether each holds only a slice, and so gives no backup
    */
-  public record Group(UUID logId, int subscribers, boolean unfit, Furthest furthest) {}
+  public record Group(
+      UUID logId, int subscribers, boolean unfit, boolean sliced, Furthest furthest) {}
 }

@@ -184,6 +184,7 @@ public record FleetStatus(
    * A relay or subscriber. What is not known is null.
    *
    * @param http where it answers for itself
+   * @param slice as {@code I/N}; null if it holds the whole table
    * @param lag how many changes it may be behind the head
    * @param stalenessMs never below the truth, so it includes the age of the report
    * @param logStalenessMs the same for the part that comes after the log, by which the state goes
@@ -199,6 +200,7 @@ public record FleetStatus(
       String region,
       String zone,
       @Nullable String http,
+      @Nullable String slice,
       @Nullable String release,
       @Nullable Instant certificateExpiry,
       String state,

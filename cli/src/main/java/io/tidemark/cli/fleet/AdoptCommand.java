@@ -61,6 +61,8 @@ public final class AdoptCommand extends TablesAction {
       lines.add(heard + "; the furthest is " + describe(furthest) + ".");
     } else if (cost.groups().isEmpty()) {
       lines.add(heard + ", but none has a table yet.");
+    } else if (cost.groups().stream().allMatch(AdoptionCost.Group::sliced)) {
+      lines.add(heard + ", but each holds only a slice, so none can be backed up.");
     } else {
       lines.add(
           heard
@@ -84,11 +86,12 @@ public final class AdoptCommand extends TablesAction {
 
   private static String describe(AdoptionCost.Group group) {
     Long stale = group.furthest().stalenessMs();
-    return "  %d of log %s%s; the furthest is %s, %s"
+    return "  %d of log %s%s%s; the furthest is %s, %s"
         .formatted(
             group.subscribers(),
             group.logId(),
             group.unfit() ? ", outdated or diverged" : "",
+            group.sliced() ? ", each with only a slice" : "",
             describe(group.furthest()),
             stale == null ? "of unknown staleness" : stale / 1000 + " s stale");
   }

@@ -26,11 +26,15 @@ import org.jspecify.annotations.Nullable;
 /** Weighs an adoption before it is opened. Positions are compared only within one history. */
 public final class Adoption {
 
-  private record Kind(UUID log, long version, boolean unfit) {
+  private record Kind(UUID log, long version, boolean unfit, boolean sliced) {
     static Kind of(Report report) {
       Health health = report.health();
       boolean unfit = health.outdated() || health.state() == Health.State.DIVERGED;
-      return new Kind(Objects.requireNonNull(health.logId()), health.version(), unfit);
+      return new Kind(
+          Objects.requireNonNull(health.logId()),
+          health.version(),
+          unfit,
+          !report.node().slice().isWhole());
     }
   }
 
@@ -87,8 +91,9 @@ public final class Adoption {
         .collect(Collectors.groupingBy(Kind::of))
         .forEach((kind, alike) ->
             histories(alike)
-                .forEach(
-                    one -> groups.add(new Group(kind.log, one.size(), kind.unfit, furthest(one)))));
+                .forEach(one ->
+                    groups.add(
+                        new Group(kind.log, one.size(), kind.unfit, kind.sliced, furthest(one)))));
     groups.sort(
         comparingInt(Group::subscribers)
             .reversed()
@@ -153,16 +158,18 @@ public final class Adoption {
 
   /**
    * The furthest of the largest group, if all others are smaller and serve older versions of the
-   * same log. A newer version that few serve may be last night's build, or one that was halted.
+   * same log. A newer version that few serve may be last night's build, or one that was halted. The
+   * host of a slice is never the one to back up.
    */
   private static @Nullable Furthest choose(List<Group> groups) {
-    Group best = groups.stream().filter(group -> !group.unfit()).findFirst().orElse(null);
+    Group best =
+        groups.stream().filter(group -> !group.unfit() && !group.sliced()).findFirst().orElse(null);
     if (best == null) {
       return null;
     }
     for (Group other : groups) {
       boolean lesser =
-          other.unfit()
+          (other.unfit() || other.sliced())
               ? other.furthest().version() <= best.furthest().version()
               : other.furthest().version() < best.furthest().version()
                   && other.subscribers() < best.subscribers();

@@ -1,6 +1,7 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
@@ -60,6 +61,11 @@ public record Audience(List<Report> members) {
 
   boolean mostlyServe(long version) {
     return serving(version).size() >= ENOUGH * size();
+  }
+
+  /** The groups that any of them holds. */
+  Groups groups() {
+    return Roster.heldBy(members.stream().map(Report::node));
   }
 
   public int size() {

@@ -1,6 +1,7 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Point;
@@ -11,11 +12,16 @@ import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,7 +78,7 @@ final class RolloutPilot implements Decider {
       if (!recruits.isEmpty()) {
         return Optional.of(new Command.Draft(wave.version(), recruits));
       }
-      done = canariesPassed(wave, audience, impatient, survey.nowNanos());
+      done = canariesPassed(wave, control.roster(), audience, impatient, survey.nowNanos());
     } else if (impatient || wavePassed(wave, audience, survey, elapsed)) {
       List<String> gone = losses.lasting();
       if (!gone.isEmpty()) {
@@ -145,12 +151,26 @@ final class RolloutPilot implements Decider {
                 "%s rejected it: %s".formatted(report.node().name(), report.health().reason())));
   }
 
-  /** Fills the places of canaries that went silent, and adds one if none gets anywhere. */
+  /** Each slice has canaries of its own, as a build may be bad in one slice's rows alone. */
   private static List<String> recruits(
       Wave wave, Roster roster, Audience audience, boolean impatient) {
+    var bySlice =
+        new TreeMap<>(
+            audience.members().stream()
+                .collect(Collectors.groupingBy(host -> host.node().slice())));
+    var recruits = new ArrayList<String>();
+    bySlice.forEach((slice, hosts) -> {
+      long drafted = drafted(wave, roster).filter(node -> node.slice().equals(slice)).count();
+      recruits.addAll(recruits(wave, drafted, new Audience(hosts), impatient));
+    });
+    return recruits;
+  }
+
+  /** Fills the places of canaries that went silent, and adds one if none gets anywhere. */
+  private static List<String> recruits(
+      Wave wave, long drafted, Audience audience, boolean impatient) {
     Audience canaries = audience.reachedBy(wave.rollout());
     long wanted = Math.max(1, audience.size() / SUBSCRIBERS_PER_CANARY);
-    long drafted = wave.canaries().stream().filter(roster.nodes()::containsKey).count();
     // One that says why it cannot switch, and goes on serving, was not harmed.
     long unable =
         canaries
@@ -180,11 +200,23 @@ final class RolloutPilot implements Decider {
         .toList();
   }
 
-  /** However long it takes, no wave starts until a canary has served the version for a while. */
-  private boolean canariesPassed(Wave wave, Audience audience, boolean impatient, long nowNanos) {
+  private static Stream<Node> drafted(Wave wave, Roster roster) {
+    return wave.canaries().stream().map(roster.nodes()::get).filter(Objects::nonNull);
+  }
+
+  /**
+   * However long it takes, no wave starts until canaries have served the version for a while, in
+   * every group that is held. That includes the groups of canaries that have since gone silent.
+   */
+  private boolean canariesPassed(
+      Wave wave, Roster roster, Audience audience, boolean impatient, long nowNanos) {
     Audience canaries = audience.reachedBy(wave.rollout());
-    int serving = canaries.serving(wave.version()).size();
-    boolean well = serving > 0 && (serving == canaries.size() || impatient);
+    Audience serving = canaries.serving(wave.version());
+    Groups held = audience.groups().or(Roster.heldBy(drafted(wave, roster)));
+    boolean well =
+        serving.size() > 0
+            && serving.groups().hasAll(held)
+            && (serving.size() == canaries.size() || impatient);
     return soak.lasted(List.of(wave.staging(0), well), settings.waveInterval(), nowNanos) && well;
   }
 

@@ -3,33 +3,52 @@ package io.tidemark.origin.control;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.GroupDigests;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.origin.fleet.Namesakes;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Every node that counts, whether or not it is heard from.
  *
  * @param nodes by name, in order
  * @param benched the relays that count but, being silent, are not offered as parents
+ * @param slices those that subscribers hold, and those that they have left and may be missed: until
+ *     one is forgotten, the table is cut another way, or no subscriber counts
  */
-public record Roster(Map<String, Node> nodes, Set<String> benched) {
+public record Roster(Map<String, Node> nodes, Set<String> benched, List<Slice> slices) {
   /** Five times the largest fleet designed for, so that a flood of names cannot fill the heap. */
   public static final int MAX_NODES = 100_000;
 
   /** Keeps one Raft entry small enough not to delay the writes behind it. */
   public static final int MAX_PER_ENTRY = 2_000;
 
-  static final Roster EMPTY = new Roster(Map.of(), Set.of());
+  static final Roster EMPTY = new Roster(Map.of(), Set.of(), List.of());
 
   public List<Node> nodes(Role role) {
     return nodes.values().stream().filter(node -> node.role() == role).toList();
+  }
+
+  /** Where digests must be split, for the hosts of every slice to check theirs. */
+  public long sliceEnds() {
+    return slices.stream()
+        .mapToLong(slice -> GroupDigests.endsFor(slice.groups()))
+        .reduce(0, (a, b) -> a | b);
+  }
+
+  /** All that any of these nodes holds. */
+  public static Groups heldBy(Stream<Node> hosts) {
+    return hosts.map(node -> node.slice().groups()).reduce(Groups.NONE, Groups::or);
   }
 
   /** The origins, and the relays that are offered as parents. */
@@ -59,15 +78,37 @@ public record Roster(Map<String, Node> nodes, Set<String> benched) {
     change.left().forEach(next::remove);
     nextBenched.addAll(change.benched());
     nextBenched.removeIf(name -> !next.containsKey(name));
-    return new Roster(Collections.unmodifiableMap(next), Collections.unmodifiableSet(nextBenched));
+    return new Roster(
+        Collections.unmodifiableMap(next),
+        Collections.unmodifiableSet(nextBenched),
+        slicesAfter(next.values(), change.left()));
+  }
+
+  private List<Slice> slicesAfter(Collection<Node> counted, List<String> forgotten) {
+    List<Node> hosts = counted.stream().filter(node -> node.role() == Role.SUBSCRIBER).toList();
+    List<Slice> held = hosts.stream().map(Node::slice).distinct().toList();
+    Groups covered = heldBy(hosts.stream());
+    Stream<Slice> missed =
+        slices.stream()
+            .filter(slice -> !hosts.isEmpty() && !forgotten.contains(slice.toString()))
+            .filter(slice ->
+                !covered.hasAll(slice.groups())
+                    || held.stream().anyMatch(other -> other.count() == slice.count()));
+    return Stream.concat(held.stream().filter(slice -> !slice.isWhole()), missed)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   void write(FieldWriter out) {
-    out.messages(1, nodes.values(), Node::write).strings(2, benched);
+    out.messages(1, nodes.values(), Node::write)
+        .strings(2, benched)
+        .messages(3, slices, Slice::write);
   }
 
   static Roster read(FieldReader in) {
-    return EMPTY.apply(new Command.Enrol(in.messages(1, Node::read), List.of(), in.strings(2)));
+    return new Roster(Map.of(), Set.of(), in.messages(3, Slice::read))
+        .apply(new Command.Enrol(in.messages(1, Node::read), List.of(), in.strings(2)));
   }
 
   /** As releases up to 0.3.0 stored it. */

@@ -48,7 +48,14 @@ public record Survey(
     Node node = report.node();
     return node.name().equals(name)
         ? node
-        : new Node(name, node.role(), node.region(), node.zone(), node.address(), node.http());
+        : new Node(
+            name,
+            node.role(),
+            node.region(),
+            node.zone(),
+            node.address(),
+            node.http(),
+            node.slice());
   }
 
   /** The reports of all nodes in this role that are neither silent nor gone. */

@@ -1,25 +1,33 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Digest;
+import io.tidemark.core.GroupDigests;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.Shards;
 import java.util.Collection;
+import java.util.Objects;
 
 /** What some rows amount to. */
-public record BuildTotals(long rows, long bytes, Digest digest) {
-  static final BuildTotals ZERO = new BuildTotals(0, 0, Digest.ZERO);
+public record BuildTotals(long rows, long bytes, GroupDigests groups) {
+  static final BuildTotals ZERO = new BuildTotals(0, 0, GroupDigests.ZERO);
 
   static BuildTotals of(Collection<EncodedRow> rows) {
-    Digest digest = Digest.ZERO;
+    var sums = new GroupDigests.Sums();
     for (EncodedRow row : rows) {
-      digest = digest.plus(row.held().digest());
+      sums.add(Shards.of(row.hash()), row.held().digest());
     }
-    return new BuildTotals(rows.size(), sizeOf(rows).bytes, digest);
+    return new BuildTotals(rows.size(), sizeOf(rows).bytes, sums.digests());
   }
 
   /** Leaves the digest at zero, and so reads none of the rows. */
   static BuildTotals sizeOf(Collection<EncodedRow> rows) {
     return new BuildTotals(
-        rows.size(), rows.stream().mapToLong(EncodedRow::length).sum(), Digest.ZERO);
+        rows.size(), rows.stream().mapToLong(EncodedRow::length).sum(), GroupDigests.ZERO);
+  }
+
+  public Digest digest() {
+    return Objects.requireNonNull(groups.of(Groups.ALL));
   }
 
   /** For the manifest of a version with these totals. */
@@ -29,14 +37,23 @@ public record BuildTotals(long rows, long bytes, Digest digest) {
             .orElseThrow(
                 () -> new IllegalStateException("this origin's log lacks position " + position));
     return new Manifest.Table(
-        site.catalog().logId(), version, base, position, chain, digest, rows, bytes);
+        site.catalog().logId(),
+        version,
+        base,
+        position,
+        chain,
+        digest(),
+        rows,
+        bytes,
+        groups,
+        Groups.ALL);
   }
 
   BuildTotals minus(BuildTotals other) {
-    return new BuildTotals(rows - other.rows, bytes - other.bytes, digest.minus(other.digest));
+    return new BuildTotals(rows - other.rows, bytes - other.bytes, groups.minus(other.groups));
   }
 
   BuildTotals plus(BuildTotals other) {
-    return new BuildTotals(rows + other.rows, bytes + other.bytes, digest.plus(other.digest));
+    return new BuildTotals(rows + other.rows, bytes + other.bytes, groups.plus(other.groups));
   }
 }

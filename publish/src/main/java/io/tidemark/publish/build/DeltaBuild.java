@@ -3,6 +3,7 @@ package io.tidemark.publish.build;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.VersionChain;
@@ -67,7 +68,8 @@ final class DeltaBuild implements Closeable {
     try (Scan scan = job.await(site.versions().scan(base, head), Scan::close);
         var divergence = new Divergence(site, kin.version(), base, job)) {
       position = scan.position();
-      old = new BuildTotals(scan.rows(), scan.rowBytes(), scan.digest());
+      old =
+          new BuildTotals(scan.rows(), scan.rowBytes(), GroupDigests.ofShards(scan.shardDigests()));
       ErasedRows erased = plan.restores() ? ErasedRows.NONE : ErasedRows.at(position, site, job);
       findings = new Findings(erased);
       long after = plan.logAfter(erased, site.catalog().logAfter());

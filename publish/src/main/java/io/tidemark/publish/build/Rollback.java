@@ -103,7 +103,7 @@ public final class Rollback {
       Cursors cursors = committer.cursorsAfter(terms, null);
       Transfer last = empty.finish(empty.manifest(link), cursors);
       var transfers = new ArrayList<Transfer>();
-      var totals = new BuildTotals(link.rows(), link.rowBytes(), link.digest());
+      var totals = new BuildTotals(link.rows(), link.rowBytes(), link.groups());
       for (DeltaBuild delta : deltas) {
         boolean isLink = delta.base() == last.base() && delta.position() == last.position();
         transfers.add(isLink ? last : delta.finish(cursors));

@@ -5,6 +5,7 @@ import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
+import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Limits;
 import io.tidemark.core.MalformedException;
 import io.tidemark.formats.BytesJson;
@@ -82,7 +83,8 @@ public final class UploadedRows implements RowSource {
   public Rows read(int partition, @Nullable Keys keys) {
     var reading = new Reading(partition, keys);
     forEach(partition, reading::take);
-    totals.set(partition, new BuildTotals(reading.count, 0, reading.sum));
+    var sums = new GroupDigests.Sums().add(partition * Partitions.SHARDS, reading.sum);
+    totals.set(partition, new BuildTotals(reading.count, 0, sums.digests()));
     return reading.finish();
   }
 

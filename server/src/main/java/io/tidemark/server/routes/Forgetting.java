@@ -2,6 +2,7 @@ package io.tidemark.server.routes;
 
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.formats.Json;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.Request;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -52,10 +54,15 @@ record Forgetting(Roster roster, Survey survey, CommandSender proposer) {
     return names.valueStream().map(JsonNode::asString).distinct().toList();
   }
 
-  /** Passes over names that do not count, as most in a list of former pods have left cleanly. */
+  /**
+   * Passes over names that do not count, as most in a list of former pods have left cleanly. A
+   * slice that has no host can be named too.
+   */
   private List<String> silentAmong(List<String> names) {
     List<Node> nodes = names.stream().map(roster.nodes()::get).filter(Objects::nonNull).toList();
-    if (nodes.isEmpty()) {
+    List<String> slices =
+        roster.slices().stream().map(Slice::toString).filter(names::contains).toList();
+    if (nodes.isEmpty() && slices.isEmpty()) {
       String more = names.size() > 1 ? ", nor is any of the others" : "";
       throw new ApiException(
           404, "no_such_node", "no node named '%s' is counted%s".formatted(names.getFirst(), more));
@@ -73,7 +80,15 @@ record Forgetting(Roster roster, Survey survey, CommandSender proposer) {
                 .formatted(node.name()));
       }
     }
-    return nodes.stream().map(Node::name).toList();
+    for (Node node : roster.nodes().values()) {
+      if (slices.contains(node.slice().toString()) && !nodes.contains(node)) {
+        throw new RefusedException(
+            "not_silent",
+            "'%s' still counts as a host of slice %s: stop or forget it first"
+                .formatted(node.name(), node.slice()));
+      }
+    }
+    return Stream.concat(nodes.stream().map(Node::name), slices.stream()).toList();
   }
 
   private List<String> silentFor(Duration least) {

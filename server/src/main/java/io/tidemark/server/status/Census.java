@@ -75,6 +75,7 @@ record Census(
 
   private Member member(Node node) {
     String http = node.http().isEmpty() ? null : node.http();
+    String slice = node.slice().isWhole() ? null : node.slice().toString();
     Sighting sighting = survey.sightings().get(node.name());
     List<Problem> clash = watch.nameClash(node.name());
     if (sighting == null) {
@@ -83,6 +84,7 @@ record Census(
           node.region(),
           node.zone(),
           http,
+          slice,
           null,
           null,
           FleetStatus.SILENT,
@@ -123,6 +125,7 @@ record Census(
         node.region(),
         node.zone(),
         http,
+        slice,
         report.nodeInfo().release(),
         report.nodeInfo().certificateExpiry(),
         state,

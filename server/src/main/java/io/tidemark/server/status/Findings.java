@@ -5,7 +5,10 @@ import io.tidemark.api.status.FleetStatus.Level;
 import io.tidemark.api.status.FleetStatus.Member;
 import io.tidemark.api.status.FleetStatus.Problem;
 import io.tidemark.api.status.Words;
+import io.tidemark.core.Groups;
+import io.tidemark.core.Slice;
 import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.Roster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +73,29 @@ final class Findings {
         members,
         member -> member.state().equals("live") && !member.problems().isEmpty(),
         "live, but reporting a problem");
+  }
+
+  /** Names each slice for some of whose keys no host is known to answer. */
+  void slices(Roster roster, List<Member> subscribers) {
+    Groups served =
+        Roster.heldBy(
+            subscribers.stream()
+                .filter(host -> !Set.of(FleetStatus.SILENT, "loading").contains(host.state()))
+                .map(host -> roster.nodes().get(host.name()))
+                .filter(Objects::nonNull));
+    for (Slice slice : roster.slices()) {
+      if (served.hasAll(slice.groups())) {
+        continue;
+      }
+      if (roster.nodes().values().stream().anyMatch(node -> node.slice().equals(slice))) {
+        add(Level.CRITICAL, "slice %s has no host that serves".formatted(slice));
+      } else {
+        add(
+            Level.WARNING,
+            "slice %s has no host: all have left. If that is meant, run `tidemark forget %s`"
+                .formatted(slice, slice));
+      }
+    }
   }
 
   /** One that is merely taking its refresh is not left behind. */

@@ -148,6 +148,7 @@ public record StatusAssembler(
     }
     verdict.members("relay", relays, census::isStarting);
     verdict.members("subscriber", subscribers, census::isStarting);
+    verdict.slices(control.roster(), subscribers);
     verdict.leftBehind(
         subscribers,
         number -> control.history().get(number).map(old -> ageMillis(control.history(), old)));

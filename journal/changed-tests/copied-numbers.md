@@ -23,7 +23,7 @@ and the stop that it now avoids is asserted by `whatAWriterSentAgain…`.
 
 ## A load that is repeated in both clusters
 
-This has had no second reading.
+A second reading found it as strict.
 
 | Old test | New test | Why it is as strict |
 |---|---|---|

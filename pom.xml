@@ -46,6 +46,7 @@
     <module>experiments/group-per-table</module>
     <module>experiments/whole-row-delta</module>
     <module>experiments/fixed-width-rows</module>
+    <module>experiments/short-header-rows</module>
     <module>experiments/replica-designs</module>
     <module>experiments/whole-upload</module>
   </modules>

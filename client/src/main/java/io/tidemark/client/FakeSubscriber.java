@@ -36,7 +36,7 @@ import java.util.UUID;
  *
  * <p>It is not ready before the first {@link #publish}.
  */
-public final class FakeSubscriber extends TableSubscriber {
+public final class FakeSubscriber extends StoreSubscriber {
   /** Time stands still, so that the staleness stays what the test set. */
   private static final Clock STILL =
       new Clock() {

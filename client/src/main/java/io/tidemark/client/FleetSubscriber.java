@@ -33,6 +33,7 @@ final class FleetSubscriber extends TableSet<HeldTable> {
       List<String> origins,
       List<String> relays,
       Path directory,
+      @Nullable SharedFolder share,
       String name,
       String region,
       String zone,
@@ -109,6 +110,10 @@ final class FleetSubscriber extends TableSet<HeldTable> {
         && supervisors.stream()
             .allMatch(each -> each.status().health().state() == Health.State.LIVE)) {
       tidy(folders -> folders.deleteAllBut(tables()));
+      SharedFolder share = options.share();
+      if (share != null) {
+        tidy(_ -> share.deleteAllBut(tables()));
+      }
       tidied = true;
     }
   }

@@ -16,7 +16,6 @@ import io.tidemark.store.Scan;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
@@ -32,9 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One table of a {@link FleetSubscriber}: its listeners and review, around its {@link Supervisor}.
  */
-final class HeldTable extends TableSubscriber {
-  /** No other origins can have taken over, and saved a write, this soon after a tick. */
-  private static final Duration SAME_ORIGINS = Duration.ofMillis(500);
+final class HeldTable extends StoreSubscriber {
 
   record Options(
       TableName name,

@@ -1,7 +1,9 @@
 package io.tidemark.client;
 
+import io.tidemark.core.TableName;
 import io.tidemark.store.NotHeldException;
 import io.tidemark.store.Scan;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
@@ -29,6 +31,21 @@ import java.util.concurrent.TimeoutException;
 public sealed interface Subscriber extends AutoCloseable permits TableSubscriber, TableSet {
   static SubscriberBuilder builder() {
     return new SubscriberBuilder();
+  }
+
+  /**
+   * Reads in place the tables that an agent on this machine {@linkplain SubscriberBuilder#share
+   * shares} in a folder, with no thread, socket or copy. Each table is ready once the agent has
+   * served it, and stays so while the agent is down or is replaced. It cannot be scanned.
+   *
+   * <p>The agent cannot see its views. So one expires when the agent's view lifetime has passed, or
+   * a second while memory is short, even if no row has changed.
+   *
+   * @throws java.io.UncheckedIOException if the folder has a table that cannot be read
+   */
+  static Subscriber attach(Path folder) {
+    return new AttachedSubscriber(
+        new SharedFolder(folder.toAbsolutePath()), TableName.DEFAULT, null);
   }
 
   /** The names of its tables, in the order in which they were given. */

@@ -11,6 +11,7 @@ import io.tidemark.net.tls.Credentials;
 import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.replica.Subscription;
 import io.tidemark.store.SharedCap;
+import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
@@ -39,6 +40,7 @@ public final class SubscriberBuilder {
   private List<String> origins = List.of();
   private List<String> relays = List.of();
   private @Nullable Path directory;
+  private @Nullable SharedFolder share;
   private @Nullable String name;
   private String region = Node.DEFAULT_REGION;
   private String zone = "default";
@@ -98,6 +100,15 @@ public final class SubscriberBuilder {
   /** A folder for its checkpoint and log, locked while it runs. All of it can be lost. */
   public SubscriberBuilder directory(Path path) {
     directory = path.toAbsolutePath().normalize();
+    return this;
+  }
+
+  /**
+   * Keeps its tables in this folder on a tmpfs, where other processes {@linkplain Subscriber#attach
+   * read them}, and takes over any that it finds there. They stay when it is closed.
+   */
+  public SubscriberBuilder share(@Nullable Path folder) {
+    share = folder == null ? null : new SharedFolder(folder.toAbsolutePath().normalize());
     return this;
   }
 
@@ -250,11 +261,15 @@ public final class SubscriberBuilder {
           loaded.requireTable(Role.SUBSCRIBER, each);
         }
       }
+      if (share != null) {
+        share.create();
+      }
       return new FleetSubscriber(
           new FleetSubscriber.Options(
               origins,
               HttpDirectory.relayUrls(relays, loaded != null),
               directory,
+              share,
               ownName,
               region,
               zone,
@@ -286,7 +301,12 @@ public final class SubscriberBuilder {
             new HeldTable.Options(
                 each,
                 new Subscription.Settings(
-                    memory.apply(each), transfers, StreamSettings.defaults(), replica, staging),
+                    memory.apply(each),
+                    transfers,
+                    StreamSettings.defaults(),
+                    replica,
+                    staging,
+                    share == null ? Table::new : share.opener(each, -1)),
                 List.copyOf(listeners.getOrDefault(each, List.of())),
                 reviews.get(each)))
         .toList();

@@ -11,6 +11,7 @@ import io.tidemark.replica.Observer;
 import io.tidemark.replica.Predecessor;
 import io.tidemark.replica.Subscription;
 import io.tidemark.replica.Succession;
+import io.tidemark.store.SharedTables;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
 import java.time.Duration;
@@ -294,6 +295,10 @@ final class Supervisor {
       var folders = new TableFolders(disk());
       var deletion =
           new FutureTask<>(() -> {
+            SharedFolder share = host.share();
+            if (share != null) {
+              SharedTables.delete(share.fileOf(options.name()));
+            }
             folders.delete(options.name());
             return true;
           });
@@ -383,6 +388,9 @@ final class Supervisor {
     startedNanos = nowNanos;
     Runnable makeRoom = former::free;
     Status before = former.status();
+    if (host.share() != null) {
+      former.free(); // The next life takes its file over.
+    }
     long formerBytes = former.table.memoryBytes();
     try {
       SharedTransport.Generation generation = transports.current();

@@ -5,8 +5,6 @@ import io.tidemark.core.TableName;
 import io.tidemark.core.io.Clock;
 import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
-import io.tidemark.store.Table;
-import io.tidemark.store.TableView;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,20 +12,20 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 
-/** Views and waits over a table, whoever writes it. */
-abstract sealed class TableSubscriber implements Subscriber permits HeldTable, FakeSubscriber {
+/** Readiness of, and waits for, a table, whoever writes it. */
+abstract sealed class TableSubscriber implements Subscriber
+    permits StoreSubscriber, AttachedSubscriber {
+  /** No other origins can have taken over, and saved a write, this soon after a tick. */
+  static final Duration SAME_ORIGINS = Duration.ofMillis(500);
+
   /** Ticks signal nobody, so a wait looks again this often. */
   private static final long LOOK_NANOS = Duration.ofMillis(20).toNanos();
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
-  private final UnaryOperator<TableView> reopening = this::reopen;
 
   abstract TableName name();
-
-  abstract Table store();
 
   abstract Clock clock();
 
@@ -56,29 +54,7 @@ abstract sealed class TableSubscriber implements Subscriber permits HeldTable, F
     return (isDropped() && !isClosed()) || isReady();
   }
 
-  @Override
-  public View view() {
-    requireReady();
-    return new View(reopen(store().newView()), reopening, clock());
-  }
-
-  /** Opens the view, or a new one if another table has taken the place of its own. */
-  private TableView reopen(TableView view) {
-    view.close();
-    requireHeld();
-    Table table = store();
-    try {
-      return (table.owns(view) ? view : table.newView()).open();
-    } catch (NotReadyException e) {
-      requireHeld();
-      if (table.equals(store())) {
-        throw e;
-      }
-      return reopen(view);
-    }
-  }
-
-  private void requireHeld() {
+  final void requireHeld() {
     if (isDropped()) {
       throw NotHeldException.dropped(name().value());
     }

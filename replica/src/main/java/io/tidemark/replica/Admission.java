@@ -73,6 +73,7 @@ final class Admission {
 
   void startServing() {
     serving = true;
+    parts.table().showToReaders();
   }
 
   /** The version of the offered history that the table holds; 0 if it holds none. */

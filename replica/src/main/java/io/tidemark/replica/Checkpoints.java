@@ -222,6 +222,14 @@ final class Checkpoints implements Keeper {
     }
   }
 
+  /** The checkpoint stays for a reboot until the next is written, as after a delta. */
+  @Override
+  public void resumed() {
+    lastServed.serving();
+    obsolete = true;
+    postpone(manifests.isEmpty() ? 1 : 1 + table.rowBytes() / SETTLE_BYTES);
+  }
+
   private boolean holdsLogWithin(VersionChain chain) {
     return chain.deltas().isEmpty()
         || parts.feed().heldThrough(chain.snapshot().position()) >= chain.last().position();

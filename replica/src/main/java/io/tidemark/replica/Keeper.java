@@ -51,6 +51,9 @@ interface Keeper {
 
   default void switched(Step step, Staging.Switched end) {}
 
+  /** The table was taken over, and owes nothing to this disk. */
+  default void resumed() {}
+
   /** Called a few times a second. */
   default void housekeep() {}
 

@@ -168,10 +168,26 @@ public final class Replica {
   private void start(Optional<Step> checkpoint) {
     running = broken.isEmpty();
     if (running) {
-      checkpoint.ifPresentOrElse(planner::restore, rebuilding::end);
+      if (table.loaded()) {
+        resume();
+      } else {
+        checkpoint.ifPresentOrElse(planner::restore, rebuilding::end);
+      }
       stopListening = parts.feed().listen(this::onNews);
       housekeep();
     }
+  }
+
+  /**
+   * Goes on with a shared table that was taken over. The host's readers have been served from it
+   * all along, so it is judged like the table of a process that was paused.
+   */
+  private void resume() {
+    log.info("took over version {} at position {}", table.version(), table.position());
+    parts.served().resume();
+    keeper.resumed();
+    planner.admission().startServing();
+    rebuilding.end();
   }
 
   private void wake() {

@@ -9,6 +9,7 @@ import io.tidemark.core.EpochHistory;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
+import io.tidemark.store.Bookmark;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
 import io.tidemark.stream.Feed;
@@ -24,6 +25,9 @@ final class Served {
   /** About a millisecond of applying, after which other work gets its turn on the loop. */
   private static final int SLICE_CHANGES = 1000;
 
+  /** A successor reads the log of at most so long again, for its cursors. */
+  private static final Duration MARK_EVERY = Duration.ofSeconds(10);
+
   private static final long NO_PERIOD = Long.MIN_VALUE;
 
   /** Why the log cannot be followed. */
@@ -37,6 +41,7 @@ final class Served {
   private final Env env;
   private final Feed feed;
   private final Table table;
+  private final @Nullable Bookmark bookmark;
   private final LogReader reader;
   private final Freshness freshness;
   private final CursorTracker cursors;
@@ -67,15 +72,55 @@ final class Served {
   private long appliedChanges;
   private boolean noting;
 
+  // Of the cursors in the bookmark.
+  private long markedEpoch;
+  private long markedAtNanos;
+
   Served(Env env, Feed feed, Table table, boolean goesByCatalog, Runnable wake) {
     this.goesByCatalog = goesByCatalog;
     this.env = env;
     this.feed = feed;
     this.table = table;
+    this.bookmark = table.bookmark();
     this.freshness = new Freshness(table);
     this.reader = new LogReader(env, feed, wake);
     this.cursors = new CursorTracker(new LogReader(env, feed, wake));
     this.wake = wake;
+  }
+
+  /** Comes just before each switch, with what {@link #switched} and the cursors will be told. */
+  void switching(long newChain, Resumption state) {
+    if (bookmark != null) {
+      bookmark.beforeSwitching(newChain, state.encode());
+      markedEpoch = 0;
+    }
+  }
+
+  /** Goes on from the state of a shared table that was taken over. */
+  void resume() {
+    Bookmark left = Objects.requireNonNull(bookmark);
+    Resumption state = Resumption.decode(left.note());
+    switched(state.logId(), left.chain(), false, state.commit());
+    cursors.loaded(state.cursors(), false, table.position());
+    restored();
+  }
+
+  /** Keeps the bookmark's cursors recent, and above all in the epoch of the last change. */
+  private void mark() {
+    if (bookmark == null || logId == null) {
+      return;
+    }
+    long now = env.clock().nanos();
+    long epoch = cursors.history().head().epoch();
+    if (epoch != markedEpoch || now - markedAtNanos > MARK_EVERY.toNanos()) {
+      markedEpoch = epoch;
+      markedAtNanos = now;
+      try {
+        bookmark.amend(new Resumption(logId, commit, cursors.cursors()).encode());
+      } catch (TableFullException e) {
+        // The older ones are of the same history.
+      }
+    }
   }
 
   /** Starts again from the state that the table has just switched to. */
@@ -136,6 +181,7 @@ final class Served {
     if (reader.foundInsideBatch(table.position())) {
       block = Block.FORKED;
     }
+    mark();
     acceptTick();
     return applied;
   }
@@ -205,6 +251,9 @@ final class Served {
       return block;
     }
     Batch last = run.getLast();
+    if (bookmark != null) {
+      bookmark.beforeApplying(last.through(), linked);
+    }
     try {
       table.apply(changes, last.through());
     } catch (TableFullException e) {

@@ -348,13 +348,15 @@ final class Staging implements StageBuilder.Owner {
 
   private void switchTo(Stage staged, Manifest.Table to) {
     boolean level = sameHistory && staged.position() == table.position();
+    long chain = level ? parts.served().chain() : builder.chain();
+    parts.served().switching(chain, new Resumption(to.logId(), step.commit(), cursors));
     if (level && to.version() > table.version() && !parts.integrity().diverged()) {
       parts.previous().switchTo(staged);
     } else {
       staged.switchOver(!sameHistory);
     }
     stage = null;
-    long chain = level ? parts.served().chain() : builder.chain();
+
     parts.served().switched(to.logId(), chain, sameHistory, step.commit());
     parts.served().cursors().loaded(cursors, sameHistory, table.position());
     if (step.kind() == Step.Kind.CHECKPOINT) {

@@ -5,6 +5,7 @@ import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
+import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.Table;
@@ -14,6 +15,7 @@ import io.tidemark.stream.Follower;
 import io.tidemark.stream.StreamSettings;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +25,18 @@ public final class Subscription {
    * The settings of each part.
    *
    * @param stagingAccount what background work has spent; a host's tables share one
+   * @param tables makes the table, or takes over a shared one
    */
   public record Settings(
       TableSettings table,
       BulkSettings bulk,
       StreamSettings stream,
       ReplicaSettings replica,
-      AtomicLong stagingAccount) {
+      AtomicLong stagingAccount,
+      BiFunction<TableSettings, Clock, Table> tables) {
     public Settings(
         TableSettings table, BulkSettings bulk, StreamSettings stream, ReplicaSettings replica) {
-      this(table, bulk, stream, replica, new AtomicLong());
+      this(table, bulk, stream, replica, new AtomicLong(), Table::new);
     }
   }
 
@@ -64,7 +68,7 @@ public final class Subscription {
       Observer observer,
       @Nullable Predecessor former) {
     var target = new Target.ByRollout(self.name(), former);
-    var table = new Table(settings.table(), streamEnv.clock());
+
     var budget = new Pacer(streamEnv, settings.replica().stagingCores(), settings.stagingAccount());
     var errands = new Errands();
     Env env = errands.counted(streamEnv);
@@ -72,18 +76,24 @@ public final class Subscription {
         new Bulk(
             budget.paced(errands.counted(bulkEnv)), disk.folder("chunks"), self, settings.bulk());
     follower = new Follower(env, disk.folder("log"), self, directory, bulk, settings.stream());
-    replica =
-        Replica.subscribing(
-            env,
-            follower,
-            bulk,
-            table,
-            disk,
-            target,
-            settings.replica(),
-            budget,
-            errands,
-            observer);
+    Table table = settings.tables().apply(settings.table(), streamEnv.clock());
+    try {
+      replica =
+          Replica.subscribing(
+              env,
+              follower,
+              bulk,
+              table,
+              disk,
+              target,
+              settings.replica(),
+              budget,
+              errands,
+              observer);
+    } catch (RuntimeException | Error e) {
+      table.close();
+      throw e;
+    }
     succession = former == null ? null : new Succession(former, replica.parts(), target);
     report(this::health);
   }

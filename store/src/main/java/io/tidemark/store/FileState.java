@@ -23,7 +23,8 @@ record FileState(
     long rows,
     long groups,
     Times times,
-    Digest digest)
+    Digest digest,
+    Place place)
     implements ViewState {
   private static final int WORDS = 16;
   static final int BYTES = WORDS * Long.BYTES;
@@ -50,6 +51,9 @@ record FileState(
     }
   }
 
+  /** The writer's {@link Bookmark}. */
+  record Place(long chain, long noteOffset) {}
+
   /** Puts it in the ring, and then names it as the newest. */
   void publish() {
     Times stored = times.shifted(-TimeNamespace.OFFSET_NANOS);
@@ -66,8 +70,8 @@ record FileState(
       stored.leastSeconds,
       digest.high(),
       digest.low(),
-      0,
-      0,
+      place.chain,
+      place.noteOffset,
       0,
       0
     };
@@ -92,7 +96,8 @@ record FileState(
         words[4],
         words[5],
         new Times(words[6], words[7], words[8], words[9]).shifted(TimeNamespace.OFFSET_NANOS),
-        new Digest(words[10], words[11]));
+        new Digest(words[10], words[11]),
+        new Place(words[12], words[13]));
   }
 
   @Override

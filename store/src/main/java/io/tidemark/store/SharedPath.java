@@ -18,7 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * The right to write the shared table at a path, which one process has at a time.
  *
- * <p>A new file is written under another name until it has a state. So readers go on with the one
+ * <p>A new file is written under another name until it is shown. So readers go on with the one
  * before it, and never find one that is not ready.
  */
 final class SharedPath implements AutoCloseable {
@@ -35,7 +35,7 @@ final class SharedPath implements AutoCloseable {
   SharedPath(Path path) throws IOException {
     this.path = path;
     draft = path.resolveSibling(path.getFileName() + ".new");
-    Path lockFile = path.resolveSibling(path.getFileName() + ".lock");
+    Path lockFile = lockOf(path);
     try {
       // Whoever can open it can lock it, so readers must not.
       Files.createFile(
@@ -100,7 +100,7 @@ final class SharedPath implements AutoCloseable {
   }
 
   /** Puts a new file in place. */
-  void onPublished() {
+  void putInPlace() {
     if (drafting) {
       try {
         markSuperseded();
@@ -110,6 +110,18 @@ final class SharedPath implements AutoCloseable {
       }
       drafting = false;
     }
+  }
+
+  /** Deletes the table. Its readers then let go of it. */
+  void delete() throws IOException {
+    Files.deleteIfExists(draft);
+    if (markSuperseded()) {
+      Files.delete(path);
+    }
+  }
+
+  static Path lockOf(Path path) {
+    return path.resolveSibling(path.getFileName() + ".lock");
   }
 
   /** Gives up the file before a new one, as both do not fit. Its readers then let go of it. */

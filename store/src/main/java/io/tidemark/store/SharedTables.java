@@ -4,6 +4,7 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Clock;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,18 +19,21 @@ public final class SharedTables {
   /**
    * Becomes the one writer of the table at a path, which should be on a tmpfs. If the file that is
    * there can be taken over, the table is {@linkplain Table#loaded loaded} with its last state.
-   * Otherwise it is empty, and its file takes that one's place once a version has loaded.
+   * Otherwise it is empty, and its file takes that one's place once it is {@linkplain
+   * Table#showToReaders shown}.
    *
+   * @param groups a bit for each group of shards that the table is to hold
    * @param clock must count from the machine's boot, as the readers' do
    * @param onUnfit is told why a file was not taken over
    * @throws IOException if another process writes the table, or no file can be made
    */
-  public static Table open(Path path, TableSettings settings, Clock clock, Consumer<String> onUnfit)
+  public static Table open(
+      Path path, long groups, TableSettings settings, Clock clock, Consumer<String> onUnfit)
       throws IOException {
     var owned = new SharedPath(path);
     try {
       try {
-        return takeOver(owned, settings, clock);
+        return takeOver(owned, groups, settings, clock);
       } catch (NoSuchFileException e) {
         // It is the first.
       } catch (InterruptedIOException e) {
@@ -40,6 +44,7 @@ public final class SharedTables {
       MappedFile file = owned.create(settings.memoryCapBytes());
       var engine = new Engine(settings, clock, owned, new FileSlabs(file));
       engine.closeWith(owned);
+      engine.groups = groups;
       engine.shared().names.catchUp();
       return new Table(engine, settings);
     } catch (IOException | RuntimeException | Error e) {
@@ -48,11 +53,25 @@ public final class SharedTables {
     }
   }
 
-  private static Table takeOver(SharedPath owned, TableSettings settings, Clock clock)
+  /**
+   * Deletes the table at a path, if one was ever written there.
+   *
+   * @throws IOException if a process writes it
+   */
+  public static void delete(Path path) throws IOException {
+    if (Files.exists(SharedPath.lockOf(path))) {
+      try (var owned = new SharedPath(path)) {
+        owned.delete();
+      }
+    }
+  }
+
+  private static Table takeOver(SharedPath owned, long groups, TableSettings settings, Clock clock)
       throws IOException {
     var slabs = new FileSlabs(owned.openExisting(settings.memoryCapBytes()));
     try {
       var engine = new Engine(settings, clock, owned, slabs);
+      engine.groups = groups;
       var table = new Table(engine, settings);
       table.inherit(new Takeover(engine, engine.shared(), slabs));
       if (engine.hasMuchGarbage()) {

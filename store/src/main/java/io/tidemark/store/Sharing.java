@@ -11,6 +11,7 @@ final class Sharing {
   final Floor floor;
   final NamesMirror names;
   final StoredTotals totals;
+  final Bookmark bookmark;
 
   private final Engine engine;
   private final SharedPath path;
@@ -20,6 +21,7 @@ final class Sharing {
   private final long[] leftAt = new long[FileLayout.DIRECTORY_COUNT];
 
   private int directory;
+  private boolean shown;
 
   Sharing(Engine engine, SharedPath path, MappedFile file, Floor floor, Clock clock) {
     this.engine = engine;
@@ -29,6 +31,7 @@ final class Sharing {
     this.clock = clock;
     names = new NamesMirror(file, engine.dictionary, engine.allocator, engine.reclaimer);
     totals = new StoredTotals(file);
+    bookmark = new Bookmark(engine);
   }
 
   /** Goes on from the last state that another writer published. */
@@ -47,6 +50,7 @@ final class Sharing {
 
   /** Moves on to a directory that no valid view reads, in which every shard must then be listed. */
   void turnDirectory() {
+    bookmark.onSwitch();
     leftAt[directory] = engine.reclaimer.step();
     directory = (directory + 1) % leftAt.length;
     floor.raiseTo(leftAt[directory]);
@@ -86,10 +90,17 @@ final class Sharing {
             state.rows(),
             engine.groups,
             times,
-            digest)
+            digest,
+            bookmark.placeAt(state.position(), file.origin))
         .publish();
     floor.onPublished(state.step());
-    path.onPublished();
+    if (shown) {
+      path.putInPlace();
+    }
+  }
+
+  void show() {
+    shown = true;
   }
 
   /**

@@ -322,6 +322,22 @@ public final class Table implements AutoCloseable {
     publish();
   }
 
+  /** Null unless the table is {@linkplain SharedTables shared}. */
+  public @Nullable Bookmark bookmark() {
+    return engine.sharing == null ? null : engine.sharing.bookmark;
+  }
+
+  /**
+   * Lets other processes read a shared table, as soon as it is loaded. They already do if it was
+   * taken over.
+   */
+  public void showToReaders() {
+    if (engine.sharing != null) {
+      engine.sharing.show();
+      publish();
+    }
+  }
+
   public long groups() {
     return engine.groups;
   }
@@ -570,7 +586,7 @@ public final class Table implements AutoCloseable {
   /** Serves the last state of a shared file's writer before. */
   void inherit(Takeover takeover) {
     FileState last = takeover.last;
-    engine.groups = last.groups();
+
     freshAsOfNanos = engine.shared().inheritTimes(last.times());
     serve(takeover.shards, last.version(), last.position(), false);
   }

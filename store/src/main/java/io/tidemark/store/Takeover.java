@@ -33,11 +33,14 @@ final class Takeover {
       throw new MalformedException("its state is damaged");
     }
     last = state;
+    require(last.groups() == engine.groups, "it holds another slice");
     sharing.inherit(last);
     engine.reclaimer.continueAfter(last.step());
     engine.allocator.inherit(slabs.inherit());
     require(engine.allocator.claim(sharing.names.inherit()), "the dictionary is out of place");
+    sharing.bookmark.inherit(last);
     Arrays.setAll(shards, this::inherit);
+    require(!Arrays.stream(shards).allMatch(Shard::damaged), "it refuses all reads");
     require(Totals.of(shards).digest().equals(last.digest()), "its shards do not add up");
     // Views may still read what no index leads to any more.
     engine.allocator.claimUnfreed(engine.reclaimer::retire);

@@ -35,7 +35,7 @@ class DamagedFileTest {
       } catch (IOException e) {
         assertThat(e).hasMessageContaining("cannot read");
       }
-      try (Table table = SharedTables.open(path, SETTINGS, clock, _ -> refusals++)) {
+      try (Table table = SharedTables.open(path, -1, SETTINGS, clock, _ -> refusals++)) {
         if (table.loaded()) {
           Timeline.applyNext(table);
           readAll(() -> table.newView().open());
@@ -55,7 +55,7 @@ class DamagedFileTest {
 
   /** Returns the offset and size of each part of the file that deserves damage of its own. */
   private int[][] write(Path path) throws IOException {
-    try (Table table = SharedTables.open(path, SETTINGS, clock, _ -> {})) {
+    try (Table table = SharedTables.open(path, -1, SETTINGS, clock, _ -> {})) {
       Timeline.refreshBySnapshot(table);
       for (int i = 0; i < 60; i++) {
         clock.advance(SETTINGS.viewLifetime());

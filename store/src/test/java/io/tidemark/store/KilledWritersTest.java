@@ -56,6 +56,7 @@ class KilledWritersTest {
       Table table =
           SharedTables.open(
               Path.of(arguments[0]),
+              -1,
               SETTINGS,
               CLOCK,
               why -> {
@@ -76,7 +77,7 @@ class KilledWritersTest {
       throws Exception {
     var random = new SplittableRandom(Seed.fresh());
     Path path = folder.resolve("table");
-    try (Table first = SharedTables.open(path, SETTINGS, CLOCK, _ -> {})) {
+    try (Table first = SharedTables.open(path, -1, SETTINGS, CLOCK, _ -> {})) {
       Timeline.refreshBySnapshot(first);
     }
     try (var attached = new AttachedTable(path, CLOCK)) {

@@ -42,7 +42,7 @@ class SharedTableTest {
   void open(@TempDir Path folder) throws IOException {
     path = folder.resolve("table");
     attached = new AttachedTable(path, clock);
-    table = SharedTables.open(path, SETTINGS, clock, unfit::add);
+    table = SharedTables.open(path, -1, SETTINGS, clock, unfit::add);
     assertThatThrownBy(() -> attached.open(null)).isInstanceOf(NotReadyException.class);
     Timeline.refreshBySnapshot(table);
   }
@@ -55,7 +55,7 @@ class SharedTableTest {
 
   private void replaceWriter(TableSettings settings) throws IOException {
     table.close();
-    table = SharedTables.open(path, settings, clock, unfit::add);
+    table = SharedTables.open(path, -1, settings, clock, unfit::add);
   }
 
   private void passALifetime() {
@@ -169,8 +169,17 @@ class SharedTableTest {
   }
 
   @Test
+  void aFileOfAnotherSliceIsNotTakenOver() throws IOException {
+    table.close();
+    table = SharedTables.open(path, 0xFF, SETTINGS, clock, unfit::add);
+    assertThat(unfit).containsExactly("it holds another slice");
+    assertThat(table.loaded()).isFalse();
+    assertThat(table.groups()).isEqualTo(0xFF);
+  }
+
+  @Test
   void aSecondWriterIsRefused() {
-    assertThatThrownBy(() -> SharedTables.open(path, SETTINGS, clock, unfit::add))
+    assertThatThrownBy(() -> SharedTables.open(path, -1, SETTINGS, clock, unfit::add))
         .hasMessageContaining("another process is writing");
     Timeline.applyNext(table);
     Timeline.checkAll(attached.open(null));

@@ -117,6 +117,7 @@ final class Timeline {
     Stage stage = table.stage(table.version() + 1, table.position());
     stage.replace(chunk(stage.version(), stage.position(), _ -> true, false));
     stage.switchOver();
+    table.showToReaders();
   }
 
   static void refreshByDelta(Table table) {

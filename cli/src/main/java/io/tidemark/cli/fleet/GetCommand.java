@@ -4,12 +4,26 @@ import io.tidemark.api.status.Words;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Text;
+import io.tidemark.client.Subscriber;
+import io.tidemark.client.View;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Utf8;
 import io.tidemark.formats.Json;
+import io.tidemark.formats.JsonStreams;
+import io.tidemark.formats.RowJson;
+import io.tidemark.replica.Staleness;
+import io.tidemark.store.DivergedException;
+import io.tidemark.store.NotHeldException;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Row;
+import io.tidemark.store.ViewExpiredException;
 import io.tidemark.transfer.Replies;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +31,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -42,17 +57,59 @@ public final class GetCommand extends Action {
       description = "Ask this subscriber, not an origin.")
   @Nullable String subscriber;
 
-  @Override
-  public Integer call() throws IOException {
-    Object wanted = base64 ? Map.of("base64", key) : key;
+  @Option(
+      names = "--attach",
+      paramLabel = "DIR",
+      description = "Read in place what a subscriber shares in this folder.")
+  @Nullable Path attach;
+
+  private JsonNode ask(Object wanted) throws IOException {
     Call call = Call.post("/v1/read").json(Json.bytes(Map.of("keys", List.of(wanted))));
-    JsonNode answer;
     try (Origins node =
         subscriber == null
             ? cluster.connect()
             : cluster.connectToSubscriber(subscriber, cluster.table())) {
-      answer = Replies.tree(node.call(subscriber == null ? call : call.retryFor(Duration.ZERO)));
+      return Replies.tree(node.call(subscriber == null ? call : call.retryFor(Duration.ZERO)));
     }
+  }
+
+  /** Gives what a subscriber would answer. */
+  private JsonNode readInPlace(Path folder) throws IOException {
+    if (subscriber != null) {
+      throw usage("give --attach or --subscriber, not both");
+    }
+    try (Subscriber tables = Subscriber.attach(folder);
+        View view = tables.table(cluster.table().value()).view()) {
+      Row row = view.get(base64 ? Base64.getDecoder().decode(key) : Utf8.bytes(key));
+      Staleness staleness = view.staleness();
+      var tags = new ByteArrayOutputStream();
+      try (JsonGenerator out = JsonStreams.generator(tags)) {
+        if (row == null) {
+          out.writeNull();
+        } else {
+          RowJson.writeTags(out, row.tags());
+        }
+      }
+      return Replies.tree(
+          Json.bytes(
+              Json.object(
+                  "version",
+                  view.version(),
+                  "position",
+                  view.position(),
+                  "staleness_ms",
+                  staleness.known() ? staleness.millis() : null,
+                  "rows",
+                  List.of(Replies.tree(tags.toByteArray())))));
+    } catch (NotReadyException | NotHeldException | DivergedException | ViewExpiredException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Object wanted = base64 ? Map.of("base64", key) : key;
+    JsonNode answer = attach == null ? ask(wanted) : readInPlace(attach);
     JsonNode tags = answer.path("rows").path(0);
     JsonNode staleness = answer.path("staleness_ms");
     Map<String, @Nullable Object> row = Json.object("key", wanted, "tags", tags);

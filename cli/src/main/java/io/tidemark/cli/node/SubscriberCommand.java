@@ -10,6 +10,7 @@ import io.tidemark.node.RunningNode;
 import io.tidemark.sidecar.SidecarNode;
 import io.tidemark.store.TableSettings;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,13 @@ public final class SubscriberCommand extends NodeCommand {
   @Nullable String resp;
 
   @Option(
+      names = "--share",
+      paramLabel = "DIR",
+      description =
+          "Keep the tables in this folder on a tmpfs, for other processes to read in place. Takes over any that are there.")
+  @Nullable Path share;
+
+  @Option(
       names = "--memory-cap",
       paramLabel = "[TABLE=]SIZE",
       description =
@@ -62,7 +70,7 @@ public final class SubscriberCommand extends NodeCommand {
 
   @Override
   RunningNode start() throws IOException {
-    SubscriberBuilder builder = Subscriber.builder().relays(relays.urls(cluster));
+    SubscriberBuilder builder = Subscriber.builder().relays(relays.urls(cluster)).share(share);
     try {
       Optional.ofNullable(bulk.budget).ifPresent(builder::bulkBytesPerSecond);
       if (!cluster.tables().isEmpty()) {

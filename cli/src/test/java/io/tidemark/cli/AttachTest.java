@@ -1,0 +1,135 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.Subscriber;
+import io.tidemark.client.SubscriberBuilder;
+import io.tidemark.core.Health;
+import io.tidemark.store.NotReadyException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AttachTest extends AgentStory {
+  private Subscriber reader;
+
+  @BeforeEach
+  void attach() {
+    reader = Subscriber.attach(shared);
+  }
+
+  @AfterEach
+  void detach() {
+    reader.close();
+  }
+
+  private SubscriberBuilder agent(String... tables) {
+    return holding(tables).share(shared).memoryCapBytes(1L << 30);
+  }
+
+  private void awaitValue(String table, String value) {
+    await()
+        .atMost(LIMIT)
+        .ignoreException(NotReadyException.class)
+        .until(() -> value.equals(value(reader.table(table))));
+  }
+
+  @Test
+  void readersOutliveAnAgentAndItsSuccessorLoadsNothingEvenWithAnEmptyDisk() throws Exception {
+    create("spend");
+    run("publish", build("monday"), "--at", 0);
+    assertThatThrownBy(reader::view).isInstanceOf(NotReadyException.class);
+    try (Subscriber _ = ready(agent("default", "spend"))) {
+      reader.awaitReady(LIMIT);
+      reader.table("spend").awaitPosition(put("spend", "5"), LIMIT);
+    }
+    long stoppedNanos = System.nanoTime();
+    long later = put("default", "tuesday");
+    assertThat(reader.tables()).containsExactly("default", "spend");
+    assertThat(value(reader)).isEqualTo("monday");
+    assertThat(
+            run("get", "k", "--attach", shared, "--table", "spend", "--json")
+                .json()
+                .at("/tags/v")
+                .asString())
+        .isEqualTo("5");
+    long downMillis = Duration.ofNanos(System.nanoTime() - stoppedNanos).toMillis();
+    assertThat(reader.status().health().stalenessMillis()).isGreaterThanOrEqualTo(downMillis);
+
+    try (Subscriber next = ready(agent("default").directory(dir.resolve("empty")))) {
+      reader.awaitPosition(later, LIMIT);
+      assertThat(value(reader)).isEqualTo("tuesday");
+      assertThat(next.status().snapshotLoads()).isZero();
+      await().atMost(LIMIT).until(() -> reader.tables().equals(List.of("default")));
+      assertThatThrownBy(reader.table("spend")::view).isInstanceOf(NotReadyException.class);
+    }
+  }
+
+  @Test
+  void aSuccessorLeavesAVersionThatWasRolledBackMeanwhile() throws Exception {
+    run("publish", build("good"), "--at", 0);
+    try (Subscriber _ = ready(agent("default"))) {
+      run("publish", build("bad"), "--at", 0, "--wait", "--force");
+      awaitValue("default", "bad");
+    }
+    run("rollback");
+    try (Subscriber _ = ready(agent("default"))) {
+      await().atMost(LIMIT).until(() -> value(reader).equals("good"));
+      assertThat(reader.status().health().version()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aSuccessorKeepsATableOfAnotherHistoryAndCallsItStaleUntilItIsAdopted() throws Exception {
+    run("publish", build("only copy"), "--at", 0);
+    ready(agent("default")).close();
+    origin.close();
+    origin = origin.replacedBy(dir.resolve("other"));
+    run("publish", build("other"), "--at", 0);
+    try (Subscriber next = agent("default").start()) {
+      await()
+          .atMost(LIMIT)
+          .until(() -> run("adopt", "--dry-run", "--json").json().path("subscribers").asInt() == 1);
+      assertThat(next.status().health().state()).isEqualTo(Health.State.CUT_OFF);
+      assertThat(value(reader)).isEqualTo("only copy");
+      assertThat(reader.status().health().state()).isEqualTo(Health.State.BEHIND);
+
+      run("adopt");
+      await().atMost(LIMIT).until(() -> value(reader).equals("other"));
+    }
+  }
+
+  @Test
+  void aDroppedTableLeavesTheFolderAndItsNameCanBeUsedAgain() throws Exception {
+    create("ids");
+    try (Subscriber _ = ready(agent("ids"))) {
+      awaitValue("ids", "ids");
+      run("table", "drop", "ids", "--yes");
+      await().atMost(LIMIT).until(() -> reader.tables().isEmpty());
+      assertThatThrownBy(reader.table("ids")::view).isInstanceOf(NotReadyException.class);
+
+      run("table", "create", "ids", "--no-builds");
+      put("ids", "new");
+      awaitValue("ids", "new");
+    }
+  }
+
+  @Test
+  void aSecondAgentOrAFolderThatIsNotInMemoryIsRefused() throws Exception {
+    create("ids");
+    try (Subscriber _ = ready(agent("ids"))) {
+      SubscriberBuilder second = agent("ids").directory(dir.resolve("second")).name("second");
+      assertThatThrownBy(second::start).hasMessageContaining("another process is writing");
+      assertThatThrownBy(second.share(Path.of("/proc/tables"))::start)
+          .hasMessageContaining("only on a tmpfs");
+      assertThat(origin.run("get", "k", "--attach", shared).err())
+          .contains("no table has been shared");
+      reader.table("ids").awaitPosition(put("ids", "unharmed"), LIMIT);
+    }
+  }
+}

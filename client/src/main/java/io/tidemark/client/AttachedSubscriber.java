@@ -1,0 +1,180 @@
+package io.tidemark.client;
+
+import static io.tidemark.core.Health.NONE;
+
+import io.tidemark.core.Health;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
+import io.tidemark.core.io.Clock;
+import io.tidemark.net.SystemClock;
+import io.tidemark.replica.ReplicaSettings;
+import io.tidemark.replica.Staleness;
+import io.tidemark.store.AttachedTable;
+import io.tidemark.store.DivergedException;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Scan;
+import io.tidemark.store.TableView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one of the tables that an agent shares. That of {@code default} owns the others. */
+final class AttachedSubscriber extends TableSubscriber {
+  private static final Node SELF =
+      new Node("attached", Role.SUBSCRIBER, Node.DEFAULT_REGION, "default", "", "");
+
+  private final SharedFolder folder;
+  private final TableName name;
+  private final AttachedTable table;
+  private final UnaryOperator<TableView> reopening;
+  private final AttachedSubscriber owner;
+  private final Map<String, AttachedSubscriber> owned = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  AttachedSubscriber(SharedFolder folder, TableName name, @Nullable AttachedSubscriber owner) {
+    this.folder = folder;
+    this.name = name;
+    this.owner = owner == null ? this : owner;
+    try {
+      table =
+          owner != null && name.isDefault()
+              ? owner.table
+              : new AttachedTable(folder.fileOf(name), SystemClock.INSTANCE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    reopening = table::open;
+  }
+
+  @Override
+  TableName name() {
+    return name;
+  }
+
+  @Override
+  Clock clock() {
+    return SystemClock.INSTANCE;
+  }
+
+  @Override
+  public List<String> tables() {
+    return equals(owner) ? folder.tables() : super.tables();
+  }
+
+  @Override
+  public Subscriber table(String wanted) {
+    if (!equals(owner)) {
+      return super.table(wanted);
+    }
+    AttachedSubscriber known = owned.get(wanted);
+    return known != null ? known : attach(new TableName(wanted));
+  }
+
+  private synchronized AttachedSubscriber attach(TableName wanted) {
+    AttachedSubscriber other =
+        owned.computeIfAbsent(wanted.value(), _ -> new AttachedSubscriber(folder, wanted, this));
+    if (closed) {
+      other.table.close();
+    }
+    return other;
+  }
+
+  @Override
+  public View view() {
+    return new View(table.open(null), reopening, clock());
+  }
+
+  @Override
+  public boolean isReady() {
+    return status().ready();
+  }
+
+  /** It cannot tell a dropped table from one that is yet to come. */
+  @Override
+  public boolean isDropped() {
+    return false;
+  }
+
+  @Override
+  boolean followedOriginsAt(long nanos) {
+    try (TableView view = table.open(null)) {
+      return view.freshAsOfNanos() >= nanos - SAME_ORIGINS.toNanos();
+    } catch (NotReadyException | DivergedException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public Status status() {
+    try (View view = view()) {
+      Staleness staleness = view.staleness();
+      boolean behind = staleness.exceeds(ReplicaSettings.defaults().behindAfter());
+      String reason = behind ? "the agent has stopped, or is behind itself" : "";
+      return status(
+          new Health(
+              behind ? Health.State.BEHIND : Health.State.LIVE,
+              null,
+              view.version(),
+              view.position(),
+              staleness.known() ? staleness.millis() : NONE,
+              NONE,
+              false,
+              NONE,
+              NONE,
+              reason,
+              NONE),
+          view.rows());
+    } catch (NotReadyException | DivergedException e) {
+      Health.State state =
+          e instanceof DivergedException ? Health.State.DIVERGED : Health.State.LOADING;
+      return status(
+          new Health(
+              state,
+              null,
+              NONE,
+              NONE,
+              NONE,
+              NONE,
+              false,
+              NONE,
+              NONE,
+              String.valueOf(e.getMessage()),
+              NONE),
+          0);
+    }
+  }
+
+  private static Status status(Health health, long rows) {
+    return new Status(SELF, health.version() != NONE, health, null, 0, 0, 0, rows, 0, 0, 0, 0, 0);
+  }
+
+  @Override
+  public Scan scan() {
+    return capture().scan();
+  }
+
+  @Override
+  public Capture capture() {
+    throw new UnsupportedOperationException(
+        "a scan would outlast a view, so ask the agent for it: GET /v1/dump");
+  }
+
+  @Override
+  boolean isClosed() {
+    return owner.closed;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (equals(owner)) {
+      closed = true;
+      table.close();
+      owned.values().forEach(other -> other.table.close());
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.client;
+
+import io.tidemark.core.TableName;
+import io.tidemark.core.io.Clock;
+import io.tidemark.store.SharedTables;
+import io.tidemark.store.Table;
+import io.tidemark.store.TableSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/** The folder in which an agent keeps a file for each of its tables. */
+record SharedFolder(Path path) {
+  private static final String SUFFIX = ".table";
+
+  Path fileOf(TableName table) {
+    return path.resolve(table.value() + SUFFIX);
+  }
+
+  /** Opens the table as its writer, to hold the groups of shards that have these bits. */
+  BiFunction<TableSettings, Clock, Table> opener(TableName table, long groups) {
+    Path file = fileOf(table);
+    return (settings, clock) -> {
+      try {
+        return SharedTables.open(
+            file,
+            groups,
+            settings,
+            clock,
+            why ->
+                LoggerFactory.getLogger(SharedFolder.class)
+                    .warn("not taking over {}: {}", file, why));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e.getMessage(), e);
+      }
+    };
+  }
+
+  /** Those that can be read. */
+  List<String> tables() {
+    try (Stream<Path> files = Files.list(path)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.endsWith(SUFFIX))
+          .map(name -> name.substring(0, name.length() - SUFFIX.length()))
+          .sorted()
+          .toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Makes it, unless it would be on a disk, to which the system would write the tables all day. */
+  void create() throws IOException {
+    Path existing = path;
+    while (!Files.exists(existing)) {
+      existing = existing.resolveSibling("");
+    }
+    String type = Files.getFileStore(existing).type();
+    if (!type.equals("tmpfs")) {
+      throw new IOException(
+          "tables can be shared only on a tmpfs, such as /dev/shm, but %s is on %s"
+              .formatted(path, type));
+    }
+    Files.createDirectories(path);
+  }
+
+  void deleteAllBut(List<String> held) throws IOException {
+    for (String table : tables()) {
+      if (!held.contains(table)) {
+        SharedTables.delete(path.resolve(table + SUFFIX));
+      }
+    }
+  }
+}

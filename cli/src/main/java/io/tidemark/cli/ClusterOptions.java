@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import io.tidemark.transfer.Failure;
+import io.tidemark.client.RefusedException;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -131,6 +133,8 @@ public final class ClusterOptions {
     try (Origins origins = connectToCluster()) {
       return Replies.as(TableList.class, Replies.tree(origins.call(Call.get(TableList.PATH))))
           .tables();
+    } catch (RefusedException e) {
+      throw e.code().equals("not_found") ? new Failure("this is no origin, or one of an earlier release: use that release's command", e) : e;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import io.tidemark.core.io.TableScope;
+import io.tidemark.core.TableName;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -85,6 +87,8 @@ public final class LogLines implements SLF4JServiceProvider {
     var line =
         new StringBuilder().append(time.truncatedTo(ChronoUnit.MILLIS)).append(' ').append(level);
     line.append(' ').append(source.substring(source.lastIndexOf('.') + 1));
+    TableName table = TableScope.current();
+    line.append(table.isDefault() ? "" : " [" + table + "]");
     line.append(": ").append(Text.printable(message)).append('\n');
     if (failure != null) {
       var trace = new StringWriter();

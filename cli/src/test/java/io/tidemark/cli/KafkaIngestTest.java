@@ -32,6 +32,17 @@ import tools.jackson.databind.JsonNode;
 /** The connector, against a real broker on loopback. */
 class KafkaIngestTest extends WithKafka {
   @Test
+  void oneTopicFeedsTwoTablesThroughAGroupForEach() throws Exception {
+    send("both", increment("both", "n", 1), increment("both", "n", 2));
+    succeed("table", "create", "spend", "--no-builds");
+    for (String table : List.of("default", "spend", "spend")) {
+      succeed(arguments("both", "--table", table, "--until-end").toArray());
+      assertThat(succeed("get", "both", "--table", table).out()).contains("\"n\":\"3\"");
+    }
+    assertThat(admin.listGroups().all().get()).extracting(group -> group.groupId()).contains("tidemark-both", "tidemark-both:spend");
+  }
+
+  @Test
   void everyRecordIsSavedOnceAndInOrderThroughKillsRebalancesAndARival() throws Exception {
     var random = new Random(Seed.fresh());
     Path config =

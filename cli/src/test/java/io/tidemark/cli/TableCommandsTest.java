@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import io.tidemark.core.Change;
+import io.tidemark.client.Writer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,21 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-class TableCommandsTest extends TableStory {
-  private Path lines(String text) throws IOException {
-    return Files.writeString(dir.resolve("lines.jsonl"), text.replace('\'', '"') + "\n");
-  }
-
-  private SidecarNode sidecar(String... tables) throws Exception {
-    var node =
-        SidecarNode.start(
-            NodeOptions.loopback(dir.resolve("sidecar"), "sidecar", List.of(origin.url())),
-            Subscriber.builder().tables(tables),
-            null);
-    node.subscriber().table(tables[0]).awaitPosition(1, LIMIT);
-    return node;
-  }
-
+class TableCommandsTest extends SharedTableStory {
   @Test
   void aBadOrUnknownNameIsRefusedAndNothingIsSaved() throws IOException {
     create("ids");
@@ -174,93 +162,15 @@ class TableCommandsTest extends TableStory {
   }
 
   @Test
-  void aStandbyFollowsOneTableIntoAnother() throws IOException {
-    create("a", "b");
-    try (var standby = new OneOrigin(dir.resolve("standby"))) {
-      for (String table : List.of("a", "copy")) {
-        done(standby.run("table", "create", table, "--no-builds", "--await-restore"));
-      }
-      done(standby.run("follow", "--from", origin.url(), "--table", "a", "--until-end"));
-      done(
-          standby.run(
-              "follow",
-              "--from",
-              origin.url(),
-              "--table",
-              "copy",
-              "--from-table",
-              "b",
-              "--until-end"));
-      put("a", "later");
-      done(standby.run("follow", "--from", origin.url(), "--table", "a", "--until-end"));
-      assertThat(
-              standby
-                  .run(
-                      "follow",
-                      "--from",
-                      origin.url(),
-                      "--table",
-                      "copy",
-                      "--from-table",
-                      "a",
-                      "--until-end")
-                  .code())
-          .isOne();
+  void aRunningWriterIsRefusedByANewTableOfItsName() {
+    create("ids");
+    try (var writer = Writer.builder().origins(List.of(origin.url())).table("ids").timeout(Duration.ofSeconds(10)).connect()) {
+      writer.write(Change.delete("k")).join();
+      run("table", "drop", "ids", "--yes");
+      create("ids");
 
-      assertThat(value(standby, "a")).isEqualTo("later");
-      assertThat(value(standby, "copy")).isEqualTo("b");
+      assertThatThrownBy(writer.write(Change.delete("k"))::join).hasMessageContaining("log");
     }
-  }
-
-  @Test
-  void oneBackupCoversEveryTableAndItsRestoreCreatesThem() throws IOException {
-    create("spend");
-    run("table", "limit", "spend", "--max-rate", 500);
-    run("table", "create", "users");
-    run("table", "create", "unused");
-    run("publish", build("users"), "--at", 0, "--table", "users");
-    Path backup = dir.resolve("backup");
-    run("backup", "--all-tables", "--to", backup);
-
-    try (var restored = new OneOrigin(dir.resolve("restored"))) {
-      done(restored.run("restore", "--from", backup));
-      assertThat(done(restored.run("restore", "--from", backup)).out()).contains("already");
-      done(restored.run("restore", "--from", backup, "--table", "users", "--as", "copy"));
-
-      assertThat(Stream.of("spend", "users", "copy").map(table -> value(restored, table)))
-          .containsExactly("spend", "users", "users");
-      assertThat(restored.run("table", "list").out())
-          .containsPattern("spend +no +0 +500/s")
-          .contains("unused");
-      assertThat(restored.run("publish", build("x"), "--at", 0, "--table", "spend").code()).isOne();
-    }
-  }
-
-  @Test
-  void aBackupOrAListOfErasuresIsNeverTakenForAnotherTables() throws Exception {
-    create("a", "b");
-    run("write", lines("{'op': 'erase', 'key': 'k'}"), "--table", "b");
-    run("backup", "--table", "b", "--only-erasures", "--to", dir.resolve("erased"));
-    Path set = dir.resolve("set");
-    try (SidecarNode node = sidecar("a", "b")) {
-      node.subscriber().awaitReady(LIMIT);
-      run("backup", "--subscriber", node.node().http(), "--all-tables", "--to", set);
-    }
-
-    try (var restored = new OneOrigin(dir.resolve("restored"))) {
-      Path a = set.resolve("a");
-      assertThat(restored.run("restore", "--from", a, "--table", "b").err())
-          .contains("of the table a, not of b");
-      assertThat(restored.run("restore", "--from", a, "--erasures", dir.resolve("erased")).err())
-          .contains("of the table b, not of a");
-      assertThat(restored.run("restore", "--from", set).err()).contains("lacks the list");
-      Files.delete(set.resolve("tables.json"));
-      assertThat(restored.run("restore", "--from", set).err()).contains("partial");
-      assertThat(restored.run("table", "list", "--json").json().findValuesAsString("name"))
-          .containsExactly("default");
-
-      done(restored.run("restore", "--from", a));
-      assertThat(value(restored, "a")).isEqualTo("a");
-    }
+    assertThat(value(origin, "ids")).isEqualTo("ids");
   }
 }

@@ -1,5 +1,9 @@
 package io.tidemark.cli;
 
+import io.tidemark.node.NodeOptions;
+import io.tidemark.sidecar.SidecarNode;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.Subscriber;
@@ -63,6 +67,20 @@ public abstract class TableStory {
     try (var writer = Writer.builder().origins(List.of(origin.url())).table(table).connect()) {
       return writer.write(changes).join().last();
     }
+  }
+
+  protected Path lines(String text) throws IOException {
+    return Files.writeString(dir.resolve("lines.jsonl"), text.replace('\'', '"') + "\n");
+  }
+
+  protected SidecarNode sidecar(String... tables) throws Exception {
+    var node =
+        SidecarNode.start(
+            NodeOptions.loopback(dir.resolve("sidecar"), "sidecar", List.of(origin.url())),
+            Subscriber.builder().tables(tables),
+            null);
+    node.subscriber().table(tables[0]).awaitPosition(1, LIMIT);
+    return node;
   }
 
   /** A build of the one row k. */

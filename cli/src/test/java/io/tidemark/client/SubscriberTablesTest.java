@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.cli.SharedTableStory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -17,7 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class SubscriberTablesTest extends TableStory {
+class SubscriberTablesTest extends SharedTableStory {
   private final List<String> heard = new CopyOnWriteArrayList<>();
   private final Listener listener =
       new Listener() {
@@ -106,7 +107,7 @@ class SubscriberTablesTest extends TableStory {
     try (Subscriber host = ready(holding("ids").listener("ids", listener))) {
       assertFollows(host, "ids", "only copy");
       origin.close();
-      origin = origin.replacedBy(dir.resolve("empty"));
+      origin = origin.replacedBy(origins.resolve("empty"));
       create("ids");
 
       await()

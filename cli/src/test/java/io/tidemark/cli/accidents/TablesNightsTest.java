@@ -132,6 +132,7 @@ class TablesNightsTest {
                     .contains("tuesday"));
         soon().until(() -> host.post("/v1/read?table=trial", READ).statusCode() == 421);
         host.awaitReady();
+        assertThat(host.log()).contains("Replica [spend]: ");
       }
       for (NodeProcess node :
           Stream.of(hosts, List.of(relay), cluster.origins).flatMap(List::stream).toList()) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * any thread.
  */
 public final class TableScope {
+  private static final ThreadLocal<TableName> CURRENT = ThreadLocal.withInitial(() -> TableName.DEFAULT);
+
   private final TableName name;
   private final Map<Plane, SharedPlane> planes;
   private final Function<Env, Loop> newLoop;
@@ -53,6 +55,11 @@ public final class TableScope {
   /** That of the default table, which has the node's own worlds and ends only with the node. */
   public static TableScope ofDefault() {
     return new TableScope(TableName.DEFAULT, Map.of(), Env::loop, _ -> {});
+  }
+
+  /** For logs: the table whose task this thread is running, or else the default one. */
+  public static TableName current() {
+    return CURRENT.get();
   }
 
   public TableName name() {
@@ -91,9 +98,11 @@ public final class TableScope {
       running.incrementAndGet();
       try {
         if (!closed.get()) {
+          CURRENT.set(name);
           task.run();
         }
       } finally {
+        CURRENT.set(TableName.DEFAULT);
         leave();
       }
     };

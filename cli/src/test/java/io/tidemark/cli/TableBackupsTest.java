@@ -1,0 +1,115 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.Subscriber;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.node.NodeOptions;
+import io.tidemark.sidecar.SidecarNode;
+import io.tidemark.transfer.Replies;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class TableBackupsTest extends SharedTableStory {
+  @Test
+  void aStandbyFollowsOneTableIntoAnother() throws IOException {
+    create("a", "b");
+    try (var standby = new OneOrigin(dir.resolve("standby"))) {
+      for (String table : List.of("a", "copy")) {
+        done(standby.run("table", "create", table, "--no-builds", "--await-restore"));
+      }
+      done(standby.run("follow", "--from", origin.url(), "--table", "a", "--until-end"));
+      done(
+          standby.run(
+              "follow",
+              "--from",
+              origin.url(),
+              "--table",
+              "copy",
+              "--from-table",
+              "b",
+              "--until-end"));
+      put("a", "later");
+      done(standby.run("follow", "--from", origin.url(), "--table", "a", "--until-end"));
+      assertThat(
+              standby
+                  .run(
+                      "follow",
+                      "--from",
+                      origin.url(),
+                      "--table",
+                      "copy",
+                      "--from-table",
+                      "a",
+                      "--until-end")
+                  .code())
+          .isOne();
+
+      assertThat(value(standby, "a")).isEqualTo("later");
+      assertThat(value(standby, "copy")).isEqualTo("b");
+    }
+  }
+
+  @Test
+  void oneBackupCoversEveryTableAndItsRestoreCreatesThem() throws IOException {
+    create("spend");
+    run("table", "limit", "spend", "--max-rate", 500);
+    run("table", "create", "users");
+    run("table", "create", "unused");
+    run("publish", build("users"), "--at", 0, "--table", "users");
+    Path backup = dir.resolve("backup");
+    run("backup", "--all-tables", "--to", backup);
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      done(restored.run("restore", "--from", backup));
+      assertThat(done(restored.run("restore", "--from", backup)).out()).contains("already");
+      done(restored.run("restore", "--from", backup, "--table", "users", "--as", "copy"));
+
+      assertThat(Stream.of("spend", "users", "copy").map(table -> value(restored, table)))
+          .containsExactly("spend", "users", "users");
+      assertThat(restored.run("table", "list").out())
+          .containsPattern("spend +no +0 +500/s")
+          .contains("unused");
+      assertThat(restored.run("publish", build("x"), "--at", 0, "--table", "spend").code()).isOne();
+    }
+  }
+
+  @Test
+  void aBackupOrAListOfErasuresIsNeverTakenForAnotherTables() throws Exception {
+    create("a", "b");
+    run("write", lines("{'op': 'erase', 'key': 'k'}"), "--table", "b");
+    run("backup", "--table", "b", "--only-erasures", "--to", dir.resolve("erased"));
+    Path set = dir.resolve("set");
+    try (SidecarNode node = sidecar("a", "b")) {
+      node.subscriber().awaitReady(LIMIT);
+      run("backup", "--subscriber", node.node().http(), "--all-tables", "--to", set);
+    }
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      Path a = set.resolve("a");
+      assertThat(restored.run("restore", "--from", a, "--table", "b").err())
+          .contains("of the table a, not of b");
+      assertThat(restored.run("restore", "--from", a, "--erasures", dir.resolve("erased")).err())
+          .contains("of the table b, not of a");
+      assertThat(restored.run("restore", "--from", set).err()).contains("lacks the list");
+      Files.delete(set.resolve("tables.json"));
+      assertThat(restored.run("restore", "--from", set).err()).contains("partial");
+      assertThat(restored.run("table", "list", "--json").json().findValuesAsString("name"))
+          .containsExactly("default");
+
+      done(restored.run("restore", "--from", a));
+      assertThat(value(restored, "a")).isEqualTo("a");
+    }
+  }
+}

@@ -13,7 +13,6 @@ import io.tidemark.client.SubscriberBuilder;
 import io.tidemark.client.View;
 import io.tidemark.client.Writer;
 import io.tidemark.client.RefusedException;
-import io.tidemark.client.NotHeldException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Change;

@@ -67,9 +67,10 @@ class TableBackupsTest extends SharedTableStory {
     run("table", "limit", "spend", "--max-rate", 500);
     run("table", "create", "users");
     run("table", "create", "unused");
+    put("unused", "before its first build");
     run("publish", build("users"), "--at", 0, "--table", "users");
     Path backup = dir.resolve("backup");
-    run("backup", "--all-tables", "--to", backup);
+    assertThat(run("backup", "--all-tables", "--to", backup).err()).contains("changes of unused are in no backup");
 
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       done(restored.run("restore", "--from", backup));

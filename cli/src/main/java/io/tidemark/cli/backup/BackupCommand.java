@@ -116,7 +116,7 @@ public final class BackupCommand extends TablesAction {
           boolean unused = isUnused(table);
           Result result =
               unused
-                  ? new Result(Map.of("unused", true), "It is unused, so only its name is noted.")
+                  ? new Result(Map.of("unused", true), "It has no version, so only its name is noted.")
                   : take(table, to.resolve(table.value()));
           entries.add(new BackupSet.Entry(specOf(table), unused));
           if (entries.size() == tables.size()) {
@@ -126,13 +126,18 @@ public final class BackupCommand extends TablesAction {
         });
   }
 
+  /** A table that awaits its first build must not stop the others' backup. */
   private boolean isUnused(TableName table) throws IOException {
     if (subscriber != null) {
       return false;
     }
     try (Origins origins = connect(table)) {
       CapturedState head = StateExport.head(origins);
-      return head.version() == CapturedState.NO_VERSION && head.position() == 0;
+      boolean noRows = head.version() == CapturedState.NO_VERSION;
+      if (noRows && head.position() > 0 && !onlyErasures) {
+        progress("the %,d changes of %s are in no backup until its first publish".formatted(head.position(), table));
+      }
+      return noRows && (head.position() == 0 || !onlyErasures);
     }
   }
 

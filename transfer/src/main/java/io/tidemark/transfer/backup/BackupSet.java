@@ -18,7 +18,7 @@ import tools.jackson.core.JacksonException;
 public record BackupSet(List<Entry> tables) {
   static final String FILE = "tables.json";
 
-  /** An unused table has had no change and no version, and so has no folder. */
+  /** An unused table has had no version, and so has no folder. */
   public record Entry(TableSpec table, boolean unused) {}
 
   public BackupSet {

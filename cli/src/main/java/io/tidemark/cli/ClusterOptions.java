@@ -1,13 +1,13 @@
 package io.tidemark.cli;
 
-import io.tidemark.transfer.Failure;
-import io.tidemark.client.RefusedException;
 import io.tidemark.api.status.TableList;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
+import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
 import java.io.IOException;
@@ -134,7 +134,10 @@ public final class ClusterOptions {
       return Replies.as(TableList.class, Replies.tree(origins.call(Call.get(TableList.PATH))))
           .tables();
     } catch (RefusedException e) {
-      throw e.code().equals("not_found") ? new Failure("this is no origin, or one of an earlier release: use that release's command", e) : e;
+      throw e.code().equals("not_found")
+          ? new Failure(
+              "this is no origin, or one of an earlier release: use that release's command", e)
+          : e;
     }
   }
 

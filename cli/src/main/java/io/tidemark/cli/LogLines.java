@@ -1,7 +1,7 @@
 package io.tidemark.cli;
 
-import io.tidemark.core.io.TableScope;
 import io.tidemark.core.TableName;
+import io.tidemark.core.io.TableScope;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;

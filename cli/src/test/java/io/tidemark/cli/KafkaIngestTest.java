@@ -33,13 +33,16 @@ import tools.jackson.databind.JsonNode;
 class KafkaIngestTest extends WithKafka {
   @Test
   void oneTopicFeedsTwoTablesThroughAGroupForEach() throws Exception {
-    send("both", increment("both", "n", 1), increment("both", "n", 2));
     succeed("table", "create", "spend", "--no-builds");
+    send("both", increment("both", "n", 1), increment("both", "n", 2));
+    succeed(arguments("both", "--table", "spend", "--start-at", "earliest").toArray());
     for (String table : List.of("default", "spend", "spend")) {
       succeed(arguments("both", "--table", table, "--until-end").toArray());
       assertThat(succeed("get", "both", "--table", table).out()).contains("\"n\":\"3\"");
     }
-    assertThat(admin.listGroups().all().get()).extracting(group -> group.groupId()).contains("tidemark-both", "tidemark-both:spend");
+    assertThat(admin.listGroups().all().get())
+        .extracting(group -> group.groupId())
+        .contains("tidemark-both", "tidemark-both:spend");
   }
 
   @Test

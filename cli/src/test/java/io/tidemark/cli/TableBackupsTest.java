@@ -1,25 +1,14 @@
 package io.tidemark.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
-import io.tidemark.client.RefusedException;
-import io.tidemark.client.Subscriber;
-import io.tidemark.client.http.Call;
-import io.tidemark.client.http.Origins;
-import io.tidemark.node.NodeOptions;
 import io.tidemark.sidecar.SidecarNode;
-import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
 
 class TableBackupsTest extends SharedTableStory {
   @Test
@@ -70,7 +59,8 @@ class TableBackupsTest extends SharedTableStory {
     put("unused", "before its first build");
     run("publish", build("users"), "--at", 0, "--table", "users");
     Path backup = dir.resolve("backup");
-    assertThat(run("backup", "--all-tables", "--to", backup).err()).contains("changes of unused are in no backup");
+    assertThat(run("backup", "--all-tables", "--to", backup).err())
+        .contains("changes of unused are in no backup");
 
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       done(restored.run("restore", "--from", backup));

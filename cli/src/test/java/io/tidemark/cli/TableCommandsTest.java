@@ -1,17 +1,15 @@
 package io.tidemark.cli;
 
-import io.tidemark.core.Change;
-import io.tidemark.client.Writer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.RefusedException;
-import io.tidemark.client.Subscriber;
+import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.node.NodeOptions;
+import io.tidemark.core.Change;
 import io.tidemark.sidecar.SidecarNode;
 import io.tidemark.transfer.Replies;
 import java.io.IOException;
@@ -164,7 +162,12 @@ class TableCommandsTest extends SharedTableStory {
   @Test
   void aRunningWriterIsRefusedByANewTableOfItsName() {
     create("ids");
-    try (var writer = Writer.builder().origins(List.of(origin.url())).table("ids").timeout(Duration.ofSeconds(10)).connect()) {
+    try (var writer =
+        Writer.builder()
+            .origins(List.of(origin.url()))
+            .table("ids")
+            .timeout(Duration.ofSeconds(10))
+            .connect()) {
       writer.write(Change.delete("k")).join();
       run("table", "drop", "ids", "--yes");
       create("ids");

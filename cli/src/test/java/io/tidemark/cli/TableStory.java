@@ -1,9 +1,5 @@
 package io.tidemark.cli;
 
-import io.tidemark.node.NodeOptions;
-import io.tidemark.sidecar.SidecarNode;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.Subscriber;
@@ -11,6 +7,8 @@ import io.tidemark.client.SubscriberBuilder;
 import io.tidemark.client.View;
 import io.tidemark.client.Writer;
 import io.tidemark.core.Change;
+import io.tidemark.node.NodeOptions;
+import io.tidemark.sidecar.SidecarNode;
 import io.tidemark.store.Row;
 import java.io.IOException;
 import java.nio.file.Files;

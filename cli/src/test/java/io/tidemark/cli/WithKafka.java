@@ -10,10 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.test.KafkaClusterTestKit;
 import org.junit.jupiter.api.AfterAll;
@@ -47,6 +51,17 @@ abstract class WithKafka {
   static KafkaProducer<String, String> producer(
       String topic, int partitions, Map<String, String> more) throws Exception {
     admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
+    // A first record that meets no leader while the next does is out of sequence for good.
+    var ends =
+        IntStream.range(0, partitions)
+            .boxed()
+            .collect(
+                Collectors.toMap(
+                    each -> new TopicPartition(topic, each), _ -> OffsetSpec.latest()));
+    await()
+        .atMost(LIMIT)
+        .ignoreExceptions()
+        .until(() -> admin.listOffsets(ends).all().get().size() == partitions);
     var properties = new Properties();
     properties.putAll(more);
     properties.put("bootstrap.servers", kafka.bootstrapServers());

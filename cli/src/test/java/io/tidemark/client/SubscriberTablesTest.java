@@ -1,11 +1,10 @@
 package io.tidemark.client;
 
-import io.tidemark.cli.SharedTableStory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.tidemark.cli.TableStory;
+import io.tidemark.cli.SharedTableStory;
 import io.tidemark.core.Change;
 import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;

@@ -116,7 +116,8 @@ public final class BackupCommand extends TablesAction {
           boolean unused = isUnused(table);
           Result result =
               unused
-                  ? new Result(Map.of("unused", true), "It has no version, so only its name is noted.")
+                  ? new Result(
+                      Map.of("unused", true), "It has no version, so only its name is noted.")
                   : take(table, to.resolve(table.value()));
           entries.add(new BackupSet.Entry(specOf(table), unused));
           if (entries.size() == tables.size()) {
@@ -135,7 +136,9 @@ public final class BackupCommand extends TablesAction {
       CapturedState head = StateExport.head(origins);
       boolean noRows = head.version() == CapturedState.NO_VERSION;
       if (noRows && head.position() > 0 && !onlyErasures) {
-        progress("the %,d changes of %s are in no backup until its first publish".formatted(head.position(), table));
+        progress(
+            "the %,d changes of %s are in no backup until its first publish"
+                .formatted(head.position(), table));
       }
       return noRows && (head.position() == 0 || !onlyErasures);
     }

@@ -107,7 +107,8 @@ public final class RestoreCommand extends TablesAction {
           } else if (!dryRun) {
             createIfMissing(set.get(table).table(), /* awaitRestore= */ false);
           }
-          return new Result(Map.of("unused", true), "It had no version, so there are no rows to restore.");
+          return new Result(
+              Map.of("unused", true), "It had no version, so there are no rows to restore.");
         });
   }
 

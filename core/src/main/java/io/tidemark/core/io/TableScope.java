@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * any thread.
  */
 public final class TableScope {
-  private static final ThreadLocal<TableName> CURRENT = ThreadLocal.withInitial(() -> TableName.DEFAULT);
+  private static final ThreadLocal<TableName> CURRENT =
+      ThreadLocal.withInitial(() -> TableName.DEFAULT);
 
   private final TableName name;
   private final Map<Plane, SharedPlane> planes;

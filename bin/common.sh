@@ -113,7 +113,7 @@ rehearse() {
   echo "tidemark: preparing for quick starts, once"
   work=$(mktemp -d) || return 0
   # The pipe waits for the two JVMs that this one starts.
-  timeout 90 "$JAVA_HOME/bin/java" "@$home/conf/jvm/all" "@$home/conf/jvm/origin" "@$home/conf/jvm/brief" \
+  env -u JAVA_TOOL_OPTIONS timeout 90 "$JAVA_HOME/bin/java" "@$home/conf/jvm/all" "@$home/conf/jvm/origin" "@$home/conf/jvm/brief" \
     -XX:-AOTClassLinking "-XX:AOTCacheOutput=$caches-origin.new" "-Dtidemark.home=$home" -cp "$1" \
     io.tidemark.cli.rehearsal.Origin "$work" "$caches" 2>&1 | cat >"$caches.log" || true
   for kind in origin nodes commands; do

@@ -81,6 +81,12 @@ public final class MirroredFeed implements Feed {
             newHead, feed.live().window().newest(), feed.catalog(), tick, feed.agreedDigests()));
     // Whoever needs the table to be current commits a tick first.
     boolean urgent = !Objects.equals(tick, sentTick) || newHead - sentHead >= MANY_CHANGES;
+    if (newHead == sentHead && !lookDue.get()) {
+      // With no batch, there is no run of them to wait for.
+      sentTick = tick;
+      env.loop().execute(this::takeUnread);
+      return;
+    }
     boolean idle = lookDue.compareAndSet(false, true);
     if (idle || urgent) {
       sentTick = tick;

@@ -63,6 +63,14 @@ public record Env(
         });
   }
 
+  /** The same for a task that {@link Loop#routinely} suits. */
+  public void every(Duration pause, Duration whenIdle, Runnable task) {
+    loop.routinely(pause, whenIdle, () -> {
+      every(pause, whenIdle, task);
+      task.run();
+    });
+  }
+
   /** Completes on the loop once this time has passed. */
   public CompletableFuture<Void> after(Duration delay) {
     var passed = new CompletableFuture<Void>();

@@ -24,6 +24,17 @@ public interface Loop extends Executor {
     return schedule(Duration.ZERO, task);
   }
 
+  /**
+   * Schedules a routine look for work. A named table that has long had no news may wait for the
+   * second time instead, until {@link #stir}, so that a hundred idle ones cost little.
+   */
+  default void routinely(Duration usually, Duration whenIdle, Runnable task) {
+    schedule(usually, task);
+  }
+
+  /** Says that this loop's table has news. */
+  default void stir() {}
+
   /** Tells of an error that goes on into a future, where it could pass for a bad disk or peer. */
   default void sawError(Error error) {}
 }

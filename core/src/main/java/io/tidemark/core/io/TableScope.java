@@ -37,7 +37,8 @@ public final class TableScope {
 
   private final AtomicBoolean closed = new AtomicBoolean();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private volatile @Nullable UUID logId;
+  private final Idleness idleness = new Idleness();
+private volatile @Nullable UUID logId;
 
   /** Who takes a plane's incoming links, and on which loop. */
   record Listener(Loop loop, Function<Link, Link.Receiver> acceptor) {}
@@ -74,7 +75,7 @@ public final class TableScope {
     if (name.isDefault()) {
       return like;
     }
-    var loop = new ScopedLoop(newLoop.apply(like));
+    var loop = new ScopedLoop(like.clock(), newLoop.apply(like));
     return new Env(
         like.clock(),
         loop,
@@ -126,6 +127,7 @@ public final class TableScope {
 
   /** False if the scope has closed, or joined another log than the link's. */
   synchronized boolean adopt(TableLink link) {
+idleness.stir();
     return !closed.get() && Objects.equals(logId, link.logId()) && links.add(link);
   }
 
@@ -149,9 +151,11 @@ public final class TableScope {
   }
 
   private final class ScopedLoop implements Loop {
-    private final Loop loop;
+    private final Clock clock;
+private final Loop loop;
 
-    ScopedLoop(Loop loop) {
+ScopedLoop(Clock clock, Loop loop) {
+this.clock = clock;
       this.loop = loop;
     }
 
@@ -168,6 +172,16 @@ public final class TableScope {
     @Override
     public Timer afterInput(Runnable task) {
       return loop.afterInput(scoped(task));
+    }
+
+    @Override
+    public void routinely(Duration usually, Duration whenIdle, Runnable task) {
+      idleness.schedule(clock, this, usually, whenIdle, task);
+    }
+
+    @Override
+    public void stir() {
+      idleness.stir();
     }
 
     @Override

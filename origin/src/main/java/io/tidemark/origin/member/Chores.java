@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 /** An origin's repeating jobs. Each begins on a thread that may block. Safe on any thread. */
 public final class Chores implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
-  private static final Duration RETRY = Duration.ofMillis(1500);
+  private static final Duration WHEN_IDLE = Duration.ofSeconds(4);
+private static final Duration RETRY = Duration.ofMillis(1500);
 
   /** One that is done when its call returns. */
   public interface Chore {
@@ -81,7 +82,7 @@ public final class Chores implements AutoCloseable {
                 (_, failure) -> {
                   if (failure == null) {
                     lastFailure = "";
-                    env.loop().schedule(pause, this::run);
+                    env.loop().routinely(pause, WHEN_IDLE, this::run);
                   } else {
                     onFailure(Failures.cause(failure));
                   }

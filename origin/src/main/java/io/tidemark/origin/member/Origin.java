@@ -212,7 +212,8 @@ public final class Origin {
   /** It hands the lead only to an origin that also passes this test. */
   void start(Rollbacks rollbacks, Predicate<String> mayLead) {
     loops.stream.loop().execute(this::listenToFeed);
-    member.start();
+    consensus.onLeaderChange(loops.control.loop()::stir);
+member.start();
     peers.start();
     // An origin has no stream coming in by which to tell that its transfers fill its link.
     consensus.onLinkDelay(bulk::streamDelay);

@@ -53,7 +53,8 @@ public final class Uplink {
   private volatile String featureProblem = "";
   private IntSupplier children = () -> 0;
   private Runnable onReplaced = () -> {};
-  private boolean nothingFresher;
+  private long reviewedHead;
+private boolean nothingFresher;
   private boolean leaving;
   private boolean closed;
 
@@ -218,7 +219,11 @@ public final class Uplink {
       return;
     }
     env.loop().schedule(REVIEW_EVERY, () -> env.loop().afterInput(this::review));
-    parents.review();
+    if (live.head() != reviewedHead || !roster.isRooted()) {
+reviewedHead = live.head();
+env.loop().stir();
+}
+parents.review();
     reviewFeatures();
     lineage.review(roster.isRooted() || roster.isFallingBack());
     if (nothingFresher != roster.hasAllInReach()) {
@@ -284,6 +289,7 @@ public final class Uplink {
     public void onCatalog(Catalog catalog) {
       env.network().belongTo(catalog.logId());
       bulk.catalog(catalog);
+env.loop().stir();
       live.changed();
     }
 

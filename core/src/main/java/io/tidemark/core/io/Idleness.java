@@ -1,0 +1,47 @@
+package io.tidemark.core.io;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+/** Whether one table is idle, and the routine tasks that wait longer while it is. Safe on any thread. */
+final class Idleness {
+  private static final long IDLE_AFTER_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final Set<Runnable> putOff = new LinkedHashSet<>();
+  private volatile boolean stirred = true;
+  private long stirredNanos;
+
+  synchronized void schedule(Clock clock, Loop loop, Duration usually, Duration whenIdle, Runnable task) {
+    long now = clock.nanos();
+    if (stirred) {
+      stirred = false;
+      stirredNanos = now;
+    }
+    if (now - stirredNanos < IDLE_AFTER_NANOS || whenIdle.compareTo(usually) <= 0) {
+      loop.schedule(usually, task);
+      return;
+    }
+    Runnable hasten = () -> loop.schedule(Duration.ofNanos(Math.max(0, now + usually.toNanos() - clock.nanos())), task);
+    putOff.add(hasten);
+    loop.schedule(whenIdle, () -> {
+      if (take(hasten)) {
+        task.run();
+      }
+    });
+  }
+
+  private synchronized boolean take(Runnable hasten) {
+    return putOff.remove(hasten);
+  }
+
+  /** Every task that was put off now runs at its usual time, or at once if that has passed. */
+  void stir() {
+    if (!stirred) {
+      synchronized (this) {
+        stirred = true;
+        putOff.forEach(Runnable::run);
+        putOff.clear();
+      }
+    }
+  }
+}

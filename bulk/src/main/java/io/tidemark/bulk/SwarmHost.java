@@ -91,9 +91,9 @@ final class SwarmHost {
     env.loop().schedule(delay, () -> unlessClosed(task));
   }
 
-void routinely(Duration usually, Duration whenIdle, Runnable task) {
-env.loop().routinely(usually, whenIdle, () -> unlessClosed(task));
-}
+  void routinely(Duration usually, Duration whenIdle, Runnable task) {
+    env.loop().routinely(usually, whenIdle, () -> unlessClosed(task));
+  }
 
   /** Like {@link Env#offload}, but a bug in a callback reaches the loop instead of a future. */
   <T> void offload(Callable<T> work, Consumer<T> then, Consumer<Exception> failed) {

@@ -30,7 +30,7 @@ final class Swarms {
   private static final long LONGEST_TICK_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final Duration SWEEP_EVERY = Duration.ofSeconds(2);
-private static final Duration SWEEP_WHEN_IDLE = Duration.ofSeconds(10);
+  private static final Duration SWEEP_WHEN_IDLE = Duration.ofSeconds(10);
 
   /** How long an unneeded swarm goes on giving to its peers, and remembers its children. */
   private static final long LINGER_NANOS = Duration.ofMinutes(1).toNanos();

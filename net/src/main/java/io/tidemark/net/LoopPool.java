@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Many loops on few threads. One thread runs them all in turn for as long as it keeps up, so a
- * hundred idle tables wake one thread and not a hundred. Whenever a loop has waited 3 ms,
- * another thread joins in, so one table's long task holds up no other. Safe on any thread.
+ * hundred idle tables wake one thread and not a hundred. Whenever a loop has waited 3 ms, another
+ * thread joins in, so one table's long task holds up no other. Safe on any thread.
  */
 final class LoopPool implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMillis(3);

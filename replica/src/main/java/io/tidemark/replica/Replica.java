@@ -37,7 +37,7 @@ public final class Replica {
   private static final Logger log = LoggerFactory.getLogger(Replica.class);
   private static final Duration HOUSEKEEPING = Duration.ofMillis(250);
   private static final long SMALL_TABLE_BYTES = 32 << 20;
-private static final int WORK_SLICE = 500;
+  private static final int WORK_SLICE = 500;
 
   /** Enough for {@code adopt} to see where the histories of the waiting hosts parted. */
   private static final int REPORTED_EPOCHS = 16;
@@ -300,7 +300,10 @@ private static final int WORK_SLICE = 500;
     guarded(() -> {
       // A large table's scrub needs every turn.
       int idleFactor = table.rowBytes() < SMALL_TABLE_BYTES ? 4 : 1;
-      parts.env().loop().routinely(HOUSEKEEPING, HOUSEKEEPING.multipliedBy(idleFactor), this::housekeep);
+      parts
+          .env()
+          .loop()
+          .routinely(HOUSEKEEPING, HOUSEKEEPING.multipliedBy(idleFactor), this::housekeep);
       if (table.loaded()) {
         long bytes = parts.settings().scrubBytesPerSecond() * HOUSEKEEPING.toMillis() / 1000;
         parts.integrity().scrub(bytes, planner::scrubStaged);

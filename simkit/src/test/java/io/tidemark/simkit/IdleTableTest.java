@@ -1,12 +1,14 @@
 package io.tidemark.simkit;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.TableName;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.SharedEnvs;
-import io.tidemark.core.TableName;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class IdleTableTest {
   @Test
   void routineWorkSlowsDownWhileATableIsIdleAndResumesAtItsFirstNews() {

@@ -84,7 +84,7 @@ public final class OriginFeed extends LocalFeed {
    */
   public void append(Batch batch) {
     log.add(List.of(batch));
-env.loop().stir();
+    env.loop().stir();
     env.loop()
         .execute(() -> {
           appendedAfter = Math.min(appendedAfter, batch.after());
@@ -122,7 +122,7 @@ env.loop().stir();
           if (!catalog.equals(live.catalog())) {
             live.catalog(catalog);
             bulk.catalog(catalog);
-env.loop().stir();
+            env.loop().stir();
             live.changed();
           }
         });
@@ -131,7 +131,7 @@ env.loop().stir();
   /** Children are refused until the origin has caught up. */
   public void serving(boolean caughtUp) {
     serving = caughtUp;
-env.loop().stir();
+    env.loop().stir();
   }
 
   /** Completes once all that was appended is durable; fails if the disk does. */

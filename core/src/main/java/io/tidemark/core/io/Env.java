@@ -65,10 +65,13 @@ public record Env(
 
   /** The same for a task that {@link Loop#routinely} suits. */
   public void every(Duration pause, Duration whenIdle, Runnable task) {
-    loop.routinely(pause, whenIdle, () -> {
-      every(pause, whenIdle, task);
-      task.run();
-    });
+    loop.routinely(
+        pause,
+        whenIdle,
+        () -> {
+          every(pause, whenIdle, task);
+          task.run();
+        });
   }
 
   /** Completes on the loop once this time has passed. */

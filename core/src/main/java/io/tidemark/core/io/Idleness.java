@@ -3,7 +3,11 @@ package io.tidemark.core.io;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
-/** Whether one table is idle, and the routine tasks that wait longer while it is. Safe on any thread. */
+
+/**
+ * Whether one table is idle, and the routine tasks that wait longer while it is. Safe on any
+ * thread.
+ */
 final class Idleness {
   private static final long IDLE_AFTER_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -11,7 +15,8 @@ final class Idleness {
   private volatile boolean stirred = true;
   private long stirredNanos;
 
-  synchronized void schedule(Clock clock, Loop loop, Duration usually, Duration whenIdle, Runnable task) {
+  synchronized void schedule(
+      Clock clock, Loop loop, Duration usually, Duration whenIdle, Runnable task) {
     long now = clock.nanos();
     if (stirred) {
       stirred = false;
@@ -21,13 +26,18 @@ final class Idleness {
       loop.schedule(usually, task);
       return;
     }
-    Runnable hasten = () -> loop.schedule(Duration.ofNanos(Math.max(0, now + usually.toNanos() - clock.nanos())), task);
+    Runnable hasten =
+        () ->
+            loop.schedule(
+                Duration.ofNanos(Math.max(0, now + usually.toNanos() - clock.nanos())), task);
     putOff.add(hasten);
-    loop.schedule(whenIdle, () -> {
-      if (take(hasten)) {
-        task.run();
-      }
-    });
+    loop.schedule(
+        whenIdle,
+        () -> {
+          if (take(hasten)) {
+            task.run();
+          }
+        });
   }
 
   private synchronized boolean take(Runnable hasten) {

@@ -38,7 +38,7 @@ public final class TableScope {
   private final AtomicBoolean closed = new AtomicBoolean();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Idleness idleness = new Idleness();
-private volatile @Nullable UUID logId;
+  private volatile @Nullable UUID logId;
 
   /** Who takes a plane's incoming links, and on which loop. */
   record Listener(Loop loop, Function<Link, Link.Receiver> acceptor) {}
@@ -127,7 +127,7 @@ private volatile @Nullable UUID logId;
 
   /** False if the scope has closed, or joined another log than the link's. */
   synchronized boolean adopt(TableLink link) {
-idleness.stir();
+    idleness.stir();
     return !closed.get() && Objects.equals(logId, link.logId()) && links.add(link);
   }
 
@@ -152,10 +152,10 @@ idleness.stir();
 
   private final class ScopedLoop implements Loop {
     private final Clock clock;
-private final Loop loop;
+    private final Loop loop;
 
-ScopedLoop(Clock clock, Loop loop) {
-this.clock = clock;
+    ScopedLoop(Clock clock, Loop loop) {
+      this.clock = clock;
       this.loop = loop;
     }
 

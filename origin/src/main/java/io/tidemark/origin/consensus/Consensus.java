@@ -45,6 +45,11 @@ import org.jspecify.annotations.Nullable;
  * committed batch, its own ticks and the agreed digests. Safe on any thread.
  */
 public final class Consensus {
+  /**
+   * A journal keeps the entries since its last snapshot but one, and the file that they start in.
+   */
+  public static final int RENEWALS_TO_FORGET = 3;
+
   private final RaftGroup group;
   private final long number;
   private final ConsensusOptions options;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** This origin's talk with the others. The public methods are safe on any thread. */
 public final class Peers {
   private static final Duration WHEN_IDLE = Duration.ofSeconds(1);
-private static final Duration PULSE = Duration.ofMillis(100);
+  private static final Duration PULSE = Duration.ofMillis(100);
   private static final long REPEAT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long SILENCE_NANOS = Sighting.SILENCE.toNanos();
   private static final int REPORTS_PER_FRAME = 500;

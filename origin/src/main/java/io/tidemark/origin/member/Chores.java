@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 public final class Chores implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
   private static final Duration WHEN_IDLE = Duration.ofSeconds(4);
-private static final Duration RETRY = Duration.ofMillis(1500);
+  private static final Duration RETRY = Duration.ofMillis(1500);
 
   /** One that is done when its call returns. */
   public interface Chore {

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Member implements Peers.Local {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final Duration WHEN_IDLE = Duration.ofSeconds(2);
-private static final Duration RECHECK = Duration.ofMillis(100);
+  private static final Duration RECHECK = Duration.ofMillis(100);
 
   private final Env env;
   private final Consensus consensus;
@@ -69,7 +69,7 @@ private static final Duration RECHECK = Duration.ofMillis(100);
       // On Raft's thread, so that the stream has a catalog before the batches and ticks after it.
       offerCatalog(/* mayBeFirst= */ false);
       env.loop().execute(this::follow);
-env.loop().stir();
+      env.loop().stir();
     });
     env.loop().execute(() -> env.every(RECHECK, WHEN_IDLE, this::follow));
   }

@@ -5,6 +5,7 @@ import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.TableScope;
+import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.RaftGroup;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.directory.TableDefinition;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -38,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class NamedTables implements RaftGroup.Keeper {
   private static final Logger LOG = LoggerFactory.getLogger(NamedTables.class);
   private static final Pattern FOLDER = Pattern.compile(".+\\.[0-9a-f-]{36}");
+  private static final Duration RENEW_EVERY = Duration.ofSeconds(20);
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final Duration STOP_WITHIN = Duration.ofSeconds(3);
 
@@ -66,6 +69,10 @@ public final class NamedTables implements RaftGroup.Keeper {
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
   private volatile boolean wasReady;
 
+  // For one chore alone.
+  private List<UUID> droppedSeen = List.of();
+  private int renewalsLeft;
+
   // On the loop.
   private final Map<TableName, CompletableFuture<?>> changing = new TreeMap<>();
   private boolean closed;
@@ -80,6 +87,9 @@ public final class NamedTables implements RaftGroup.Keeper {
     first.consensus().group().keptBy(this);
     first.alsoJudgeMembersBy(this::trouble);
     first.chores().every(RETRY, "delete a dropped table", this::sweep);
+    first
+        .chores()
+        .every(RENEW_EVERY, "clear a dropped table from Raft's files", this::renewJournal);
   }
 
   /** A table's folder inside {@link TableName#FOLDER}. Another of the same name has another. */
@@ -245,6 +255,17 @@ public final class NamedTables implements RaftGroup.Keeper {
       if (!kept.contains(folder) && FOLDER.matcher(folder).matches()) {
         disk.deleteFolder(folder);
       }
+    }
+  }
+
+  private void renewJournal() {
+    if (!droppedSeen.equals(directory().dropped())) {
+      droppedSeen = directory().dropped();
+      renewalsLeft = Consensus.RENEWALS_TO_FORGET;
+    }
+    if (renewalsLeft > 0 && first.consensus().caughtUp()) {
+      renewalsLeft--;
+      first.consensus().renewJournal();
     }
   }
 

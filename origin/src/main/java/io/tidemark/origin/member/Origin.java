@@ -213,7 +213,7 @@ public final class Origin {
   void start(Rollbacks rollbacks, Predicate<String> mayLead) {
     loops.stream.loop().execute(this::listenToFeed);
     consensus.onLeaderChange(loops.control.loop()::stir);
-member.start();
+    member.start();
     peers.start();
     // An origin has no stream coming in by which to tell that its transfers fill its link.
     consensus.onLinkDelay(bulk::streamDelay);

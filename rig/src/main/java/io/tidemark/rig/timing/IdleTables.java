@@ -11,8 +11,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
-/** What idle tables add to each process: the cost of one, and then of that one and many more. */
+/** What idle tables add to each process: the cost of one table, and of that one and many more. */
 record IdleTables(Site site, Duration duration) {
   private static final List<String> SERVERS =
       List.of("origin-1", "origin-2", "origin-3", "relay-1");
@@ -20,52 +21,65 @@ record IdleTables(Site site, Duration duration) {
   /** Compilers are counted, so most of their work is left to end first. */
   private static final int SETTLE_FACTOR = 3;
 
-  private record Cost(double percent, long mebibytes, int threads) {}
+  private record Cost(double percent, long mebibytes) {}
 
+  /**
+   * The servers are measured with one table last, as a young process costs more than an old one.
+   */
   void measure(int count) throws IOException, InterruptedException {
-    Map<String, Cost> one = with(0, 1);
-    Map<String, Cost> many = with(1, count + 1);
-    System.out.printf(
-        "| With 1 table, and %d | %% of a core | MiB | Threads |%n|---|---|---|---|%n", count + 1);
-    many.forEach((node, after) -> {
-      Cost before = Objects.requireNonNull(one.get(node));
-      System.out.printf(
-          Locale.ROOT,
-          "| %s | %.1f, %.1f | %d, %d | %d, %d |%n",
-          node,
-          before.percent,
-          after.percent,
-          before.mebibytes,
-          after.mebibytes,
-          before.threads,
-          after.threads);
-    });
-  }
-
-  private Map<String, Cost> with(int existing, int count) throws IOException, InterruptedException {
-    var words = new ArrayList<>(List.of("subscriber", "--dir", "host", "--name", "host"));
-    words.addAll(List.of("--listen", "127.0.0.1:0", "--http", "127.0.0.1:0"));
-    for (int i = 0; i < count; i++) {
-      if (i >= existing) {
-        site.http("origin-1", "POST", "/v1/tables/t" + i + "?builds=false", "");
-      }
-      words.addAll(List.of("--table", "t" + i));
+    var processes = new TreeMap<String, Path>();
+    SERVERS.forEach(
+        node -> processes.put(node, Path.of("/proc/" + site.node(node).path("pid").asLong())));
+    for (int i = 0; i <= count; i++) {
+      site.http("origin-1", "POST", "/v1/tables/t" + i + "?builds=false", "");
     }
-    Process host = site.start("host.log", words);
+    Process small = host("small", 1);
+    Process large = host("large", count + 1);
     try {
-      for (int i = 0; i < count; i++) {
+      for (int i = 1; i <= count; i++) {
         site.await(
             "/v1/fleet?table=t" + i, status -> status.at("/totals/states/live").asInt() == 1);
       }
-      var processes = new TreeMap<>(Map.of("host", Path.of("/proc/" + host.pid())));
-      SERVERS.forEach(
-          node -> processes.put(node, Path.of("/proc/" + site.node(node).path("pid").asLong())));
-      Thread.sleep(duration.multipliedBy(existing == 0 ? 1 : SETTLE_FACTOR));
-      return costs(processes);
+      processes.put("host", Path.of("/proc/" + large.pid()));
+      processes.put("small", Path.of("/proc/" + small.pid()));
+      Thread.sleep(duration.multipliedBy(SETTLE_FACTOR));
+      Map<String, Cost> many = costs(processes);
+      large.destroy();
+      large.waitFor();
+      for (int i = 1; i <= count; i++) {
+        site.http("origin-1", "DELETE", "/v1/tables/t" + i, "");
+      }
+      processes.keySet().retainAll(SERVERS);
+      Thread.sleep(duration);
+      Map<String, Cost> one = costs(processes);
+      one.put("host", Objects.requireNonNull(many.remove("small")));
+      print(one, many, count + 1);
     } finally {
-      host.destroy();
-      host.waitFor();
+      small.destroyForcibly().waitFor();
+      large.destroyForcibly().waitFor();
     }
+  }
+
+  private static void print(Map<String, Cost> one, Map<String, Cost> many, int count) {
+    System.out.printf("| With 1 table, and %d | %% of a core | MiB |%n|---|---|---|%n", count);
+    many.forEach((node, more) -> {
+      Cost less = Objects.requireNonNull(one.get(node));
+      System.out.printf(
+          Locale.ROOT,
+          "| %s | %.1f, %.1f | %d, %d |%n",
+          node,
+          less.percent,
+          more.percent,
+          less.mebibytes,
+          more.mebibytes);
+    });
+  }
+
+  private Process host(String name, int tables) throws IOException {
+    var words = new ArrayList<>(List.of("subscriber", "--dir", name, "--name", name));
+    words.addAll(List.of("--listen", "127.0.0.1:0", "--http", "127.0.0.1:0"));
+    IntStream.range(0, tables).forEach(i -> words.addAll(List.of("--table", "t" + i)));
+    return site.start(name + ".log", words);
   }
 
   private Map<String, Cost> costs(Map<String, Path> processes)
@@ -82,9 +96,7 @@ record IdleTables(Site site, Duration duration) {
       costs.put(
           each.getKey(),
           new Cost(
-              100.0 * used / duration.toMillis(),
-              ProcStat.residentKib(each.getValue()) >> 10,
-              now.threads()));
+              100.0 * used / duration.toMillis(), ProcStat.residentKib(each.getValue()) >> 10));
     }
     return costs;
   }

@@ -10,6 +10,7 @@ import io.tidemark.core.Health;
 import io.tidemark.core.TableName;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.simkit.Simulation;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +135,23 @@ class TableStoriesTest {
       }
     } while (awaited.isPresent() && sim.nanos() < ofSeconds(90).toNanos());
     assertThat(awaited).isEmpty();
+  }
+
+  @Test
+  void noByteOfATableReachesAHostThatDidNotNameItOrOutlastsItsDropAtAnOrigin() {
+    String secret = UUID.nameUUIDFromBytes(new byte[1]).toString();
+    ads.write(List.of(Change.put(secret, Map.of("t", "1"))));
+    sim.runFor(ofSeconds(15));
+    Predicate<Member> hasIt =
+        member ->
+            member.host.disk().copy().values().stream()
+                .anyMatch(file -> new String(file, StandardCharsets.ISO_8859_1).contains(secret));
+    assertThat(cluster.origins()).allMatch(hasIt);
+    assertThat(cluster.subscribers()).map(hasIt::test).containsExactly(true, false);
+
+    operator.drop(ads);
+    sim.runFor(ofSeconds(70));
+    assertThat(cluster.origins()).noneMatch(hasIt);
   }
 
   @Test

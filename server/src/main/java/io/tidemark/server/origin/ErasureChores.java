@@ -22,10 +22,6 @@ import java.util.Objects;
  * What an origin does about erasures by itself: it lists them, and clears them from Raft's files.
  */
 final class ErasureChores {
-  /**
-   * A journal keeps the entries since its last snapshot but one, and the file that they start in.
-   */
-  private static final int RENEWALS = 3;
 
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
   private static final Duration DEADLINE = Duration.ofSeconds(5);
@@ -97,7 +93,7 @@ final class ErasureChores {
     }
     if (!mark(erasures).equals(seen)) {
       seen = mark(erasures);
-      renewalsLeft = RENEWALS;
+      renewalsLeft = Consensus.RENEWALS_TO_FORGET;
     }
     if (renewalsLeft > 0) {
       renewalsLeft--;

@@ -49,7 +49,7 @@ final class TableWatch implements AutoCloseable {
 
   private void look() throws IOException {
     List<TableName> listed =
-        ask(TableList.PATH, TableList.class).tables().stream()
+        ask(TableList.PATH + "?stale", TableList.class).tables().stream()
             .map(table -> new TableName(table.name()))
             .toList();
     listed.forEach(relay::take);

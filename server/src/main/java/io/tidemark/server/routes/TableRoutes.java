@@ -82,7 +82,12 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
   }
 
   private Response list(Request request) {
-    catchUp();
+    if (request.queryFlag("stale")) {
+      // Every relay asks every second, which must cost no entry.
+      WriteRoutes.requireCaughtUp(consensus());
+    } else {
+      catchUp();
+    }
     TableDirectory now = directory();
     Stream<TableName> others = now.tables().stream().map(TableDefinition::name).sorted();
     return Response.json(

@@ -54,7 +54,7 @@ public final class Uplink {
   private IntSupplier children = () -> 0;
   private Runnable onReplaced = () -> {};
   private long reviewedHead;
-private boolean nothingFresher;
+  private boolean nothingFresher;
   private boolean leaving;
   private boolean closed;
 
@@ -220,10 +220,10 @@ private boolean nothingFresher;
     }
     env.loop().schedule(REVIEW_EVERY, () -> env.loop().afterInput(this::review));
     if (live.head() != reviewedHead || !roster.isRooted()) {
-reviewedHead = live.head();
-env.loop().stir();
-}
-parents.review();
+      reviewedHead = live.head();
+      env.loop().stir();
+    }
+    parents.review();
     reviewFeatures();
     lineage.review(roster.isRooted() || roster.isFallingBack());
     if (nothingFresher != roster.hasAllInReach()) {
@@ -289,7 +289,7 @@ parents.review();
     public void onCatalog(Catalog catalog) {
       env.network().belongTo(catalog.logId());
       bulk.catalog(catalog);
-env.loop().stir();
+      env.loop().stir();
       live.changed();
     }
 

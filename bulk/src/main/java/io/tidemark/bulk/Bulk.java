@@ -2,6 +2,7 @@ package io.tidemark.bulk;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -40,6 +41,11 @@ public final class Bulk implements Chunks, AutoCloseable {
   /** The logs of which this folder holds tables. Blocks. */
   public static Set<UUID> logsIn(Disk disk) throws IOException {
     return new ChunkStore(disk).logs();
+  }
+
+  /** The tables of which this folder holds chunks wholly outside these groups. Blocks. */
+  public static Set<ChunkId> tablesBeyond(Groups held, Disk disk) throws IOException {
+    return new ChunkStore(disk).tablesBeyond(held);
   }
 
   /** Names the nodes to fetch from. A relay also fetches and keeps the tables that it lists. */

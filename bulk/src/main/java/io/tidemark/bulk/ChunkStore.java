@@ -1,6 +1,7 @@
 package io.tidemark.bulk;
 
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
@@ -199,6 +200,28 @@ final class ChunkStore {
       }
     }
     return logs;
+  }
+
+  Set<ChunkId> tablesBeyond(Groups held) throws IOException {
+    var found = new HashSet<ChunkId>();
+    for (String name : names()) {
+      var file = new ChunkFile(disk, name);
+      try {
+        byte[] bytes = file.manifest();
+        if (bytes != null) {
+          Manifest manifest = Manifest.fromBytes(bytes);
+          if (manifest.table() != null
+              && !file.holds(manifest).stream()
+                  .mapToObj(manifest.chunks()::get)
+                  .allMatch(held::overlaps)) {
+            found.add(ChunkId.of(bytes));
+          }
+        }
+      } finally {
+        file.close();
+      }
+    }
+    return found;
   }
 
   /** Throws unless the disk takes writes. */

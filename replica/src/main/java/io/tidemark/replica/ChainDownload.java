@@ -3,8 +3,10 @@ package io.tidemark.replica;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -12,20 +14,30 @@ import java.util.concurrent.CompletableFuture;
 
 /** The downloads of all that one step loads. They run side by side. */
 final class ChainDownload {
+  private final Groups groups;
   private final List<Transfer> links;
   private final List<Download> downloads;
   private final CompletableFuture<List<Manifest>> manifests;
 
-  ChainDownload(Chunks chunks, Step step, Chunks.Fetch how) {
+  ChainDownload(Chunks chunks, Step step, Chunks.Fetch how, Groups groups) {
+    this.groups = groups;
     links = step.links();
     downloads =
-        links.stream().map(link -> chunks.fetch(link.manifest(), how, step::wants)).toList();
+        links.stream()
+            .map(link ->
+                chunks.fetch(
+                    link.manifest(), how, chunk -> step.wants(chunk) && groups.overlaps(chunk)))
+            .toList();
     List<CompletableFuture<Manifest>> each = downloads.stream().map(Download::manifest).toList();
     manifests = all(each).thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
   }
 
   private static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  Groups groups() {
+    return groups;
   }
 
   Download link(int number) {
@@ -41,7 +53,7 @@ final class ChainDownload {
    * manifests must have come.
    */
   Manifest forecast() {
-    List<Manifest> all = manifests.resultNow();
+    List<Manifest> all = manifests.resultNow().stream().map(this::sliced).toList();
     Manifest first = all.getFirst();
     Manifest.Table largest =
         all.stream()
@@ -58,6 +70,32 @@ final class ChainDownload {
       }
     }
     return new Manifest(largest, chunks);
+  }
+
+  /** About what a manifest of these groups alone would be like. Only its sizes count. */
+  private Manifest sliced(Manifest manifest) {
+    Manifest.Table of = Objects.requireNonNull(manifest.table());
+    BitSet shards = groups.shards();
+    var chunks = new ArrayList<Manifest.Chunk>();
+    for (Manifest.Chunk chunk : manifest.chunks()) {
+      long held = shards.get((int) chunk.from(), (int) chunk.to()).cardinality();
+      long all = of.held().shards().get((int) chunk.from(), (int) chunk.to()).cardinality();
+      int bytes = (int) (chunk.rawBytes() * held / Math.max(1, all));
+      chunks.add(new Manifest.Chunk(chunk.id(), chunk.bytes(), bytes, chunk.from(), chunk.to()));
+    }
+    long rows = of.rows() * groups.size() / of.held().size();
+    long rowBytes = of.rowBytes() * groups.size() / of.held().size();
+    return new Manifest(
+        new Manifest.Table(
+            of.logId(),
+            of.version(),
+            of.base(),
+            of.position(),
+            of.chain(),
+            of.digest(),
+            rows,
+            rowBytes),
+        chunks);
   }
 
   /** As {@link Download#stored}. */

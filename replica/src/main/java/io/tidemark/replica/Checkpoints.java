@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
@@ -8,6 +9,7 @@ import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Failures;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
 import io.tidemark.core.VersionChain;
@@ -81,6 +83,12 @@ final class Checkpoints implements Keeper {
   /** Those of the checkpoint's links; none if there is no checkpoint. */
   private List<ChunkId> manifests = List.of();
 
+  /** Those that the checkpoint has. An earlier process may have held another slice. */
+  private Groups keptGroups = Groups.ALL;
+
+  /** What that process left with chunks outside this one's slice. None is kept without need. */
+  private Set<ChunkId> strays = Set.of();
+
   private long position = Health.NONE;
   private long keptVersion;
 
@@ -130,7 +138,7 @@ final class Checkpoints implements Keeper {
           return Optional.empty();
         })
         .thenCombine(
-            lastServed.load(),
+            lastServed.load().thenCompose(_ -> findStrays()),
             (found, _) -> {
               // A first snapshot is noted before it is durable, and so before it is the checkpoint.
               Optional<Step> first =
@@ -140,9 +148,24 @@ final class Checkpoints implements Keeper {
                       .findFirst();
               Optional<Step> kept = found.or(() -> first);
               manifests = kept.map(Step::manifests).orElse(List.of());
+              keptGroups = kept.map(step -> Groups.of(step.shards())).orElse(Groups.ALL);
               busy = false;
               return kept;
             });
+  }
+
+  private CompletableFuture<Void> findStrays() {
+    Groups held = table.groups();
+    return held.isAll()
+        ? CompletableFuture.completedFuture(null)
+        : parts
+            .env()
+            .offload(() -> Bulk.tablesBeyond(held, disk.folder(Subscription.CHUNKS)))
+            .exceptionally(error -> {
+              log.warn("could not look for chunks of other slices: {}", error.getMessage());
+              return Set.of();
+            })
+            .thenAccept(found -> strays = found);
   }
 
   private static Step decode(byte[] bytes) {
@@ -154,7 +177,8 @@ final class Checkpoints implements Keeper {
             FieldReader fields = in.fields();
             var links = new ArrayList<>(List.of(fields.value(1, ChunkId::decode)));
             links.addAll(fields.messages(3, delta -> delta.value(1, ChunkId::decode)));
-            return Step.checkpoint(links).committedIn(fields.message(2, EpochHistory::read));
+            return Step.checkpoint(links, Groups.read(fields, 4))
+                .committedIn(fields.message(2, EpochHistory::read));
           }
           return Step.checkpoint(List.of(ChunkId.decode(in)))
               .committedIn(Step.publishedAt(format == 1 ? 0 : in.varint()));
@@ -168,7 +192,10 @@ final class Checkpoints implements Keeper {
 
   @Override
   public @Nullable VersionChain checkpointOf(long version) {
-    return manifests.isEmpty() || position == Health.NONE || keptVersion != version
+    return manifests.isEmpty()
+            || position == Health.NONE
+            || keptVersion != version
+            || !keptGroups.hasAll(table.groups())
         ? null
         : Step.onDisk(manifests, position);
   }
@@ -276,7 +303,8 @@ final class Checkpoints implements Keeper {
       var writer = parts.chunks().write();
       var state = parts.served().capture();
       var written =
-          SnapshotWriter.checkpoint(parts.budget().paced(parts.env()), state, writer, CORES);
+          SnapshotWriter.checkpoint(
+              parts.budget().paced(parts.env()), state, table.groups(), writer, CORES);
       keep(
           written.thenApply(snapshot -> List.of(snapshot.manifest())),
           table.position(),
@@ -334,7 +362,9 @@ final class Checkpoints implements Keeper {
     }
     long logBytes = parts.served().appliedBytes() - appliedBytes;
     long worthwhile = foreign ? 0 : worthwhileBytes();
-    return obsolete || logBytes > worthwhile * (isBeingReplaced() ? MAX_STAGGER : stagger);
+    return obsolete
+        || (!foreign && manifests.stream().anyMatch(strays::contains))
+        || logBytes > worthwhile * (isBeingReplaced() ? MAX_STAGGER : stagger);
   }
 
   private long worthwhileBytes() {
@@ -363,6 +393,7 @@ final class Checkpoints implements Keeper {
     int begunIn = era;
     busy = true;
     obsolete = false;
+    retain();
     durable
         .thenCompose(links -> parts.env().offload(() -> save(links, commit, begunIn)))
         .whenCompleteAsync(
@@ -372,6 +403,7 @@ final class Checkpoints implements Keeper {
                 log.debug("dropped a checkpoint of the former history");
               } else if (error == null) {
                 manifests = links;
+                keptGroups = table.groups();
                 position = at;
                 keptVersion = version;
                 appliedBytes = bytesAt;
@@ -407,10 +439,12 @@ final class Checkpoints implements Keeper {
   private List<ChunkId> save(List<ChunkId> links, EpochHistory commit, int begunIn)
       throws IOException {
     var out = new Encoder().u8(FORMAT);
-    new FieldWriter(out)
+    var fields = new FieldWriter(out);
+    fields
         .value(1, links.getFirst(), ChunkId::encode)
         .message(2, commit::write)
         .messages(3, links.subList(1, links.size()), (id, to) -> to.value(1, id, ChunkId::encode));
+    table.groups().write(fields, 4);
     synchronized (fileLock) {
       if (begunIn == era) {
         disk.save(FILE, out.toBytes());
@@ -439,6 +473,9 @@ final class Checkpoints implements Keeper {
     }
     offered.addAll(catalog.manifests());
     var wanted = new HashSet<>(offered);
+    if (!busy) {
+      wanted.removeAll(strays);
+    }
     lastServed.steps().forEach(step -> wanted.addAll(step.manifests()));
     wanted.addAll(manifests);
     if (!wanted.equals(retained)) {

@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Groups;
 import io.tidemark.core.PackedChunk;
 import io.tidemark.store.PreparedChunk;
 import java.util.ArrayDeque;
@@ -24,6 +25,7 @@ final class ChunkUnpacker {
 
   private final ReplicaParts parts;
   private final Download download;
+  private final Groups groups;
   private final Runnable wake;
   private final Consumer<Throwable> failed;
   private final ArrayDeque<Unpacked> unpacked = new ArrayDeque<>();
@@ -35,7 +37,13 @@ final class ChunkUnpacker {
   private int underWay;
   private boolean ended;
 
-  ChunkUnpacker(ReplicaParts parts, Download download, Runnable wake, Consumer<Throwable> failed) {
+  ChunkUnpacker(
+      ReplicaParts parts,
+      Download download,
+      Groups groups,
+      Runnable wake,
+      Consumer<Throwable> failed) {
+    this.groups = groups;
     this.parts = parts;
     this.download = download;
     this.wake = wake;
@@ -72,7 +80,7 @@ final class ChunkUnpacker {
     CORES.acquireUninterruptibly();
     try {
       PackedChunk chunk = PackedChunk.open(piece.bytes(), own.entries());
-      return new Unpacked(parts.table().prepare(chunk, own.rows()), own);
+      return new Unpacked(parts.table().prepare(chunk, own.rows(), groups), own);
     } finally {
       CORES.release();
     }

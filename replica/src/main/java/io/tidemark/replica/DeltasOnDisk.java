@@ -35,7 +35,8 @@ final class DeltasOnDisk {
     }
     unanswered++;
     // A local download gives no chunk unless it has them all.
-    Download local = parts.chunks().fetch(manifest, Chunks.Fetch.LOCAL, _ -> true);
+    Download local =
+        parts.chunks().fetch(manifest, Chunks.Fetch.LOCAL, parts.table().groups()::overlaps);
     local
         .next()
         .whenCompleteAsync(
@@ -51,6 +52,8 @@ final class DeltasOnDisk {
   }
 
   long bytesToFetch(Transfer transfer) {
-    return found.contains(transfer.manifest()) ? 0 : transfer.bytes();
+    return found.contains(transfer.manifest())
+        ? 0
+        : parts.table().groups().shareOf(transfer.bytes());
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Digest;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
@@ -38,6 +39,10 @@ final class Integrity {
   private final Runnable wake;
 
   private final BitSet damaged = new BitSet();
+
+  /** The damaged shards that were never loaded, as the checkpoint was of another slice. */
+  private final BitSet lacking = new BitSet();
+
   private BitSet distrusted = new BitSet();
   private List<StateDigest> checked = List.of();
   private boolean mismatch;
@@ -62,8 +67,8 @@ final class Integrity {
   /** Compares with the newest agreed digest, and goes on with any search. */
   void check() {
     checked = feed.agreedDigests();
-    var comparison = served.trail().compare(table.version(), checked);
-    if (comparison != null && !served.foreign() && !emptied) {
+    var comparison = served.trail().compare(table.version(), checked, table.groups());
+    if (comparison != null && !served.foreign() && !incomplete()) {
       if (comparison.matches()) {
         verified(comparison.position());
         endSearch();
@@ -110,7 +115,7 @@ final class Integrity {
   private void locate(List<Digest> theirs) {
     List<Digest> ours = table.shardDigests();
     for (int shard = 0; shard < Shards.COUNT; shard++) {
-      if (!ours.get(shard).equals(theirs.get(shard))) {
+      if (table.groups().hasShard(shard) && !ours.get(shard).equals(theirs.get(shard))) {
         damaged.set(shard);
         located = true;
       }
@@ -139,16 +144,22 @@ final class Integrity {
    * @param also told of each shard that was found sound
    */
   void scrub(long bytes, IntConsumer also) {
-    long shardBytes = Math.max(MIN_SHARD_BYTES, table.rowBytes() / Shards.COUNT);
-    for (scrubCreditBytes += bytes;
-        scrubCreditBytes >= shardBytes;
-        scrubCreditBytes -= shardBytes) {
+    scrubCreditBytes += bytes;
+    while (scrubCreditBytes >= scrubBytes(nextShard)) {
+      scrubCreditBytes -= scrubBytes(nextShard);
       if (table.scrub(nextShard)) {
         also.accept(nextShard);
       }
       nextShard = (nextShard + 1) % Shards.COUNT;
     }
     noteDamage();
+  }
+
+  /** One that is not held still has its share of the dictionary. */
+  private long scrubBytes(int shard) {
+    Groups held = table.groups();
+    return Math.max(
+        MIN_SHARD_BYTES, held.hasShard(shard) ? table.rowBytes() / held.shareOf(Shards.COUNT) : 0);
   }
 
   /** Re-hashes a shard out of its turn. */
@@ -165,6 +176,7 @@ final class Integrity {
   /** The table has switched to a state in which these shards were loaded afresh. */
   void replaced(BitSet shards, long verifiedAt) {
     damaged.andNot(shards);
+    lacking.andNot(shards);
     emptied = false;
     endSearch();
     verified(verifiedAt);
@@ -178,6 +190,29 @@ final class Integrity {
     served.holdAt(table.position());
     damaged.set(0, Shards.COUNT);
     distrust();
+  }
+
+  /** A checkpoint of only these shards is about to be loaded. A repair must bring the others. */
+  void restoring(BitSet kept) {
+    lacking.or(table.groups().shards());
+    lacking.andNot(kept);
+    damaged.or(lacking);
+    distrust();
+  }
+
+  boolean lacksGroups() {
+    return !lacking.isEmpty();
+  }
+
+  /** Whether it refuses reads because rows have yet to be loaded, and not because any is wrong. */
+  boolean incomplete() {
+    return emptied || lacksGroups();
+  }
+
+  boolean whollyDamaged() {
+    BitSet sound = table.groups().shards();
+    sound.andNot(damaged);
+    return sound.isEmpty();
   }
 
   boolean emptied() {
@@ -223,7 +258,7 @@ final class Integrity {
 
   /** Whether the kept digests are right, so that only memory has rotted. */
   boolean digestsHold() {
-    return !mismatch;
+    return !mismatch && !lacksGroups();
   }
 
   BitSet damaged() {

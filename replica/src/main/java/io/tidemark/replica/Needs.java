@@ -1,7 +1,6 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Shards;
 import io.tidemark.core.VersionChain;
 import io.tidemark.store.Table;
 import java.util.BitSet;
@@ -170,11 +169,14 @@ final class Needs {
     Step own = routes.snapshot(table.version());
     BitSet damaged = parts.integrity().damaged();
     boolean cramped = wanted > table.version() && outcomes.failedToFit(table.version());
+    // A repair waits for a digest from the origins, while a snapshot brings its own.
+    boolean cannotWait = parts.integrity().lacksGroups() && parts.feed().nothingFresherInReach();
     if (own == null
         || cramped
         || !admission.admitsTable()
         || parts.served().logIsGone(catalog)
-        || damaged.cardinality() == Shards.COUNT) {
+        || parts.integrity().whollyDamaged()
+        || cannotWait) {
       Step whole = routes.snapshot(wanted);
       return whole != null || own != null ? whole : fromCheckpoint(damaged);
     }

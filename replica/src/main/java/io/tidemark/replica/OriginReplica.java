@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Version;
+import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Health;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.StateDigest;
@@ -100,6 +101,11 @@ public final class OriginReplica {
 
   /** The digest of each version that has stood at this recent mark. Safe on any thread. */
   public List<StateDigest> digestsAt(long position) {
+    return digestsAt(position, 0);
+  }
+
+  /** The same, split where slices {@linkplain GroupDigests#endsFor end}. */
+  public List<StateDigest> digestsAt(long position, long sliceEnds) {
     var digests = new ArrayList<StateDigest>();
     addDigest(replica.parts().served().trail(), position, digests);
     addDigest(replica.parts().previous().trail(), position, digests);
@@ -109,13 +115,17 @@ public final class OriginReplica {
       addDigest(staging.trail(), position, digests);
     }
     // At a switch, a version passes from one trail to another.
-    return digests.stream().distinct().toList();
+    return digests.stream()
+        .map(all ->
+            new StateDigest(all.version(), position, all.digest(), all.groups().merged(sliceEnds)))
+        .distinct()
+        .toList();
   }
 
   private static void addDigest(Trail trail, long position, List<StateDigest> digests) {
     Trail.Point point = trail.at(position);
     if (point != null && point.digest() != null) {
-      digests.add(new StateDigest(point.version(), position, point.digest()));
+      digests.add(new StateDigest(point.version(), position, point.digest(), point.groups()));
     }
   }
 

@@ -66,6 +66,7 @@ final class Planner {
 
   /** Loads the checkpoint before anything else is planned. */
   void restore(Step checkpoint) {
+    parts.integrity().restoring(checkpoint.shards());
     Staging restoring = start(checkpoint);
     restoring.begin();
     restoring.release();

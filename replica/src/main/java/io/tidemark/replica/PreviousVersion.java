@@ -84,7 +84,7 @@ final class PreviousVersion {
   void onApplied() {
     Stage kept = stage();
     if (kept != null) {
-      trail.add(new Trail.Point(version, kept.position(), served.chain(), kept.digest(), 0));
+      trail.add(served.pointOf(kept, version));
     }
   }
 
@@ -100,7 +100,7 @@ final class PreviousVersion {
     if (stage() == null) {
       return;
     }
-    Trail.Comparison comparison = trail.compare(version, feed.agreedDigests());
+    Trail.Comparison comparison = trail.compare(version, feed.agreedDigests(), table.groups());
     if (!table.hasRoomToSpare()) {
       drop("memory is short");
     } else if (clock.nanos() - keptAtNanos > LIFETIME.toNanos()) {

@@ -73,7 +73,7 @@ final class Readiness {
             && parts.table().position() >= parts.feed().head();
     if (!(current || hasAll || waitedOut)
         || !admission.admitsTable()
-        || parts.integrity().emptied()) {
+        || parts.integrity().incomplete()) {
       return false;
     }
     // It settles for less than it last served only at the origins' word, or as a last resort.

@@ -13,6 +13,7 @@ final class Reasons {
   static final String FOREIGN =
       "the origins offer another log than the one it serves; run `tidemark adopt` to load theirs";
 
+  private static final String OTHER_SLICE = "its disk lacks some of its slice";
   private static final Duration UNVERIFIED = Duration.ofSeconds(10);
 
   private Reasons() {}
@@ -38,7 +39,8 @@ final class Reasons {
             : !parts.table().loaded() && catalog.versions().isEmpty()
                 ? "no table has been published yet"
                 : "";
-    return Stream.of(awaited, planner.activity())
+    return Stream.of(
+            awaited, parts.integrity().lacksGroups() ? OTHER_SLICE : "", planner.activity())
         .filter(words -> !words.isEmpty())
         .collect(Collectors.joining("; "));
   }
@@ -51,7 +53,7 @@ final class Reasons {
     if (integrity.emptied()) {
       return "it has dropped its table, as the next fits under its memory cap only in its place";
     }
-    if (integrity.diverged()) {
+    if (integrity.diverged() && !integrity.lacksGroups()) {
       return integrity.searching()
           ? "its digest differs from the origins', so it refuses reads while it finds the shards"
           : "it refuses reads in %d shards that differ from the origins'"
@@ -71,7 +73,7 @@ final class Reasons {
     if (served.logIsGone(catalog)) {
       return "the origins have dropped the log after its position";
     }
-    return integrity.unverifiedFor().compareTo(UNVERIFIED) > 0
+    return !integrity.lacksGroups() && integrity.unverifiedFor().compareTo(UNVERIFIED) > 0
         ? "could not verify: no agreed digest covers its latest changes"
         : "";
   }

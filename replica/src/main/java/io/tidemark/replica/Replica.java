@@ -3,8 +3,10 @@ package io.tidemark.replica;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
+import io.tidemark.core.Shards;
 import io.tidemark.core.VersionId;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -266,6 +268,10 @@ public final class Replica {
   /** The host hears of a whole slice at once, as waking its threads costs more than a batch. */
   private void follow() {
     List<Change> changes = parts.served().follow(planner.followThrough(), planner::onApplied);
+    Groups held = table.groups();
+    if (!held.isAll()) {
+      changes.removeIf(change -> !held.hasShard(Shards.of(change.key())));
+    }
     if (!changes.isEmpty() && ready()) {
       parts.observer().onApplied(table.version(), table.position(), changes);
     }
@@ -362,8 +368,8 @@ public final class Replica {
         new ReplicaHealth.Facts(
             served.logId(),
             served.history().latest(served.foreign() ? REPORTED_EPOCHS : 1),
-            readiness.ready() && !parts.integrity().emptied(),
-            parts.integrity().diverged() && !parts.integrity().emptied(),
+            readiness.ready() && !parts.integrity().incomplete(),
+            parts.integrity().diverged() && !parts.integrity().incomplete(),
             served.foreign(),
             parts.feed().upstream(),
             catalog == null || served.foreign() ? 0 : target.wanted(catalog),

@@ -83,7 +83,9 @@ final class Room {
     boolean serving = admission.serving();
     Manifest manifest = download.forecast();
     Manifest.Table snapshot = Objects.requireNonNull(manifest.table());
-    if (failedBeside && due && parts.integrity().damaged().cardinality() == Shards.COUNT) {
+    if (failedBeside
+        && due
+        && (parts.integrity().whollyDamaged() || parts.integrity().lacksGroups())) {
       empty(); // It answers no read as it is.
       return Answer.WAIT;
     }

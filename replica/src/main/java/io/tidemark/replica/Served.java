@@ -6,10 +6,12 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Digest;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.GroupDigests;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.Bookmark;
+import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
 import io.tidemark.stream.Feed;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that reads see, and its way along the log: batches applied and ticks accepted. */
@@ -139,7 +142,13 @@ final class Served {
     switchedAtNanos = env.clock().nanos();
     trail.clear();
     trail.add(
-        new Trail.Point(table.version(), table.position(), chain, table.digest(), switchedAtNanos));
+        new Trail.Point(
+            table.version(),
+            table.position(),
+            chain,
+            table.digest(),
+            switchedAtNanos,
+            forVotes(table::groupDigests)));
   }
 
   /**
@@ -267,7 +276,9 @@ final class Served {
     for (Batch batch : run) {
       appliedBytes += batch.packed().length;
       Digest digest = batch.through() == table.position() ? table.digest() : null;
-      trail.add(new Trail.Point(table.version(), batch.through(), batch.chain(), digest, now));
+      GroupDigests groups = digest == null ? GroupDigests.NONE : forVotes(table::groupDigests);
+      trail.add(
+          new Trail.Point(table.version(), batch.through(), batch.chain(), digest, now, groups));
     }
     for (int i = 0; i < run.size(); i++) {
       cursors.applied(run.get(i), contents.get(i));
@@ -438,6 +449,16 @@ final class Served {
         && last.version() == table.version()
         && last.position() == table.position()
         && table.digest().equals(last.digest());
+  }
+
+  /** The state of a stage that is level with the table. */
+  Trail.Point pointOf(Stage level, long version) {
+    return new Trail.Point(
+        version, level.position(), chain, level.digest(), 0, forVotes(level::groupDigests));
+  }
+
+  private GroupDigests forVotes(Supplier<GroupDigests> digests) {
+    return goesByCatalog ? GroupDigests.NONE : digests.get();
   }
 
   Trail trail() {

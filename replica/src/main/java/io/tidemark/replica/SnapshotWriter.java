@@ -2,6 +2,8 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.GroupDigests;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.UnpackedChunk;
@@ -25,6 +27,7 @@ public final class SnapshotWriter {
   }
 
   private final ExactState state;
+  private final Groups held;
   private final Cut cut;
   private final Chunks.Writer writer;
   private final Env paced;
@@ -34,7 +37,8 @@ public final class SnapshotWriter {
   private final CompletableFuture<Catalog.Transfer> result = new CompletableFuture<>();
 
   private SnapshotWriter(
-      ExactState state, Cut cut, Chunks.Writer writer, Env paced, long mostBytes) {
+      ExactState state, Groups held, Cut cut, Chunks.Writer writer, Env paced, long mostBytes) {
+    this.held = held;
     this.mostBytes = mostBytes;
     this.state = state;
     this.cut = cut;
@@ -58,14 +62,15 @@ public final class SnapshotWriter {
   public static CompletableFuture<Catalog.Transfer> write(
       Env env, ExactState state, Chunks.Writer writer, double cores, long mostBytes) {
     Env paced = new Pacer(env, cores).paced(env);
-    return new SnapshotWriter(state, Scan::next, writer, paced, mostBytes).start();
+    return new SnapshotWriter(state, Groups.ALL, Scan::next, writer, paced, mostBytes).start();
   }
 
   /** As {@link #write}, for a snapshot that stays on its machine. Rows keep the bytes they have. */
   static CompletableFuture<Catalog.Transfer> checkpoint(
-      Env env, ExactState state, Chunks.Writer writer, double cores) {
+      Env env, ExactState state, Groups held, Chunks.Writer writer, double cores) {
     Cut cut = scan -> scan.holdNext(CHECKPOINT_CHUNK_BYTES);
-    return new SnapshotWriter(state, cut, writer, new Pacer(env, cores).paced(env), Long.MAX_VALUE)
+    return new SnapshotWriter(
+            state, held, cut, writer, new Pacer(env, cores).paced(env), Long.MAX_VALUE)
         .start();
   }
 
@@ -89,7 +94,7 @@ public final class SnapshotWriter {
   private Optional<Catalog.Transfer> writeNext() throws IOException {
     Scan scan = state.scan();
     UnpackedChunk rows = cut.next(scan);
-    if (rows != null) {
+    if (rows != null && !held.shards().get(rows.firstShard(), rows.endShard()).isEmpty()) {
       chunks.add(writer.add(rows));
       bytes += chunks.getLast().bytes();
       if (bytes > mostBytes) {
@@ -106,7 +111,9 @@ public final class SnapshotWriter {
             state.chain(),
             scan.digest(),
             scan.rows(),
-            scan.rowBytes());
+            scan.rowBytes(),
+            GroupDigests.ofShards(scan.shardDigests()),
+            held);
     var manifest = new Manifest(table, chunks, state.cursors());
     return Optional.of(
         new Catalog.Transfer(writer.finish(manifest), 0, scan.position(), manifest.bytes()));

@@ -3,7 +3,11 @@ package io.tidemark.replica;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
 import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;
 import java.util.ArrayList;
@@ -34,6 +38,7 @@ final class StageBuilder {
   private final LogReader reader;
   private ChunkUnpacker intake;
   private int link;
+  private boolean blanked;
   private boolean filling;
   private boolean loaded;
   private int chunksStaged;
@@ -53,7 +58,11 @@ final class StageBuilder {
 
   private ChunkUnpacker unpacker() {
     return new ChunkUnpacker(
-        parts, download.link(link), owner::wake, error -> owner.end(Staging.Failed.by(error)));
+        parts,
+        download.link(link),
+        download.groups(),
+        owner::wake,
+        error -> owner.end(Staging.Failed.by(error)));
   }
 
   /** Does one piece of loading, and tells whether another can follow at once. */
@@ -67,6 +76,10 @@ final class StageBuilder {
     Decoder.require(
         staged.position() == to.position() && chain == to.chain(),
         "the log does not lead to its next delta");
+    if (!blanked) {
+      blanked = true;
+      filling = startBlanking(staged);
+    }
     PreparedChunk chunk = filling ? null : intake.poll();
     if (chunk != null) {
       start(staged, chunk);
@@ -79,6 +92,17 @@ final class StageBuilder {
       return false;
     }
     finishLink(staged, to);
+    return true;
+  }
+
+  /** The shards of the groups that it does not load are replaced too, by empty ones. */
+  private boolean startBlanking(Stage staged) {
+    if (step.derived() || download.groups().isAll()) {
+      return false;
+    }
+    staged.startReplacing(
+        parts.table().prepare(new RowChunk(0, Shards.COUNT, new byte[0])),
+        shard -> (step.whole() || step.shards().get(shard)) && !download.groups().hasShard(shard));
     return true;
   }
 
@@ -101,19 +125,30 @@ final class StageBuilder {
     } else if (step.kind() == Step.Kind.DELTA) {
       staged.startOverlaying(chunk);
     } else {
-      staged.startReplacing(chunk, step.shards()::get);
+      staged.startReplacing(
+          chunk, shard -> step.shards().get(shard) && download.groups().hasShard(shard));
     }
   }
 
   private void finishLink(Stage staged, Manifest.Table to) {
     loaded = link == step.deltas().size();
     staged.awaitDeltas(!loaded);
-    if (step.whole() && !staged.loadedAs(to.digest())) {
+    if (step.whole() && !addsUp(staged, to)) {
       owner.end(link == 0 ? new Staging.Unsound() : new Staging.Mismatched());
     } else if (!loaded) {
       link++;
       intake = unpacker();
     }
+  }
+
+  /** A slice of an earlier release's snapshot is checked by the next agreed digest instead. */
+  private boolean addsUp(Stage staged, Manifest.Table to) {
+    Groups groups = download.groups();
+    Digest stated = to.digestOf(groups);
+    return stated == null
+        || (groups.isAll()
+            ? staged.loadedAs(stated)
+            : stated.equals(staged.groupDigests().of(groups)));
   }
 
   /** Replays the batches at hand as one step, so that a hot row is written once for them all. */

@@ -130,7 +130,7 @@ final class Staging implements StageBuilder.Owner {
     }
     boolean own = step.kind() == Step.Kind.CHECKPOINT || wayBack.is(step);
     var how = own ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
-    download = new ChainDownload(parts.chunks(), step, how);
+    download = new ChainDownload(parts.chunks(), step, how, step.loads(table.groups()));
     builder = new StageBuilder(parts, step, download, this);
     room = new Room(parts, step, download, wayBack, failedBeside);
     download.manifests().whenCompleteAsync(this::onManifests, parts.env().loop());
@@ -165,7 +165,8 @@ final class Staging implements StageBuilder.Owner {
       target = Objects.requireNonNull(manifests.getLast().table());
       cursors = manifests.getLast().cursors();
       loadedAt = Objects.requireNonNull(manifests.getFirst().table()).position();
-      verifiedPosition = step.whole() ? target.position() : Health.NONE;
+      verifiedPosition =
+          step.whole() && target.digestOf(table.groups()) != null ? target.position() : Health.NONE;
       wake();
     }
   }
@@ -178,7 +179,9 @@ final class Staging implements StageBuilder.Owner {
     }
     long base = step.transfer().base();
     for (Manifest manifest : manifests) {
-      if (manifest.table() == null || manifest.table().base() != base) {
+      if (manifest.table() == null
+          || manifest.table().base() != base
+          || !manifest.table().held().hasAll(download.groups())) {
         return false;
       }
       base = manifest.table().version();
@@ -206,9 +209,7 @@ final class Staging implements StageBuilder.Owner {
     }
     seenAppliedBytes = applied;
     if (stage != null && level() != null) {
-      trail.add(
-          new Trail.Point(
-              stage.version(), stage.position(), parts.served().chain(), stage.digest(), 0));
+      trail.add(parts.served().pointOf(stage, stage.version()));
     }
   }
 
@@ -471,7 +472,7 @@ final class Staging implements StageBuilder.Owner {
       verifiedPosition = integrity.verifiedPosition();
       return true;
     }
-    var comparison = trail.compare(to.version(), parts.feed().agreedDigests());
+    var comparison = trail.compare(to.version(), parts.feed().agreedDigests(), table.groups());
     if (comparison == null) {
       verifiedPosition = integrity.verifiedPosition();
       if (inService(to.version())) {
@@ -500,7 +501,7 @@ final class Staging implements StageBuilder.Owner {
     if (staged.position() != to.position()) {
       return false;
     }
-    if (!staged.digest().equals(to.digest())) {
+    if (!staged.digest().equals(to.digestOf(table.groups()))) {
       end(new Mismatched());
       return false;
     }
@@ -517,7 +518,8 @@ final class Staging implements StageBuilder.Owner {
 
   /** Whether the host's review has accepted the version, now or when it first took it. */
   private boolean reviewed(Stage staged) {
-    if (takenBefore() || step.version() == admission.held()) {
+    boolean newRows = step.kind() != Step.Kind.CHECKPOINT && parts.integrity().lacksGroups();
+    if (!newRows && (takenBefore() || step.version() == admission.held())) {
       return true;
     }
     if (review == null) {

@@ -4,6 +4,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Shards;
 import io.tidemark.core.VersionChain;
@@ -44,7 +45,12 @@ record Step(
 
   /** Of a snapshot and any deltas that follow it. */
   static Step checkpoint(List<ChunkId> manifests) {
-    return of(Kind.CHECKPOINT, 0, onDisk(manifests, 0), allShards());
+    return checkpoint(manifests, Groups.ALL);
+  }
+
+  /** The same, of which the disk has only these groups. */
+  static Step checkpoint(List<ChunkId> manifests, Groups kept) {
+    return of(Kind.CHECKPOINT, 0, onDisk(manifests, 0), kept.shards());
   }
 
   /** A chain on this node's disk, of which only the manifests and the first position are known. */
@@ -163,6 +169,11 @@ record Step(
       case ROLLBACK -> "the rows of version %d as version %d".formatted(transfer.base(), version);
       case REPAIR -> "a repair of " + shards.cardinality() + " shards";
     };
+  }
+
+  /** The groups whose rows it may load into a table that holds these. */
+  Groups loads(Groups held) {
+    return kind == Kind.CHECKPOINT ? held.and(Groups.of(shards)) : held;
   }
 
   boolean wants(Manifest.Chunk chunk) {

@@ -40,6 +40,8 @@ public final class Subscription {
     }
   }
 
+  static final String CHUNKS = "chunks";
+
   private final Bulk bulk;
   private final Follower follower;
   private final Replica replica;
@@ -74,10 +76,11 @@ public final class Subscription {
     Env env = errands.counted(streamEnv);
     bulk =
         new Bulk(
-            budget.paced(errands.counted(bulkEnv)), disk.folder("chunks"), self, settings.bulk());
+            budget.paced(errands.counted(bulkEnv)), disk.folder(CHUNKS), self, settings.bulk());
     follower = new Follower(env, disk.folder("log"), self, directory, bulk, settings.stream());
     Table table = settings.tables().apply(settings.table(), streamEnv.clock());
     try {
+      table.holdGroups(self.slice().groups());
       replica =
           Replica.subscribing(
               env,

@@ -36,7 +36,7 @@ final class Sweep {
 
   /** Does one piece, and tells whether it was sound. If not, the table is looked at there too. */
   boolean advance(Stage staged) {
-    long shardBytes = Math.max(1, table.rowBytes() / Shards.COUNT);
+    long shardBytes = Math.max(1, table.rowBytes() / table.groups().shareOf(Shards.COUNT));
     int end = Math.min(Shards.COUNT, next + Math.clamp(PIECE_BYTES / shardBytes, 1, PIECE_SHARDS));
     for (; next < end; next++) {
       if (!staged.scrub(next)) {

@@ -1,6 +1,8 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Digest;
+import io.tidemark.core.GroupDigests;
+import io.tidemark.core.Groups;
 import io.tidemark.core.StateDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,13 +16,30 @@ final class Trail {
   /** How many old points are dropped at a time. */
   private static final int TRIM = 256;
 
+  /** Votes are on the last second, and the digests of all groups take kilobytes. */
+  private static final int WITH_GROUPS = 512;
+
   /**
    * A state, and a time by which its position had been saved.
    *
    * @param digest null if the table did not stop here
+   * @param groups only at an origin, and only while the point is recent
    */
   record Point(
-      long version, long position, long chain, @Nullable Digest digest, long reachedAtNanos) {}
+      long version,
+      long position,
+      long chain,
+      @Nullable Digest digest,
+      long reachedAtNanos,
+      GroupDigests groups) {
+    Point(long version, long position, long chain, @Nullable Digest digest, long reachedAtNanos) {
+      this(version, position, chain, digest, reachedAtNanos, GroupDigests.NONE);
+    }
+
+    Point with(GroupDigests others) {
+      return new Point(version, position, chain, digest, reachedAtNanos, others);
+    }
+  }
 
   /** In order of position. */
   private final List<Point> points = new ArrayList<>();
@@ -30,6 +49,10 @@ final class Trail {
       points.removeLast();
     }
     points.add(point);
+    int aged = points.size() - 1 - WITH_GROUPS;
+    if (aged >= 0 && points.get(aged).groups().ends() != 0) {
+      points.set(aged, points.get(aged).with(GroupDigests.NONE));
+    }
     if (points.size() > CAPACITY + TRIM) {
       points.subList(0, TRIM).clear();
     }
@@ -45,7 +68,13 @@ final class Trail {
       points.clear();
       theirs.forEach(at ->
           points.add(
-              new Point(version, at.position(), at.chain(), at.digest(), at.reachedAtNanos())));
+              new Point(
+                  version,
+                  at.position(),
+                  at.chain(),
+                  at.digest(),
+                  at.reachedAtNanos(),
+                  at.groups())));
     }
   }
 
@@ -80,11 +109,12 @@ final class Trail {
   record Comparison(long position, boolean matches) {}
 
   /** Compares at the newest position that is both agreed and on this trail, if there is one. */
-  @Nullable Comparison compare(long version, List<StateDigest> agreed) {
+  @Nullable Comparison compare(long version, List<StateDigest> agreed, Groups held) {
     for (StateDigest theirs : agreed.reversed()) {
       Point ours = theirs.version() == version ? at(theirs.position()) : null;
-      if (ours != null && ours.digest() != null) {
-        return new Comparison(ours.position(), ours.digest().equals(theirs.digest()));
+      Digest right = ours == null ? null : theirs.digestOf(held);
+      if (ours != null && ours.digest() != null && right != null) {
+        return new Comparison(ours.position(), ours.digest().equals(right));
       }
     }
     return null;

@@ -66,7 +66,11 @@ class ServedTest {
     feed.tick = new Tick(3, log.get(2).chain(), env.clock().nanos() - 7);
     assertThat(stops()).containsExactly(1L, 5L);
     assertThat(served.freshAsOfNanos()).isEqualTo(env.clock().nanos() - 7);
-    assertThat(served.trail().compare(1, List.of(new StateDigest(1, 3, table.digest())))).isNull();
+    assertThat(
+            served
+                .trail()
+                .compare(1, List.of(new StateDigest(1, 3, table.digest())), table.groups()))
+        .isNull();
   }
 
   @Test

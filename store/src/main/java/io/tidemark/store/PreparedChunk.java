@@ -3,6 +3,7 @@ package io.tidemark.store;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Groups;
 import io.tidemark.core.PackedChunk;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.RowHasher;
@@ -58,9 +59,11 @@ public final class PreparedChunk {
   /** What release 0.1, which hashed rows whole, had in its digests beyond today's. */
   Digest formerExcess = Digest.ZERO;
 
+  private final Groups held;
   private final List<Part> parts = new ArrayList<>();
 
-  PreparedChunk(PackedChunk chunk, Dictionary dictionary, Encoder buffer) {
+  PreparedChunk(PackedChunk chunk, Dictionary dictionary, Encoder buffer, Groups held) {
+    this.held = held;
     firstShard = chunk.firstShard();
     endShard = chunk.endShard();
     Decoder.require(
@@ -88,6 +91,9 @@ public final class PreparedChunk {
     long keyHash = at.keyHash();
     int shard = Shards.of(keyHash);
     Decoder.require(shard >= firstShard && shard < endShard, "key outside its chunk's shards");
+    if (!held.hasShard(shard)) {
+      return;
+    }
     if (at.kind() == RowChunk.Kind.EDIT) {
       at.copyEntryTo(edits);
       return;
@@ -128,7 +134,7 @@ public final class PreparedChunk {
 
   /** Scales a size from this chunk's shards to a table's. */
   long forAllShards(long bytes) {
-    return bytes * Shards.COUNT / Math.max(1, endShard - firstShard);
+    return bytes * held.shareOf(Shards.COUNT) / Math.max(1, endShard - firstShard);
   }
 
   Part part(int shard) {

@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Shards;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,11 +21,15 @@ final class RowChanges implements Comparable<RowChanges> {
     keyHash = Shards.hash(key, 0, key.length);
   }
 
-  static List<RowChanges> group(List<Change> changes) {
+  /** Leaves out the rows that are not held. */
+  static List<RowChanges> group(List<Change> changes, Groups held) {
     var rows = new ArrayList<RowChanges>(changes.size());
     Map<RowChanges, RowChanges> known = HashMap.newHashMap(changes.size());
     for (Change change : changes) {
       var fresh = new RowChanges(change.key());
+      if (!held.hasShard(fresh.shard())) {
+        continue;
+      }
       RowChanges row = known.putIfAbsent(fresh, fresh);
       if (row == null) {
         row = fresh;

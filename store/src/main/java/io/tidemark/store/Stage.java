@@ -4,6 +4,7 @@ import static io.tidemark.store.Table.require;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
+import io.tidemark.core.GroupDigests;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ public final class Stage {
   /** Summed when it is first whole, and kept in step from then on. */
   private @Nullable Totals totals;
 
+  private GroupDigests.Sums groupSums = new GroupDigests.Sums();
   private Phase phase = Phase.LOADING;
 
   Stage(Table table, Engine engine, Shard[] served, long version, long position) {
@@ -217,7 +219,7 @@ public final class Stage {
     seal();
     require(through >= position, "the position would go back");
     require(!overlaid || through <= table.position(), "a delta's stage would pass the table");
-    List<RowChanges> rows = RowChanges.group(changes);
+    List<RowChanges> rows = RowChanges.group(changes, table.groups());
     engine.prefetch.rows(rows, shards);
     rows.removeIf(row -> !staged(row));
     var drafts = new ArrayList<Draft>(rows.size());
@@ -272,6 +274,13 @@ public final class Stage {
     return totals().digest();
   }
 
+  /** The same by group. */
+  public GroupDigests groupDigests() {
+    requireWhole();
+    totals();
+    return groupSums.digests();
+  }
+
   /**
    * Whether a snapshot that was just loaded has the digest that its manifest states, by today's
    * rules or by those of the release that wrote its chunks.
@@ -283,13 +292,15 @@ public final class Stage {
   private Totals totals() {
     if (totals == null) {
       totals = Totals.of(shards);
+      groupSums = Totals.byGroup(shards);
     }
     return totals;
   }
 
-  private void count(Totals difference) {
+  private void count(int shard, Totals difference) {
     if (totals != null) {
       totals = totals.plus(difference);
+      groupSums.add(shard, difference.digest());
     }
   }
 
@@ -299,7 +310,7 @@ public final class Stage {
 
   /** Takes drafts that are the stage's alone. */
   void link(List<Draft> drafts) {
-    drafts.forEach(draft -> count(engine.rows.link(draft)));
+    drafts.forEach(draft -> count(draft.shard().number, engine.rows.link(draft)));
   }
 
   /** A view of the staged state, which opens only while the stage is {@link #whole}. */
@@ -481,7 +492,7 @@ public final class Stage {
   /** The table has changed a row, in this shard and in any that {@link #draftOrShare} returned. */
   void onApplied(int shard, @Nullable Shard sharer, Totals difference) {
     if (sharer != null || !forked(shard)) {
-      count(difference);
+      count(shard, difference);
     }
   }
 

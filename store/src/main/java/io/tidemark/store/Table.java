@@ -4,6 +4,8 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Footprint;
+import io.tidemark.core.GroupDigests;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.PackedChunk;
 import io.tidemark.core.RowChunk;
@@ -43,6 +45,7 @@ public final class Table implements AutoCloseable {
   private Shard[] shards = new Shard[Shards.COUNT];
   private @Nullable AtomicLongArray directory;
   private Totals totals = Totals.NONE;
+  private GroupDigests.Sums groupSums = new GroupDigests.Sums();
   private BitSet distrusted = new BitSet();
   private @Nullable Stage stage;
   private boolean loaded;
@@ -95,7 +98,12 @@ public final class Table implements AutoCloseable {
    * @throws MalformedException if it is cut off, or has a key of a shard that it does not cover
    */
   public PreparedChunk prepare(PackedChunk chunk, Encoder buffer) {
-    return new PreparedChunk(chunk, engine.dictionary, buffer);
+    return prepare(chunk, buffer, groups());
+  }
+
+  /** The same for the rows of some of the groups that are held. */
+  public PreparedChunk prepare(PackedChunk chunk, Encoder buffer, Groups only) {
+    return new PreparedChunk(chunk, engine.dictionary, buffer, only);
   }
 
   /** As {@link #prepare(PackedChunk, Encoder)}, for a chunk that was never packed. */
@@ -188,6 +196,10 @@ public final class Table implements AutoCloseable {
     return totals.digest();
   }
 
+  public GroupDigests groupDigests() {
+    return groupSums.digests();
+  }
+
   public List<Digest> shardDigests() {
     return Arrays.stream(shards).map(Shard::digest).toList();
   }
@@ -224,7 +236,7 @@ public final class Table implements AutoCloseable {
     requireWhole();
     require(loaded, "the table is not loaded");
     require(through >= position, "the position would go back");
-    List<RowChanges> rows = RowChanges.group(changes);
+    List<RowChanges> rows = RowChanges.group(changes, groups());
     Stage spare = stage != null && stage.kept() ? stage : null;
     if (spare != null) {
       try {
@@ -270,6 +282,7 @@ public final class Table implements AutoCloseable {
       Totals difference = engine.rows.link(draft);
       anomalies += draft.anomalies();
       totals = totals.plus(difference);
+      groupSums.add(draft.shard().number, difference.digest());
       if (stage != null) {
         stage.onApplied(draft.shard().number, draft.sharer(), difference);
       }
@@ -314,11 +327,12 @@ public final class Table implements AutoCloseable {
   }
 
   /**
-   * Makes later views throw {@link NotHeldException} outside the {@linkplain Shards#groupOf groups}
-   * that have these bits.
+   * Passes over the rows and changes of all other groups, where later views throw {@link
+   * NotHeldException}. A table that is loaded can gain no group.
    */
-  public void holdGroups(long groups) {
-    engine.groups = groups;
+  public void holdGroups(Groups groups) {
+    require(!loaded || groups().hasAll(groups), "the table lacks the rows of those groups");
+    engine.groups = groups.bits();
     publish();
   }
 
@@ -338,8 +352,8 @@ public final class Table implements AutoCloseable {
     }
   }
 
-  public long groups() {
-    return engine.groups;
+  public Groups groups() {
+    return new Groups(engine.groups);
   }
 
   /** Makes reads in these shards throw {@link DivergedException}, and allows them in the others. */
@@ -610,6 +624,7 @@ public final class Table implements AutoCloseable {
       shard.listIn(directory, engine.sharing);
     }
     totals = Totals.of(staged);
+    groupSums = Totals.byGroup(staged);
     shrinking.restart(totals.rowBytes());
     version = stagedVersion;
     position = stagedPosition;

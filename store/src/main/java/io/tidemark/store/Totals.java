@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Digest;
+import io.tidemark.core.GroupDigests;
 
 /** What some rows amount to, or the difference that a change makes to that. */
 record Totals(Digest digest, long rows, long rowBytes) {
@@ -16,6 +17,14 @@ record Totals(Digest digest, long rows, long rowBytes) {
       sum = sum.plus(shard.totals());
     }
     return sum;
+  }
+
+  static GroupDigests.Sums byGroup(Shard[] shards) {
+    var sums = new GroupDigests.Sums();
+    for (Shard shard : shards) {
+      sums.add(shard.number, shard.digest());
+    }
+    return sums;
   }
 
   Totals plus(Totals other) {

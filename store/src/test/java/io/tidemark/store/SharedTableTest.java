@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.simkit.Seed;
@@ -163,7 +164,7 @@ class SharedTableTest {
     table.distrust(new BitSet());
     assertThat(attached.open(null).get(key)).isNull();
 
-    table.holdGroups(~(1L << Shards.groupOf(Shards.of(key))));
+    table.holdGroups(new Groups(~(1L << Shards.groupOf(Shards.of(key)))));
     assertThatThrownBy(() -> attached.open(null).get(key)).isInstanceOf(NotHeldException.class);
     assertThatThrownBy(() -> table.newView().open().get(key)).isInstanceOf(NotHeldException.class);
   }

@@ -231,15 +231,19 @@ public final class OriginTables implements TableChecks {
   @Override
   public List<StateDigest> digestsAt(long position) {
     Control now = control.get();
-    return allDigestsAt(position).stream()
+    return allDigestsAt(position, control.get().roster().sliceEnds()).stream()
         .filter(digest -> published(digest.version(), now))
         .toList();
   }
 
   /** As {@link #digestsAt}, with the candidate's too: for comparing, never for votes. */
   public List<StateDigest> allDigestsAt(long position) {
+    return allDigestsAt(position, 0);
+  }
+
+  private List<StateDigest> allDigestsAt(long position, long sliceEnds) {
     return placement.replicas().stream()
-        .flatMap(replica -> replica.digestsAt(position).stream())
+        .flatMap(replica -> replica.digestsAt(position, sliceEnds).stream())
         .toList();
   }
 

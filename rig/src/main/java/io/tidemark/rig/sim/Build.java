@@ -7,6 +7,8 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.GroupDigests;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
@@ -57,6 +59,8 @@ record Build(Manifest manifest, List<byte[]> chunks) {
         rows.entrySet().stream()
             .mapToLong(row -> encode(row.getKey(), row.getValue()).length)
             .sum();
+    var sums = new GroupDigests.Sums();
+    rows.forEach((key, row) -> sums.add(shard(key), digest(Map.of(key, row))));
     var table =
         new Manifest.Table(
             truth.logId(),
@@ -66,7 +70,9 @@ record Build(Manifest manifest, List<byte[]> chunks) {
             at.chain(),
             digest(rows),
             rows.size(),
-            rowBytes);
+            rowBytes,
+            sums.digests(),
+            Groups.ALL);
     return new Build(new Manifest(table, lines, cursors), chunks);
   }
 

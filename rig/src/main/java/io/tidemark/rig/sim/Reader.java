@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
+import io.tidemark.core.Shards;
+import io.tidemark.core.Slice;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.Staleness;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.store.DivergedException;
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.Row;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
@@ -40,6 +43,7 @@ final class Reader {
   private final Fleet fleet;
   private final SimHost host;
   private final Replica replica;
+  private final Slice slice;
   private final Table table;
   private final TableView view;
   private final Traffic traffic;
@@ -47,6 +51,9 @@ final class Reader {
 
   /** For each row that was spoiled, how much longer the running process may take to notice. */
   private final Map<String, Long> spoiled = new TreeMap<>();
+
+  /** Whether its disk may be of another slice, so that it has rows to load beside a checkpoint. */
+  boolean gainsGroups;
 
   private boolean started;
   private boolean everSpoiled;
@@ -60,7 +67,8 @@ final class Reader {
   private long freshAsOfNanos;
   private long checkedAtNanos;
 
-  Reader(Fleet fleet, SimHost host, Replica replica, Verdicts verdicts) {
+  Reader(Fleet fleet, SimHost host, Replica replica, Slice slice, Verdicts verdicts) {
+    this.slice = slice;
     this.verdicts = verdicts;
     this.fleet = fleet;
     this.host = host;
@@ -216,21 +224,38 @@ final class Reader {
   private @Nullable String flaw(Truth truth, String key, boolean strict) {
     try {
       Row row = view.get(key.getBytes(UTF_8));
+      if (!holds(key)) {
+        return "NOT_HELD: it answers for " + key + ", which is outside " + slice;
+      }
       var seen = Optional.ofNullable(row).map(it -> it.tags().toMap());
       var right = truth.row(view.version(), key, view.position());
       boolean excused = !strict && spoiled.getOrDefault(key, 0L) > 0;
       return seen.equals(right) || excused
           ? null
           : "RIGHT_ROWS: " + key + " is " + seen + ", not " + right;
+    } catch (NotHeldException e) {
+      return holds(key) ? "NOT_HELD: it disowns " + key + ", which is in " + slice : null;
     } catch (DivergedException e) {
-      return everSpoiled && !strict ? null : "NO_FALSE_ALARM: it refuses to read " + key;
+      boolean excused = everSpoiled || (gainsGroups && !replica.ready());
+      return excused && !strict ? null : "NO_FALSE_ALARM: it refuses to read " + key;
     }
+  }
+
+  /** By the manual's formula. */
+  private boolean holds(String key) {
+    long group = Shards.KEY_HASHER.hashBytesToLong(key.getBytes(UTF_8)) >>> 58;
+    return group * slice.count() / 64 == slice.index();
   }
 
   /** Checks every row, with no excuse for spoiled ones. */
   void requireExact() {
     try (var _ = view.open()) {
       requireAllRows(fleet.truth(), true);
+      long rows =
+          fleet.truth().rows(view.version(), view.position()).keySet().stream()
+              .filter(this::holds)
+              .count();
+      require(view.rows() == rows, "RIGHT_ROWS: it has " + view.rows() + ", not " + rows);
     }
   }
 

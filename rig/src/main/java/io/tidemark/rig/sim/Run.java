@@ -44,6 +44,7 @@ final class Run {
   private final Consumer<String> story;
   private final boolean relayFaultsOnly;
   private final boolean oldCopies;
+  private boolean sliced;
 
   /** Tells the story of each fault as it happens. */
   Run(long seed, Consumer<String> listener) {
@@ -75,6 +76,13 @@ final class Run {
     if (!relayFaultsOnly && random.nextBoolean()) {
       fleet.retainLogFor(Duration.ofSeconds(random.nextInt(2, 10)));
     }
+  }
+
+  /** Has the subscribers hold slices, and often restart with others. */
+  Run sliced() {
+    sliced = true;
+    fleet.subscribers().forEach(host -> host.drawsSlices = true);
+    return this;
   }
 
   /**
@@ -139,6 +147,10 @@ final class Run {
       if (mix == Mix.TABLES) {
         tables.beginAny();
         tables.fleets().forEach(faults::disturbTable);
+      }
+      if (sliced && !relayFaultsOnly && random.nextInt(3) == 0) {
+        faults.inject(
+            Faults.Kind.KILL, fleet.subscribers().get(random.nextInt(fleet.subscribers().size())));
       }
       List<? extends Member> victims = relayFaultsOnly ? fleet.relays() : fleet.members();
       faults.inject(

@@ -39,6 +39,11 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--chains", description = "Instead, publish often, and store versions as chains.")
   private boolean chains;
 
+  @Option(
+      names = "--slices",
+      description = "With any of those: hosts hold slices, and change them.")
+  private boolean slices;
+
   @Override
   public Integer call() {
     long failed = LongStream.range(first, first + seeds).parallel().filter(this::fails).count();
@@ -60,13 +65,15 @@ public final class SimCommand implements Callable<Integer> {
   private boolean fails(long seed) {
     Run.Mix mix = mix();
     try {
-      new Run(seed, mix, seeds == 1 ? System.out::println : _ -> {}).execute();
+      var run = new Run(seed, mix, seeds == 1 ? System.out::println : _ -> {});
+      (slices ? run.sliced() : run).execute();
       return false;
     } catch (AssertionError | RuntimeException e) {
       System.out.printf(
-          "FAILED %s%n  replay: bin/rig sim --seed %d%s%n",
+          "FAILED %s%n  replay: bin/rig sim --seed %d%s%s%n",
           Failures.describe(e),
           seed,
+          slices ? " --slices" : "",
           mix == Run.Mix.USUAL
               ? ""
               : " --" + mix.name().toLowerCase(Locale.ROOT).replace('_', '-'));

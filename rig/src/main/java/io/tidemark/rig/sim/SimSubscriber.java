@@ -3,6 +3,7 @@ package io.tidemark.rig.sim;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.TableScope;
 import io.tidemark.replica.Observer;
@@ -10,7 +11,10 @@ import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.replica.Subscription;
 import io.tidemark.store.TableSettings;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The production subscriber on a simulated host, with a {@link Reader} beside it. */
@@ -31,9 +35,14 @@ final class SimSubscriber extends Member {
   TableSettings table = new TableSettings(1L << 30, Duration.ofSeconds(10));
 
   Observer observer = Observer.NONE;
+  Slice slice = Slice.WHOLE;
+
+  /** Whether its first process, and every second or so after that, draws another slice. */
+  boolean drawsSlices;
 
   private @Nullable Subscription subscription;
   private @Nullable Reader reader;
+  private final Set<Slice> everHeld = new HashSet<>();
   private final Verdicts verdicts = new Verdicts();
 
   SimSubscriber(Fleet fleet, int number, String zone) {
@@ -42,11 +51,17 @@ final class SimSubscriber extends Member {
 
   SimSubscriber(Fleet fleet, SimSubscriber original) {
     super(fleet, original);
+    drawsSlices = original.drawsSlices;
   }
 
   @Override
   void boot() {
     freeMemory();
+    RandomGenerator random = fleet.sim().random();
+    if (drawsSlices && (subscription == null || random.nextBoolean())) {
+      int count = random.nextInt(8) == 0 ? random.nextInt(1, 65) : random.nextInt(1, 5);
+      slice = new Slice(random.nextInt(count), count);
+    }
     TableScope scope = openScope();
     Env env = scope.env(host.env());
     var settings =
@@ -56,8 +71,16 @@ final class SimSubscriber extends Member {
             observer, () -> Objects.requireNonNull(subscription().replica().catalog()).logId());
     subscription =
         new Subscription(
-            env, scope.env(host.env()), disk(), node, fleet.directory(this, env), settings, noted);
-    reader = new Reader(fleet, host, subscription.replica(), verdicts);
+            env,
+            scope.env(host.env()),
+            disk(),
+            node.holding(slice),
+            fleet.directory(this, env),
+            settings,
+            noted);
+    reader = new Reader(fleet, host, subscription.replica(), slice, verdicts);
+    everHeld.add(slice);
+    reader.gainsGroups = everHeld.size() > 1;
   }
 
   @Override

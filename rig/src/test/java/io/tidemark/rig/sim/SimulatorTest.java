@@ -3,6 +3,7 @@ package io.tidemark.rig.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulatorTest {
@@ -50,6 +51,16 @@ class SimulatorTest {
         .forEach(seed ->
             assertThat(new Run(seed, Run.Mix.CHAINS, _ -> {}).execute())
                 .as("seed %d", seed)
+                .isPositive());
+  }
+
+  @Test
+  void soDoesEachMixWithHostsThatHoldSlicesAndChangeThem() {
+    Stream.of(Run.Mix.values())
+        .parallel()
+        .forEach(mix ->
+            assertThat(new Run(1 + mix.ordinal(), mix, _ -> {}).sliced().execute())
+                .as("%s", mix)
                 .isPositive());
   }
 

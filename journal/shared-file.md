@@ -1,0 +1,47 @@
+# A table in a shared file
+
+Each deploy of a bidder reloaded the whole table, in 22 s at best. A prototype had shown that today's store can lie in one file on a tmpfs, for readers that register nowhere.
+It lacked pages, text, renewed dictionaries and a replica, and it assumed a tmpfs of its own. [The manual](../docs/internals/shared-file.md) has the result.
+
+## Addresses
+
+A process has one range of addresses, whose base is a constant to the compiler. A Java process may map many files into it.
+
+| Option | Verdict |
+|---|---|
+| Every process maps a file at the writer's offset | Two agents' files collide, and so do a reader's own tables |
+| Offsets in the file, with a base passed to every access | Touches every method, and loses the constant |
+| Regions of 256 GiB, with the high bits taken from the block at hand | 15 tables to a process |
+| **Each block holds distances from itself** | Chosen. One addition in a lookup. Copying an index or a list of pages is now a loop, where it was a `memcpy` |
+
+## A tmpfs that others can fill
+
+Reading a hole allocates a page, and on a full tmpfs that is SIGBUS. An expired view or a rotted slot can read any address. So the file has no holes: it grows by `fallocate`, and a reader maps only what it has, with
+anonymous zeros beyond. Zeros fail every check, so a reader that meets "damage" asks for the size again, and retries if it grew. No read that succeeds pays for this.
+
+With whole 2 MiB slabs, a small table would take 2 MiB for each of some 50 sizes of cell. The file's units are 64 KiB, and huge pages are made by position in the file.
+
+## Takeover
+
+| Question | The prototype | Now, and why |
+|---|---|---|
+| Undoing half a step | A log of old slots, which needs room for the largest write | One mark for each altered shard. Images already say which step made them, and what they replaced |
+| Free cells | All retired, so a crash loop swelled 39 MB to 1,320 | Freed cells are zeroed, which erasure needs anyway. So a successor can tell free from retired |
+| Writers that each die within a view's lifetime | | One that inherits much garbage waits a second and frees it before it goes on |
+| Pages | None | A bit in the slot, so that no other row is read. The hash gave up a bit for it |
+| Room for a switch's directory | Allocated | A ring of eight in the header. A switch then cannot fail half way, and the eighth expires old views |
+
+Our first design put the dictionary's address in each state. That is wrong: a renewal packs a row anew under its old step, with ids that the old block lacks, and a match would miss the tag. Readers take the newest block.
+A writer killed between a name's locator and its cell would have left its successor with an id that readers cannot find. We found both by reasoning, before any test.
+
+## Is the successor serving?
+
+The design says that a table which is taken over passes the same tests of history and version as one from disk. History is simple: the bookmark holds what a manifest would.
+A host that starts from disk, though, refuses a halted version and goes back to the live one. Here the readers have been reading that version all along.
+
+| Option | Verdict |
+|---|---|
+| Judge it as a host that has served nothing | Killing a canary's agent would fail its bidders' reads, and then take their version back |
+| **Judge it as a host that serves this version** | Chosen. It is the same function, with the evidence that is true. A host that is left on a rolled-back version has unknown staleness |
+
+A new table is different: it may pass through any version before the agent is ready, so its file gets its name only then.

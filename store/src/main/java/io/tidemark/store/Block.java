@@ -188,16 +188,11 @@ final class Block {
     return block < 0 ? (block & Long.MAX_VALUE) + 1 : block + HEADER_BYTES;
   }
 
-  /**
-   * Whether the block is an intact image of this key's row. An equal key vouches for the shard and
-   * the hash, so this checks less than {@link #soundImage}.
-   */
+  /** Whether a sound image is of this key's row. */
   static boolean isImageOf(long block, byte[] key, int offset, int length) {
     long at = body(block);
     return shortLength(at) == length
-        && equal(at + RowLayout.prefixBytes(length), key, offset, length)
-        && intact(block)
-        && isImage(block);
+        && equal(at + RowLayout.prefixBytes(length), key, offset, length);
   }
 
   /**

@@ -20,6 +20,9 @@ final class Index {
 
   private static final VarHandle SLOTS = JAVA_LONG.varHandle();
 
+  /** Java has no prefetch instruction. Comparing loads with this keeps them, and needs no store. */
+  private static final long UNLIKELY = 0x5DEECE66D1234567L;
+
   private Index() {}
 
   static long of(long block, int capacity) {
@@ -114,10 +117,12 @@ final class Index {
       if (slot == 0) {
         break;
       }
-      // A slot that seems another key's may be this key's own, with a rotted hash or key.
-      long image = Block.image(slot, Shards.of(keyHash));
       if (Slot.hash(slot ^ wanted) == 0) {
-        if (!Seal.holdsFor(slot)) {
+        long image = Slot.block(slot);
+        if (Block.readLines(image) == UNLIKELY) {
+          Thread.onSpinWait();
+        }
+        if (!Block.soundImage(slot, Shards.of(keyHash)) || !Seal.holdsFor(slot)) {
           throw Block.damaged(Shards.of(keyHash));
         }
         if (Block.isImageOf(image, key, offset, length)) {
@@ -126,7 +131,24 @@ final class Index {
       }
       position = position + 1 == capacity ? 0 : position + 1;
     } while (position != home);
+    requireOthers(index, home, Shards.of(keyHash));
     return 0;
+  }
+
+  /**
+   * Checks the slots that a search has passed in vain. One that seems another key's may be this
+   * key's own, with a rotted hash. A search that finds its key is spared these cache misses.
+   */
+  private static void requireOthers(long index, int home, int shard) {
+    int position = home;
+    do {
+      long slot = get(index, position);
+      if (slot == 0) {
+        return;
+      }
+      Block.image(slot, shard);
+      position = position + 1 == capacity(index) ? 0 : position + 1;
+    } while (position != home);
   }
 
   /** Walks back from a row's newest image to the one that a step saw. */

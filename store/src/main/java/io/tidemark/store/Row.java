@@ -35,10 +35,6 @@ public final class Row {
   private int tagsOffset;
   private int shard;
 
-  /** Keeps the loads that fetch a row's next cache lines while its header is still on its way. */
-  @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
-  private long prefetched;
-
   /** A row that points nowhere, for {@link TableView#get(byte[], int, int, Row)} to fill. */
   public Row() {}
 
@@ -50,11 +46,7 @@ public final class Row {
       view = owner;
     }
     opening = ownerOpening;
-    prefetched =
-        Block.near(block, 64)
-            + Block.near(block, 128)
-            + Block.near(block, 192)
-            + Block.near(block, 256);
+
     body = Block.body(block);
     length = Block.length(block);
     tagsOffset = RowLayout.prefixBytes(keyLength) + keyLength;

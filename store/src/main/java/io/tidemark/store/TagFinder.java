@@ -19,15 +19,9 @@ import java.util.BitSet;
  * <p>Whatever the bytes, it ends, and throws nothing but {@link MalformedException}.
  */
 final class TagFinder {
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int PREFETCHED_BYTES = 2048;
 
   /** The value that the last search found. */
   final TagValue value = new TagValue();
-
-  /** Java has no prefetch instruction, and drops loads whose result goes nowhere. */
-  @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
-  private int prefetched;
 
   private long start;
   private long header;
@@ -44,16 +38,6 @@ final class TagFinder {
     return tags < end
         && form != RowLayout.PAGED
         && (form == RowLayout.PLAIN || RowLayout.escapeBytes(Block.word(tags)) > 0);
-  }
-
-  /** Starts the cache misses of a range all at once. A search would take them one by one. */
-  void prefetch(long from, long end) {
-    int sum = Block.u8(Math.max(from, end - 1));
-    int bytes = (int) Math.min(end - from, PREFETCHED_BYTES);
-    for (int i = CACHE_LINE_BYTES; i < bytes; i += CACHE_LINE_BYTES) {
-      sum += Block.u8(from + i);
-    }
-    prefetched = sum;
   }
 
   /** Reads the header of packed tags, and says whether they are packed. */
@@ -94,7 +78,6 @@ final class TagFinder {
   }
 
   private boolean findInPage(long tags, long end, int id, byte[] name) {
-    prefetch(tags, end);
     if (!open(tags, end)) {
       return findPlain(tags + 1, end, name);
     }
@@ -310,7 +293,6 @@ final class TagFinder {
   }
 
   private void matchPage(long tags, long end, TagMatcher matcher) {
-    prefetch(tags, end);
     if (!open(tags, end)) {
       matchPlain(tags + 1, end, matcher);
       return;

@@ -118,6 +118,20 @@ class SharedTableTest {
   }
 
   @Test
+  void writersThatEachDieWhileStagingDoNotSwellTheFile() throws IOException {
+    var large = new Model();
+    Timeline.KEYS.forEach(key -> large.rows.put(key, Map.of("v", "x".repeat(10_000))));
+    long firstSize = 0;
+    for (int death = 0; death < 3; death++) {
+      table.stage(9, 0).replace(large.snapshot(0, Shards.COUNT));
+      firstSize = death == 0 ? Files.size(path) : firstSize;
+      replaceWriter(SETTINGS);
+    }
+    assertThat(Files.size(path)).isLessThanOrEqualTo(firstSize + Space.UNIT_BYTES);
+    Timeline.checkAll(attached.open(null));
+  }
+
+  @Test
   void aViewLastsForALifetimeAfterItsStateWasReplacedAndThenExpires() {
     TableView view = attached.open(null);
     passALifetime();
@@ -211,6 +225,36 @@ class SharedTableTest {
     }
     assertThat(Files.size(path)).isGreaterThan(before);
     Timeline.checkAll(view);
+  }
+
+  @Test
+  void aFileThatCannotGrowRefusesWholeStepsAndGoesOnOnceViewsHaveLetGo() throws IOException {
+    table.close();
+    var owned = new SharedPath(path);
+    var engine = new Engine(SETTINGS, clock, owned, new FileSlabs(owned.create(1)));
+    engine.closeWith(owned);
+    table = new Table(engine, SETTINGS);
+    Timeline.refreshBySnapshot(table);
+    var random = new SplittableRandom(Seed.fresh());
+    for (int round = 0; round < 3; round++) {
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  table.apply(List.of(put("filler", random.nextInt(200_000))), table.position());
+                  Timeline.applyNext(table);
+                  table.work(1000);
+                }
+              })
+          .isInstanceOf(TableFullException.class)
+          .hasMessageContaining("cannot grow");
+      settle(table);
+      Timeline.checkAll(attached.open(null));
+
+      clock.advance(Duration.ofSeconds(1));
+      settle(table);
+      table.apply(List.of(Change.delete("filler")), table.position());
+      Timeline.checkWhole(table);
+    }
   }
 
   @Test

@@ -1,4 +1,5 @@
 package io.tidemark.bulk;
+import java.util.Objects;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -29,12 +30,18 @@ public final class Bulk implements Chunks, AutoCloseable {
 
   private final Swarms swarms;
   private final SwarmHost site;
+ private final Prefetch prefetch;
+
+ /** The newest. On the loop. */
+ private @Nullable Catalog catalog;
+
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Takes over the disk folder, and listens on the bulk plane if the node has an address. */
   public Bulk(Env env, Disk disk, Node self, BulkSettings settings) {
     this.swarms = new Swarms(env, new ChunkStore(disk), self, settings);
     this.site = swarms.site;
+ this.prefetch = new Prefetch(this, site);
     onLoop(swarms::start);
   }
 
@@ -49,8 +56,22 @@ public final class Bulk implements Chunks, AutoCloseable {
   }
 
   /** Names the nodes to fetch from. A relay also fetches and keeps the tables that it lists. */
-  public void catalog(Catalog catalog) {
-    onLoop(() -> swarms.catalog(catalog));
+  public void catalog(Catalog next) {
+    onLoop(() -> {
+      catalog = next;
+      if (site.self.role() != Role.ORIGIN) {
+        prefetch.follow(next);
+      }
+      followCatalog();
+    });
+  }
+
+  private void followCatalog() {
+    Catalog newest = Objects.requireNonNull(catalog);
+    newest.manifests().stream()
+        .filter(prefetch::claims)
+        .findAny()
+        .ifPresentOrElse(claimed -> prefetch.afterClaim(claimed, this::followCatalog), () -> swarms.catalog(newest));
   }
 
   @Override
@@ -74,7 +95,7 @@ public final class Bulk implements Chunks, AutoCloseable {
 
   /** Starts to fetch a manifest that is still being written. Does not block. */
   public Instalments instalments() {
-    return new Instalments(this, site);
+    return new Instalments(this, site, _ -> true);
   }
 
   @Override
@@ -140,7 +161,7 @@ public final class Bulk implements Chunks, AutoCloseable {
     if (closed.get()) {
       download.abandon();
     } else {
-      site.env.loop().execute(() -> swarms.fetch(manifest, download, holder));
+      site.env.loop().execute(() -> prefetch.afterClaim(manifest, () -> swarms.fetch(manifest, download, holder)));
     }
     return download;
   }

@@ -1,4 +1,6 @@
 package io.tidemark.bulk;
+import io.tidemark.core.Manifest;
+import java.util.function.Predicate;
 
 import io.tidemark.core.ChunkId;
 import java.util.ArrayDeque;
@@ -25,7 +27,10 @@ public final class Instalments implements AutoCloseable {
   private final ArrayDeque<ChunkId> waiting = new ArrayDeque<>();
   private final List<Download> running = new ArrayList<>();
 
-  Instalments(Chunks chunks, SwarmHost site) {
+  private final Predicate<Manifest.Chunk> wanted;
+
+ Instalments(Chunks chunks, SwarmHost site, Predicate<Manifest.Chunk> wanted) {
+ this.wanted = wanted;
     this.chunks = chunks;
     this.site = site;
   }
@@ -43,7 +48,7 @@ public final class Instalments implements AutoCloseable {
 
   private void startMore() {
     while (running.size() < AT_ONCE && !waiting.isEmpty()) {
-      Download download = chunks.fetch(waiting.remove(), Chunks.Fetch.TABLE, _ -> true);
+      Download download = chunks.fetch(waiting.remove(), Chunks.Fetch.TABLE, wanted);
       running.add(download);
       download.stored().whenComplete((_, _) -> ended(download));
     }

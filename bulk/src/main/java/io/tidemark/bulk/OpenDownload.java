@@ -69,8 +69,7 @@ final class OpenDownload implements Download {
   }
 
   void attach(Holdings source) {
-    holdings = source;
-    source.add(this);
+    if (end == null) { holdings = source; source.add(this); }
   }
 
   Chunks.Fetch urgency() {
@@ -148,7 +147,7 @@ final class OpenDownload implements Download {
             future.completeExceptionally(endedSince);
           } else {
             queue.add(future);
-            Objects.requireNonNull(holdings).changed();
+            Optional.ofNullable(holdings).ifPresent(Holdings::changed);
           }
         });
     return future;

@@ -216,6 +216,11 @@ final class Fleet {
     members.forEach(member -> member.bulk.catalog(catalog));
   }
 
+  void announce(Catalog.Coming coming) {
+    catalog = catalog.with(coming);
+    members.forEach(member -> member.bulk.catalog(catalog));
+  }
+
   List<Load> load(List<Member> loaders, Table table) {
     return loaders.stream().map(member -> member.load(table)).toList();
   }

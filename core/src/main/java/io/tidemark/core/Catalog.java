@@ -1,4 +1,5 @@
 package io.tidemark.core;
+import java.util.stream.Stream;
 
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param history the point at which this catalog was made, and the epochs that led there
  * @param invitation whom the adoption is meant for, while one is open
  * @param features the names of those that are enabled: see {@link Features}
+ * @param coming a build that may be downloaded before it commits
  */
 public record Catalog(
     UUID logId,
@@ -33,8 +35,7 @@ public record Catalog(
     VersionStates states,
     EpochHistory history,
     Invitation invitation,
-    List<String> features,
-    UnknownFields unknown) {
+    List<String> features, @Nullable Coming coming, UnknownFields unknown) {
   private static final int FORMAT = 4;
 
   /** One with no history and no feature. */
@@ -60,8 +61,7 @@ public record Catalog(
         states,
         EpochHistory.NONE,
         Invitation.NONE,
-        List.of(),
-        UnknownFields.NONE);
+        List.of(), null, UnknownFields.NONE);
   }
 
   /** One in which no version has been undone. */
@@ -203,6 +203,23 @@ public record Catalog(
     }
   }
 
+  /**
+   * The snapshot of a build that every host will need whole, if it commits. Nothing may stage it.
+   *
+   * @param instalments the manifests of its chunks so far
+   * @param snapshot the finished manifest, in their place
+   */
+  public record Coming(long version, List<ChunkId> instalments, @Nullable ChunkId snapshot) {
+    void write(FieldWriter out) {
+      out.uint(1, version).values(2, instalments, ChunkId::encode);
+      out.values(3, Stream.ofNullable(snapshot).toList(), ChunkId::encode);
+    }
+
+    static Coming read(FieldReader in) {
+      return new Coming(in.uint(1), in.values(2, ChunkId::decode), in.values(3, ChunkId::decode).stream().findFirst().orElse(null));
+    }
+  }
+
   public Catalog withFeatures(List<String> enabled) {
     return new Catalog(
         logId,
@@ -216,8 +233,10 @@ public record Catalog(
         states,
         history,
         invitation,
-        List.copyOf(enabled),
-        unknown);
+        List.copyOf(enabled), coming, unknown); }
+
+  public Catalog with(@Nullable Coming next) {
+    return new Catalog(logId, revision, nodes, versions, live, rollout, logAfter, adoptShare, states, history, invitation, features, next, unknown);
   }
 
   /** The version that this subscriber should serve now; 0 if there is none. */
@@ -293,9 +312,7 @@ public record Catalog(
         adoptShare,
         states,
         made,
-        open,
-        features,
-        unknown);
+        open, features, coming, unknown);
   }
 
   /** The manifests of every snapshot and delta on offer. */
@@ -349,7 +366,7 @@ public record Catalog(
         .real(8, adoptShare)
         .message(9, states::write)
         .strings(Features.FIELD, features);
-    out.message(11, history::write).message(12, invitation::write);
+    out.message(11, history::write).message(12, invitation::write).message(13, coming, Coming::write);
     out.unknown(unknown);
   }
 
@@ -368,7 +385,6 @@ public record Catalog(
         in.message(9, VersionStates::read),
         in.message(11, EpochHistory::read),
         in.message(12, Invitation::read),
-        features,
-        in.unknown());
+        features, in.optionalMessage(13, Coming::read), in.unknown());
   }
 }

@@ -227,7 +227,20 @@ public record Control(
             logAfter,
             Wave.share(adoption.step()),
             releases.states())
-        .at(made, adoption.invitation());
+        .at(made, adoption.invitation()).with(wave == null ? coming() : null); }
+
+  /** Asked only between rollouts, as a host has room for one download. */
+  private Catalog.@Nullable Coming coming() {
+    long next = history().next();
+    long since = history().all().isEmpty() ? 0 : history().all().getLast().publishedMillis();
+    return holds.all().reversed().stream()
+        .filter(hold -> hold.kind() == Hold.Kind.REPLICATION && Shipment.of(hold).isForFleet())
+        .filter(hold -> hold.takenMillis() > since)
+        .findFirst()
+        .map(hold -> Shipment.listsInstalments(hold)
+            ? new Catalog.Coming(next, hold.manifests(), null)
+            : new Catalog.Coming(next, List.of(), hold.manifests().getFirst()))
+        .orElse(null);
   }
 
   /** Takes back from its catalog what an earlier release did not store. */

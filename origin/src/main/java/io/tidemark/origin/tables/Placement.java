@@ -48,6 +48,14 @@ final class Placement {
         replica.close();
       }
     }
+    // A rollback to a served table costs nothing there, so the halted version makes way for it.
+    for (Version version : wanted.values()) {
+      replicas.stream()
+          .filter(replica -> replica.served().number() == version.restores() && !placed(version.number()))
+          .filter(replica -> replica.next() == null || replica.next().number() < version.number())
+          .findAny()
+          .ifPresent(replica -> replica.pin(replica.served(), version));
+    }
     wanted.values().stream().filter(version -> !placed(version.number())).forEach(this::place);
   }
 

@@ -1,4 +1,5 @@
 package io.tidemark.publish.build;
+import java.util.function.BiConsumer;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.bulk.Chunks;
@@ -67,9 +68,9 @@ final class Build implements AutoCloseable {
     differences = new ArrayList<>(Collections.nCopies(inputs.size(), Difference.NONE));
   }
 
-  /** {@code instalments} hears of the snapshot's chunks as they come on offer. */
+  /** {@code instalments} hears of the snapshot's chunks as they come on offer, and of {@link #isRewrite}. */
   void run(
-      RollForward log, Workers workers, DiskBudget room, Job job, Consumer<ChunkId> instalments) {
+      RollForward log, Workers workers, DiskBudget room, Job job, BiConsumer<ChunkId, Boolean> instalments) {
     Weight all =
         inputs.stream().map(input -> input.rows().weight()).reduce(Weight.NONE, Weight::plus);
     workers.eachPartition(
@@ -82,9 +83,18 @@ final class Build implements AutoCloseable {
           add(part);
           room.check(expectedBytes(part.partition() + 1));
           if (part.partition() % (Partitions.COUNT / MAX_INSTALMENTS) == 0) {
-            output(0).offer().ifPresent(instalments);
+            output(0).offer().ifPresent(chunks -> instalments.accept(chunks, isRewrite()));
           }
         });
+  }
+
+  /**
+   * Whether, by the partitions so far, no delta will pay. One that lacks most of its base's keys may
+   * be another table, which must reach no host.
+   */
+  private boolean isRewrite() {
+    return inputs.size() == 1
+        || (output(1).bytes() > MAX_DELTA * output(0).bytes() && difference(1).removed() <= totals(1).rows() / 2);
   }
 
   /** What has been written, and once the trend shows, what the rest of the snapshot will add. */

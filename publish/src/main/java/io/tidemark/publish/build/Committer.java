@@ -23,7 +23,7 @@ final class Committer implements AutoCloseable {
   private final BuildSite site;
   private final Versions versions;
   private final Job job;
-  private final Shipment shipment = Shipment.draw(new SecureRandom());
+  private Shipment shipment = Shipment.draw(new SecureRandom());
   private final List<ChunkId> instalments = new ArrayList<>();
   private CompletableFuture<?> told = CompletableFuture.completedFuture(null);
 
@@ -36,8 +36,11 @@ final class Committer implements AutoCloseable {
   /**
    * Has the other origins copy part of a snapshot while the rest is built. The build never waits
    * for this, and a failure costs only the head start.
+   *
+   * @param toFleet whether the whole fleet is to do so. The first call decides that
    */
-  void sendAhead(ChunkId instalment) {
+  void sendAhead(ChunkId instalment, boolean toFleet) {
+    shipment = (toFleet && instalments.isEmpty()) ? shipment.forFleet() : shipment;
     instalments.add(instalment);
     tell(List.copyOf(instalments));
   }

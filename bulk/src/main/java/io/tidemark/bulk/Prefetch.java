@@ -1,0 +1,90 @@
+package io.tidemark.bulk;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.Manifest;
+import java.util.List;
+import io.tidemark.core.Catalog.Transfer;
+import java.util.Map;
+import java.util.HashMap;
+import java.time.Duration;
+import io.tidemark.core.Catalog;
+import java.util.Objects;
+import io.tidemark.core.ChunkId;
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.core.Catalog.Coming;
+
+
+/** Takes what a catalog has {@link Coming} to a relay's or subscriber's disk. On the loop. */
+final class Prefetch {
+  /** Time for the version's own download to take the files over. */
+  private static final Duration LINGER = Duration.ofSeconds(5);
+
+  /** A subscriber whose disk hangs still loads through memory. */
+ private static final Duration HUNG_DISK = Duration.ofSeconds(5);
+
+ private final Chunks chunks;
+  private final SwarmHost site;
+  private final Map<ChunkId, CompletableFuture<?>> handOvers = new HashMap<>();
+  private @Nullable Coming followed;
+  private @Nullable Instalments draft;
+  private @Nullable Download download;
+
+  Prefetch(Chunks chunks, SwarmHost site) {
+    this.chunks = chunks;
+    this.site = site;
+  }
+
+  void follow(Catalog catalog) {
+    Coming before = followed;
+    Coming now = catalog.coming();
+    if (Objects.equals(before, now)) {
+      return;
+    }
+    followed = now;
+    if (download != null) {
+      site.later(LINGER, download::close);
+      download = null;
+    }
+    ChunkId snapshot = now == null ? null : now.snapshot();
+    List<ChunkId> instalments = now == null ? List.of() : now.instalments();
+    if (draft != null && before != null && !instalments.containsAll(before.instalments())) {
+      // A node may miss the catalog between the last instalment and the commit.
+      end(draft, snapshot != null ? snapshot : catalog.version(before.version()).map(Catalog.Version::snapshot).map(Transfer::manifest).orElse(null));
+      draft = null;
+    }
+    if (!instalments.isEmpty()) {
+      draft = draft != null ? draft : new Instalments(chunks, site, this::wants);
+      draft.fetch(instalments);
+    } else if (snapshot != null) {
+      download = chunks.fetch(snapshot, Chunks.Fetch.TABLE, this::wants);
+    }
+  }
+
+  private boolean wants(Manifest.Chunk chunk) {
+    return true;
+  }
+
+  private void end(Instalments fetched, @Nullable ChunkId heir) {
+    if (heir == null) {
+      fetched.close();
+    } else {
+      var done = fetched.become(heir);
+      site.later(HUNG_DISK, () -> done.complete(null));
+      handOvers.put(heir, done.thenRunAsync(() -> handOvers.remove(heir), site.env.loop()));
+    }
+  }
+
+  /** Whether a fetch must wait, as it would leave the draft no name to take. */
+  boolean claims(ChunkId manifest) {
+    return handOvers.containsKey(manifest);
+  }
+
+  /** Runs a task on the loop, once it no longer {@link #claims} the manifest. */
+  void afterClaim(ChunkId manifest, Runnable task) {
+    CompletableFuture<?> handOver = handOvers.get(manifest);
+    if (handOver == null) {
+      task.run();
+    } else {
+      handOver.thenRun(() -> site.env.loop().execute(task));
+    }
+  }
+}

@@ -1,4 +1,5 @@
 package io.tidemark.publish.audit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.publish.build.EncodedRow;
@@ -32,15 +33,19 @@ final class Sample {
 
   private final Map<EncodedRow, RowHistory> rows = new HashMap<>();
   private final Set<EncodedRow> tooHot = new HashSet<>();
-  private int partitions;
+  private final AtomicInteger partitions;
   private int weight;
 
   Sample(int partitions) {
-    this.partitions = partitions;
+    this.partitions = new AtomicInteger(partitions); }
+
+  /** Whether it may still take the key with this hash. Safe on any thread. */
+  boolean wants(long keyHash) {
+    return Partitions.of(keyHash) < partitions.get();
   }
 
   void add(Logged change) {
-    if (Partitions.of(change.change().key()) >= partitions) {
+    if (Partitions.of(change.change().key()) >= partitions.get()) {
       return;
     }
     EncodedRow key = EncodedRow.ofKey(change.change().key());
@@ -55,8 +60,8 @@ final class Sample {
       tooHot.add(key);
     }
     while (weight > MAX_WEIGHT) {
-      partitions = partitions * 3 / 4;
-      rows.keySet().removeIf(other -> Partitions.of(other.hash()) >= partitions);
+      partitions.set(partitions.get() * 3 / 4);
+      rows.keySet().removeIf(other -> !wants(other.hash()));
       weight = rows.values().stream().mapToInt(RowHistory::weight).sum();
     }
   }
@@ -97,8 +102,7 @@ final class Sample {
     var built = new HashMap<EncodedRow, byte[]>();
     workers.eachPartition(
         job,
-        "auditing the seam",
-        partitions,
+        "auditing the seam", partitions.get(),
         build.weight().copies(2),
         partition ->
             () -> {

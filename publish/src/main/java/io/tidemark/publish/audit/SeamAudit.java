@@ -1,4 +1,7 @@
 package io.tidemark.publish.audit;
+import java.util.function.LongPredicate;
+import io.tidemark.core.Shards;
+import io.tidemark.core.Batch;
 
 import static java.util.Comparator.comparingDouble;
 
@@ -96,7 +99,7 @@ public record SeamAudit(
     }
     var counters = new CounterSearch(witnesses.traces, seam.stamp(), known.beforeNewest());
     if (counters.worthwhile()) {
-      read(witnesses.after, head, counters::see);
+      read(witnesses.after, head, _ -> true, counters::see);
     }
     if (!counters.fits().isEmpty()) {
       rivals.add(Rival.searched("by its counters", seam.stamp(), counters.fits(), witnesses.after));
@@ -112,19 +115,26 @@ public record SeamAudit(
         Partitions.COUNT);
   }
 
-  void read(long after, long through, Consumer<Logged> visitor) {
-    log.forEach(
+  /** Visits in order the changes to some keys, which the workers pick by their hashes. */
+  void read(long after, long through, LongPredicate keys, Consumer<Logged> visitor) {
+    workers.<List<Logged>>eachStretch(
+        job,
+        log,
         after,
         through,
-        change -> {
-          if (change.position() % 4096 == 0) {
-            job.report(
-                "sampling the log", (double) (change.position() - after) / (through - after));
+        batches -> {
+          var picked = new ArrayList<Logged>();
+          for (Batch batch : batches) {
+            Logged.forEach(batch, after, through, logged -> {
+              byte[] key = logged.change().key();
+              // A job need not heed an erasure, and a million of them would crowd out all else.
+              if (!logged.change().op().isListed() && keys.test(Shards.hash(key, 0, key.length))) {
+                picked.add(logged);
+              }
+            });
           }
-          // A job need not heed an erasure, and a million of them would crowd out all else.
-          if (!change.change().op().isListed()) {
-            visitor.accept(change);
-          }
-        });
+          return picked;
+        },
+        picked -> picked.forEach(visitor));
   }
 }

@@ -80,7 +80,7 @@ record Search(SeamAudit audit, boolean trusted) {
   private Map<Strand, Evidence> weigh(
       Stamp stamp, long after, long through, int partitions, boolean counters) {
     var sample = new Sample(partitions);
-    audit.read(after, through, sample::add);
+    audit.read(after, through, audit.build().mayKnow().and(sample::wants), sample::add);
     sample.drop(audit.erased());
     if (counters) {
       sample.anchorCounters(audit.live(), audit.log(), through, audit.job());

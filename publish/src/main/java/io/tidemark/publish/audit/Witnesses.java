@@ -1,4 +1,5 @@
 package io.tidemark.publish.audit;
+import io.tidemark.publish.build.KeyFilter;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.Change;
@@ -76,9 +77,7 @@ final class Witnesses {
     int all = (2 << rivals.size()) - 1;
     var groups = new HashMap<Group, LinkedHashMap<Spot, Integer>>();
     audit.read(
-        after,
-        through,
-        change -> {
+        after, through, audit.build().mayKnow(), change -> {
           edges.see(change);
           int lacking = lacking(change);
           Change.Op op = change.change().op();
@@ -115,12 +114,13 @@ final class Witnesses {
   }
 
   private void trace(long head) {
+ var traced = new KeyFilter(byKey.size());
+ byKey.keySet().forEach(key -> traced.add(key.hash()));
     LiveRows.State live =
         byKey.isEmpty() ? null : audit.live().read(byKey.keySet(), head, audit.job());
     audit.read(
         after,
-        live == null ? head : live.position(),
-        change -> {
+        live == null ? head : live.position(), traced::mayContain, change -> {
           List<Trace> own = byKey.get(EncodedRow.ofKey(change.change().key()));
           if (own != null) {
             int lacking = lacking(change);

@@ -9,22 +9,20 @@ import java.util.Set;
 
 /** Some keys of one partition. Nearly all others are told from them by their hashes alone. */
 public final class Keys {
-  private static final int FILTER_BITS = 1 << 17;
+  private static final int USUAL_KEYS = 2048;
 
   private final Set<EncodedRow> keys = new HashSet<>();
-  private final BitSet filter = new BitSet(FILTER_BITS);
+  private final KeyFilter filter = new KeyFilter(USUAL_KEYS);
 
   void add(EncodedRow key) {
     keys.add(key);
-    filter.set(bit(key.hash()));
+    filter.add(key.hash());
   }
 
-  private static int bit(long hash) {
-    return (int) hash & (FILTER_BITS - 1);
-  }
+  
 
   boolean mayContain(long hash) {
-    return filter.get(bit(hash));
+    return filter.mayContain(hash);
   }
 
   boolean contains(EncodedRow key) {

@@ -1,4 +1,5 @@
 package io.tidemark.publish.build;
+import java.util.function.LongPredicate;
 
 import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
@@ -32,6 +33,7 @@ public final class UploadedRows implements RowSource {
   private final KnownRows known;
   private final long sentRows;
   private final boolean changedOnly;
+ private @Nullable KeyFilter allNamed;
   private final AtomicReferenceArray<BuildTotals> totals =
       new AtomicReferenceArray<>(Partitions.COUNT);
 
@@ -72,6 +74,25 @@ public final class UploadedRows implements RowSource {
             ? sentRows
             : Math.min(sentRows, wholeBytes / rowBytes) + Math.max(0, base.rows() - sentRows);
     return new Weight(2 * (wholeBytes + rows * rowBytes), 2 * rows);
+  }
+
+  /** Tells by a key's hash whether a read may know the key. The result is safe on any thread. */
+  public synchronized LongPredicate mayKnow() {
+    if (!changedOnly) {
+      return _ -> true;
+    } else if (allNamed == null) {
+      var named = new KeyFilter(sentRows);
+      for (int partition = 0; partition < Partitions.COUNT; partition++) {
+        known.earlier(partition).values().forEach(sent -> named.add(sent.row().hash()));
+        forEach(partition, record -> {
+          if (record.kind() != UploadBlock.Kind.PRINT) {
+            named.add(record.row().hash());
+          }
+        });
+      }
+      allNamed = named;
+    }
+    return allNamed::mayContain;
   }
 
   public Rows read(int partition) {

@@ -1,4 +1,5 @@
 package io.tidemark.origin.control;
+import io.tidemark.core.Catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** How versions that have no snapshot are committed, kept and given one. */
-class ChainsTest {
+class ChainCommitsTest {
   private static final StateDigest WITNESS = new StateDigest(0, 0, Digest.ZERO);
 
   private final Story story = new Story(2);
@@ -108,5 +109,22 @@ class ChainsTest {
       extend();
     }
     assertThatThrownBy(this::extend).isInstanceOf(RefusedException.class);
+  }
+
+
+  @Test
+  void aRewriteIsAnnouncedUntilItCommitsButNotDuringARollout() {
+    Shipment shipment = new Shipment("copy").forFleet();
+    var id = new ChunkId(2, 0, 0, 0);
+    story.apply(new Command.TakeHold(shipment.holdOf(1), Hold.Kind.REPLICATION, Hold.HEAD, 0, List.of(id), 600_000));
+    assertThat(story.catalog().coming()).isEqualTo(new Catalog.Coming(2, List.of(id), null));
+    assertThat(story.catalog().version(2)).isEmpty();
+
+    story.apply(new Command.TakeHold(shipment.name(), Hold.Kind.REPLICATION, Hold.HEAD, 0, List.of(id), 600_000));
+    assertThat(story.catalog().coming().snapshot()).isEqualTo(id);
+    story.publish();
+    assertThat(story.catalog().coming()).isNull();
+    story.runUntil(() -> story.catalog().live() == 2);
+    assertThat(story.catalog().coming()).as("once a rival has its number").isNull();
   }
 }

@@ -60,7 +60,7 @@ final class Prefetch {
   }
 
   private boolean wants(Manifest.Chunk chunk) {
-    return true;
+    return site.self.slice().groups().overlaps(chunk);
   }
 
   private void end(Instalments fetched, @Nullable ChunkId heir) {

@@ -1,5 +1,4 @@
 package io.tidemark.bulk;
-import java.util.Objects;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,10 +30,10 @@ public final class Bulk implements Chunks, AutoCloseable {
 
   private final Swarms swarms;
   private final SwarmHost site;
- private final Prefetch prefetch;
+  private final Prefetch prefetch;
 
- /** The newest. On the loop. */
- private @Nullable Catalog catalog;
+  /** The newest. On the loop. */
+  private @Nullable Catalog catalog;
 
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -41,7 +41,7 @@ public final class Bulk implements Chunks, AutoCloseable {
   public Bulk(Env env, Disk disk, Node self, BulkSettings settings) {
     this.swarms = new Swarms(env, new ChunkStore(disk), self, settings);
     this.site = swarms.site;
- this.prefetch = new Prefetch(this, site);
+    this.prefetch = new Prefetch(this, site);
     onLoop(swarms::start);
   }
 
@@ -71,7 +71,9 @@ public final class Bulk implements Chunks, AutoCloseable {
     newest.manifests().stream()
         .filter(prefetch::claims)
         .findAny()
-        .ifPresentOrElse(claimed -> prefetch.afterClaim(claimed, this::followCatalog), () -> swarms.catalog(newest));
+        .ifPresentOrElse(
+            claimed -> prefetch.afterClaim(claimed, this::followCatalog),
+            () -> swarms.catalog(newest));
   }
 
   @Override
@@ -161,7 +163,10 @@ public final class Bulk implements Chunks, AutoCloseable {
     if (closed.get()) {
       download.abandon();
     } else {
-      site.env.loop().execute(() -> prefetch.afterClaim(manifest, () -> swarms.fetch(manifest, download, holder)));
+      site.env
+          .loop()
+          .execute(
+              () -> prefetch.afterClaim(manifest, () -> swarms.fetch(manifest, download, holder)));
     }
     return download;
   }

@@ -1,14 +1,14 @@
 package io.tidemark.bulk;
-import io.tidemark.core.Manifest;
-import java.util.function.Predicate;
 
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Fetches the chunks of a manifest that another node is still writing, as {@link
@@ -29,8 +29,8 @@ public final class Instalments implements AutoCloseable {
 
   private final Predicate<Manifest.Chunk> wanted;
 
- Instalments(Chunks chunks, SwarmHost site, Predicate<Manifest.Chunk> wanted) {
- this.wanted = wanted;
+  Instalments(Chunks chunks, SwarmHost site, Predicate<Manifest.Chunk> wanted) {
+    this.wanted = wanted;
     this.chunks = chunks;
     this.site = site;
   }

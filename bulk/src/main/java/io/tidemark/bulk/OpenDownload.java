@@ -69,7 +69,10 @@ final class OpenDownload implements Download {
   }
 
   void attach(Holdings source) {
-    if (end == null) { holdings = source; source.add(this); }
+    if (end == null) {
+      holdings = source;
+      source.add(this);
+    }
   }
 
   Chunks.Fetch urgency() {

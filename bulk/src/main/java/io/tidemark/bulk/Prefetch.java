@@ -1,17 +1,17 @@
 package io.tidemark.bulk;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.Manifest;
-import java.util.List;
-import io.tidemark.core.Catalog.Transfer;
-import java.util.Map;
-import java.util.HashMap;
-import java.time.Duration;
-import io.tidemark.core.Catalog;
-import java.util.Objects;
-import io.tidemark.core.ChunkId;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.core.Catalog.Coming;
 
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Catalog.Coming;
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Takes what a catalog has {@link Coming} to a relay's or subscriber's disk. On the loop. */
 final class Prefetch {
@@ -19,9 +19,9 @@ final class Prefetch {
   private static final Duration LINGER = Duration.ofSeconds(5);
 
   /** A subscriber whose disk hangs still loads through memory. */
- private static final Duration HUNG_DISK = Duration.ofSeconds(5);
+  private static final Duration HUNG_DISK = Duration.ofSeconds(5);
 
- private final Chunks chunks;
+  private final Chunks chunks;
   private final SwarmHost site;
   private final Map<ChunkId, CompletableFuture<?>> handOvers = new HashMap<>();
   private @Nullable Coming followed;
@@ -48,7 +48,15 @@ final class Prefetch {
     List<ChunkId> instalments = now == null ? List.of() : now.instalments();
     if (draft != null && before != null && !instalments.containsAll(before.instalments())) {
       // A node may miss the catalog between the last instalment and the commit.
-      end(draft, snapshot != null ? snapshot : catalog.version(before.version()).map(Catalog.Version::snapshot).map(Transfer::manifest).orElse(null));
+      end(
+          draft,
+          snapshot != null
+              ? snapshot
+              : catalog
+                  .version(before.version())
+                  .map(Catalog.Version::snapshot)
+                  .map(Transfer::manifest)
+                  .orElse(null));
       draft = null;
     }
     if (!instalments.isEmpty()) {

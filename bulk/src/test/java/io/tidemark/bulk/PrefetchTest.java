@@ -1,20 +1,21 @@
 package io.tidemark.bulk;
-import io.tidemark.core.Catalog;
-import io.tidemark.core.Role;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.core.Manifest;
-import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.Set;
-import io.tidemark.core.ChunkId;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.tidemark.bulk.Fleet.Member;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.bulk.Fleet.Member;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fleet downloads a rewrite while an origin builds it. */
 class PrefetchTest {

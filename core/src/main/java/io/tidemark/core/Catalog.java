@@ -1,11 +1,11 @@
 package io.tidemark.core;
-import java.util.stream.Stream;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,9 @@ public record Catalog(
     VersionStates states,
     EpochHistory history,
     Invitation invitation,
-    List<String> features, @Nullable Coming coming, UnknownFields unknown) {
+    List<String> features,
+    @Nullable Coming coming,
+    UnknownFields unknown) {
   private static final int FORMAT = 4;
 
   /** One with no history and no feature. */
@@ -61,7 +63,9 @@ public record Catalog(
         states,
         EpochHistory.NONE,
         Invitation.NONE,
-        List.of(), null, UnknownFields.NONE);
+        List.of(),
+        null,
+        UnknownFields.NONE);
   }
 
   /** One in which no version has been undone. */
@@ -216,7 +220,10 @@ public record Catalog(
     }
 
     static Coming read(FieldReader in) {
-      return new Coming(in.uint(1), in.values(2, ChunkId::decode), in.values(3, ChunkId::decode).stream().findFirst().orElse(null));
+      return new Coming(
+          in.uint(1),
+          in.values(2, ChunkId::decode),
+          in.values(3, ChunkId::decode).stream().findFirst().orElse(null));
     }
   }
 
@@ -233,10 +240,27 @@ public record Catalog(
         states,
         history,
         invitation,
-        List.copyOf(enabled), coming, unknown); }
+        List.copyOf(enabled),
+        coming,
+        unknown);
+  }
 
   public Catalog with(@Nullable Coming next) {
-    return new Catalog(logId, revision, nodes, versions, live, rollout, logAfter, adoptShare, states, history, invitation, features, next, unknown);
+    return new Catalog(
+        logId,
+        revision,
+        nodes,
+        versions,
+        live,
+        rollout,
+        logAfter,
+        adoptShare,
+        states,
+        history,
+        invitation,
+        features,
+        next,
+        unknown);
   }
 
   /** The version that this subscriber should serve now; 0 if there is none. */
@@ -312,7 +336,10 @@ public record Catalog(
         adoptShare,
         states,
         made,
-        open, features, coming, unknown);
+        open,
+        features,
+        coming,
+        unknown);
   }
 
   /** The manifests of every snapshot and delta on offer. */
@@ -366,7 +393,9 @@ public record Catalog(
         .real(8, adoptShare)
         .message(9, states::write)
         .strings(Features.FIELD, features);
-    out.message(11, history::write).message(12, invitation::write).message(13, coming, Coming::write);
+    out.message(11, history::write)
+        .message(12, invitation::write)
+        .message(13, coming, Coming::write);
     out.unknown(unknown);
   }
 
@@ -385,6 +414,8 @@ public record Catalog(
         in.message(9, VersionStates::read),
         in.message(11, EpochHistory::read),
         in.message(12, Invitation::read),
-        features, in.optionalMessage(13, Coming::read), in.unknown());
+        features,
+        in.optionalMessage(13, Coming::read),
+        in.unknown());
   }
 }

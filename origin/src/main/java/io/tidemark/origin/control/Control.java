@@ -227,7 +227,9 @@ public record Control(
             logAfter,
             Wave.share(adoption.step()),
             releases.states())
-        .at(made, adoption.invitation()).with(wave == null ? coming() : null); }
+        .at(made, adoption.invitation())
+        .with(wave == null ? coming() : null);
+  }
 
   /** Asked only between rollouts, as a host has room for one download. */
   private Catalog.@Nullable Coming coming() {
@@ -237,9 +239,10 @@ public record Control(
         .filter(hold -> hold.kind() == Hold.Kind.REPLICATION && Shipment.of(hold).isForFleet())
         .filter(hold -> hold.takenMillis() > since)
         .findFirst()
-        .map(hold -> Shipment.listsInstalments(hold)
-            ? new Catalog.Coming(next, hold.manifests(), null)
-            : new Catalog.Coming(next, List.of(), hold.manifests().getFirst()))
+        .map(hold ->
+            Shipment.listsInstalments(hold)
+                ? new Catalog.Coming(next, hold.manifests(), null)
+                : new Catalog.Coming(next, List.of(), hold.manifests().getFirst()))
         .orElse(null);
   }
 

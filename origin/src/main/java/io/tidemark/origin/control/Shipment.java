@@ -12,16 +12,16 @@ public record Shipment(String name) {
   private static final String AHEAD = "/ahead-";
 
   private static final String ROLLBACK = "rollback-";
- private static final String FLEET = "fleet-";
+  private static final String FLEET = "fleet-";
 
- /** That of a snapshot which relays and subscribers fetch while it is built, too. */
- public Shipment forFleet() {
- return new Shipment(FLEET + name);
- }
+  /** That of a snapshot which relays and subscribers fetch while it is built, too. */
+  public Shipment forFleet() {
+    return new Shipment(FLEET + name);
+  }
 
- boolean isForFleet() {
- return name.startsWith(FLEET);
- }
+  boolean isForFleet() {
+    return name.startsWith(FLEET);
+  }
 
   /** That of a rollback with no snapshot, which no origin loads before it commits. */
   public Shipment forRollback() {

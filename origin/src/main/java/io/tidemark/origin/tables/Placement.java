@@ -51,7 +51,8 @@ final class Placement {
     // A rollback to a served table costs nothing there, so the halted version makes way for it.
     for (Version version : wanted.values()) {
       replicas.stream()
-          .filter(replica -> replica.served().number() == version.restores() && !placed(version.number()))
+          .filter(replica ->
+              replica.served().number() == version.restores() && !placed(version.number()))
           .filter(replica -> replica.next() == null || replica.next().number() < version.number())
           .findAny()
           .ifPresent(replica -> replica.pin(replica.served(), version));

@@ -1,5 +1,4 @@
 package io.tidemark.publish.audit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.publish.build.EncodedRow;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /**
@@ -37,7 +37,8 @@ final class Sample {
   private int weight;
 
   Sample(int partitions) {
-    this.partitions = new AtomicInteger(partitions); }
+    this.partitions = new AtomicInteger(partitions);
+  }
 
   /** Whether it may still take the key with this hash. Safe on any thread. */
   boolean wants(long keyHash) {
@@ -102,7 +103,8 @@ final class Sample {
     var built = new HashMap<EncodedRow, byte[]>();
     workers.eachPartition(
         job,
-        "auditing the seam", partitions.get(),
+        "auditing the seam",
+        partitions.get(),
         build.weight().copies(2),
         partition ->
             () -> {

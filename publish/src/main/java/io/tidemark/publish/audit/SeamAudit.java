@@ -1,11 +1,10 @@
 package io.tidemark.publish.audit;
-import java.util.function.LongPredicate;
-import io.tidemark.core.Shards;
-import io.tidemark.core.Batch;
 
 import static java.util.Comparator.comparingDouble;
 
 import io.tidemark.api.publish.Partitions;
+import io.tidemark.core.Batch;
+import io.tidemark.core.Shards;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Log;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -125,13 +125,18 @@ public record SeamAudit(
         batches -> {
           var picked = new ArrayList<Logged>();
           for (Batch batch : batches) {
-            Logged.forEach(batch, after, through, logged -> {
-              byte[] key = logged.change().key();
-              // A job need not heed an erasure, and a million of them would crowd out all else.
-              if (!logged.change().op().isListed() && keys.test(Shards.hash(key, 0, key.length))) {
-                picked.add(logged);
-              }
-            });
+            Logged.forEach(
+                batch,
+                after,
+                through,
+                logged -> {
+                  byte[] key = logged.change().key();
+                  // A job need not heed an erasure, and a million of them would crowd out all else.
+                  if (!logged.change().op().isListed()
+                      && keys.test(Shards.hash(key, 0, key.length))) {
+                    picked.add(logged);
+                  }
+                });
           }
           return picked;
         },

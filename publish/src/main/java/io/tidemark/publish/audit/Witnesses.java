@@ -1,11 +1,11 @@
 package io.tidemark.publish.audit;
-import io.tidemark.publish.build.KeyFilter;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.Change;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.publish.build.EncodedRow;
+import io.tidemark.publish.build.KeyFilter;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Logged;
 import io.tidemark.publish.build.Rows;
@@ -77,7 +77,10 @@ final class Witnesses {
     int all = (2 << rivals.size()) - 1;
     var groups = new HashMap<Group, LinkedHashMap<Spot, Integer>>();
     audit.read(
-        after, through, audit.build().mayKnow(), change -> {
+        after,
+        through,
+        audit.build().mayKnow(),
+        change -> {
           edges.see(change);
           int lacking = lacking(change);
           Change.Op op = change.change().op();
@@ -114,13 +117,15 @@ final class Witnesses {
   }
 
   private void trace(long head) {
- var traced = new KeyFilter(byKey.size());
- byKey.keySet().forEach(key -> traced.add(key.hash()));
+    var traced = new KeyFilter(byKey.size());
+    byKey.keySet().forEach(key -> traced.add(key.hash()));
     LiveRows.State live =
         byKey.isEmpty() ? null : audit.live().read(byKey.keySet(), head, audit.job());
     audit.read(
         after,
-        live == null ? head : live.position(), traced::mayContain, change -> {
+        live == null ? head : live.position(),
+        traced::mayContain,
+        change -> {
           List<Trace> own = byKey.get(EncodedRow.ofKey(change.change().key()));
           if (own != null) {
             int lacking = lacking(change);

@@ -1,5 +1,4 @@
 package io.tidemark.publish.build;
-import java.util.function.BiConsumer;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.bulk.Chunks;
@@ -12,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,9 +67,16 @@ final class Build implements AutoCloseable {
     differences = new ArrayList<>(Collections.nCopies(inputs.size(), Difference.NONE));
   }
 
-  /** {@code instalments} hears of the snapshot's chunks as they come on offer, and of {@link #isRewrite}. */
+  /**
+   * {@code instalments} hears of the snapshot's chunks as they come on offer, and of {@link
+   * #isRewrite}.
+   */
   void run(
-      RollForward log, Workers workers, DiskBudget room, Job job, BiConsumer<ChunkId, Boolean> instalments) {
+      RollForward log,
+      Workers workers,
+      DiskBudget room,
+      Job job,
+      BiConsumer<ChunkId, Boolean> instalments) {
     Weight all =
         inputs.stream().map(input -> input.rows().weight()).reduce(Weight.NONE, Weight::plus);
     workers.eachPartition(
@@ -89,12 +95,13 @@ final class Build implements AutoCloseable {
   }
 
   /**
-   * Whether, by the partitions so far, no delta will pay. One that lacks most of its base's keys may
-   * be another table, which must reach no host.
+   * Whether, by the partitions so far, no delta will pay. One that lacks most of its base's keys
+   * may be another table, which must reach no host.
    */
   private boolean isRewrite() {
     return inputs.size() == 1
-        || (output(1).bytes() > MAX_DELTA * output(0).bytes() && difference(1).removed() <= totals(1).rows() / 2);
+        || (output(1).bytes() > MAX_DELTA * output(0).bytes()
+            && difference(1).removed() <= totals(1).rows() / 2);
   }
 
   /** What has been written, and once the trend shows, what the rest of the snapshot will add. */

@@ -1,6 +1,6 @@
 package io.tidemark.publish.build;
-import java.util.BitSet;
 
+import java.util.BitSet;
 
 /** One bit for each of some keys, by its hash. It rules nearly all other keys out. */
 public final class KeyFilter {

@@ -2,7 +2,6 @@ package io.tidemark.publish.build;
 
 import io.tidemark.core.Shards;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -18,8 +17,6 @@ public final class Keys {
     keys.add(key);
     filter.add(key.hash());
   }
-
-  
 
   boolean mayContain(long hash) {
     return filter.mayContain(hash);

@@ -1,5 +1,4 @@
 package io.tidemark.publish.build;
-import java.util.function.LongPredicate;
 
 import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
@@ -21,6 +20,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ public final class UploadedRows implements RowSource {
   private final KnownRows known;
   private final long sentRows;
   private final boolean changedOnly;
- private @Nullable KeyFilter allNamed;
+  private @Nullable KeyFilter allNamed;
   private final AtomicReferenceArray<BuildTotals> totals =
       new AtomicReferenceArray<>(Partitions.COUNT);
 
@@ -84,11 +84,13 @@ public final class UploadedRows implements RowSource {
       var named = new KeyFilter(sentRows);
       for (int partition = 0; partition < Partitions.COUNT; partition++) {
         known.earlier(partition).values().forEach(sent -> named.add(sent.row().hash()));
-        forEach(partition, record -> {
-          if (record.kind() != UploadBlock.Kind.PRINT) {
-            named.add(record.row().hash());
-          }
-        });
+        forEach(
+            partition,
+            record -> {
+              if (record.kind() != UploadBlock.Kind.PRINT) {
+                named.add(record.row().hash());
+              }
+            });
       }
       allNamed = named;
     }

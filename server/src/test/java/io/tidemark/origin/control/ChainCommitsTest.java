@@ -1,9 +1,9 @@
 package io.tidemark.origin.control;
-import io.tidemark.core.Catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
@@ -111,16 +111,19 @@ class ChainCommitsTest {
     assertThatThrownBy(this::extend).isInstanceOf(RefusedException.class);
   }
 
-
   @Test
   void aRewriteIsAnnouncedUntilItCommitsButNotDuringARollout() {
     Shipment shipment = new Shipment("copy").forFleet();
     var id = new ChunkId(2, 0, 0, 0);
-    story.apply(new Command.TakeHold(shipment.holdOf(1), Hold.Kind.REPLICATION, Hold.HEAD, 0, List.of(id), 600_000));
+    story.apply(
+        new Command.TakeHold(
+            shipment.holdOf(1), Hold.Kind.REPLICATION, Hold.HEAD, 0, List.of(id), 600_000));
     assertThat(story.catalog().coming()).isEqualTo(new Catalog.Coming(2, List.of(id), null));
     assertThat(story.catalog().version(2)).isEmpty();
 
-    story.apply(new Command.TakeHold(shipment.name(), Hold.Kind.REPLICATION, Hold.HEAD, 0, List.of(id), 600_000));
+    story.apply(
+        new Command.TakeHold(
+            shipment.name(), Hold.Kind.REPLICATION, Hold.HEAD, 0, List.of(id), 600_000));
     assertThat(story.catalog().coming().snapshot()).isEqualTo(id);
     story.publish();
     assertThat(story.catalog().coming()).isNull();

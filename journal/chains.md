@@ -1,0 +1,51 @@
+# Versions as chains of deltas
+
+**The problem.** Every stage of a refresh cost the whole table. One changed campaign took 69 s to publish, for a delta of 22 bytes, and each other origin and relay
+was sent a whole snapshot. The reason was a rule: origins loaded each version from its snapshot, so that the digest which hosts compare with owed nothing to the delta.
+
+## What keeps the digest honest
+
+| Option | Verdict |
+|---|---|
+| The builder applies its own delta to the base's rows, and compares | Checks the encoding, but not the store's staging, which origins and hosts share. All would agree on one wrong table |
+| Origins stop their tables at the delta's position | Stops the checking of writes |
+| **The builder rolls the changed whole rows to wherever a majority has staged the delta** | Chosen. It rereads only rows that the log touched meanwhile. The price is that origins stage before the commit, not beside the hosts |
+
+The witness spills both the old and the new row. Keeping the base's scan open would spare the old ones, but pins the table's memory for the whole staging. Side by side, the second row compresses to almost nothing.
+
+## Finding the keys that differ
+
+The prototype needed a stamp by position, and no version since the cut. One rule removed both limits: a row that equals the printed table's stays equal to the base's,
+unless a delta between the two versions names it, or the stamp and the printed table disagree about one of its changes. Where nothing is known, a partition is compared whole, so prints never decide what is right.
+
+Whether a delta pays is found by trying: eight partitions show the trend, and a rewrite then starts again as a snapshot.
+
+## Rollbacks
+
+| Option | Verdict |
+|---|---|
+| Store the replaced rows with each build, as the prototype did | A tenth of a snapshot more to write and copy for each 10% build, and one more place for erased rows. Not built |
+| **Share the restored chain, and build the delta back from the two tables in memory** | Chosen, as origins keep the version before anyway. Later than that, the chain is read from disk, which costs the table's size in processor time but not on the wire |
+
+## Lines that have not changed
+
+| Option | Verdict |
+|---|---|
+| The command keeps a cache from line to print | Works for any writer, but needs a folder that outlives the job, and misses every row that the log has changed since the last run. Not built |
+| **The origin also offers the print of each row's exported line** | Chosen: no state. It helps only a job that copies such lines unchanged. Others are parsed as before |
+
+## Wrong guesses
+
+- **That a rollback's chain alone describes it.** It ends before the cuts that were taken under the undone version, so an export of such a cut silently gave the rollback's rows. The property test found it before it was used. A version now records where it was built.
+- **That a version in memory can be scanned.** A scan waits for a majority to share its digest, and restarted origins do not keep the version before. The rollback would have waited for half an hour.
+- **That the simulator's model had a rollback's rows only from its build on.** A host that switches to kept rows serves them at an earlier position. The model was wrong, not the host.
+- **That a first publish idled for want of marks.** Its questions to the peers backed off to 3 s each. They are now asked every 50 ms while the earlier ones stay open. This was not timed by itself.
+
+## The heap
+
+A build's budget counted text, and a small row is nearly all objects. It now counts rows too, at most three million at once. Rows that equal their prints get no object at all, and prints stay on disk.
+
+## Not built
+
+The log since a cut is still sorted at the publish, not while the job runs. A rewrite's upload and build do not overlap, as any partition may get the last row.
+Restarted origins still load their whole table before they check an increment.

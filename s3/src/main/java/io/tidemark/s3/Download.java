@@ -66,7 +66,7 @@ final class Download implements SeekableByteChannel {
         Math.min(
             object.size(),
             position + Math.max(wanted, position <= rangeEnd ? RANGE_BYTES : FIRST_BYTES));
-    String bytes = "bytes=%d-%d".formatted(position, rangeEnd - 1);
+    String bytes = "bytes=" + position + "-" + (rangeEnd - 1);
     var answer =
         bucket.call(
             object.key(),

@@ -136,8 +136,7 @@ public final class SchemaRegistry implements ValueDecoder {
       if (!texts.containsKey(other)) {
         String subject =
             URLEncoder.encode(reference.path("subject").asString(), UTF_8).replace("+", "%20");
-        String path =
-            "/subjects/%s/versions/%d".formatted(subject, reference.path("version").asInt());
+        String path = "/subjects/" + subject + "/versions/" + reference.path("version").asInt();
         collect(other, get(path + query), query, texts);
       }
     }

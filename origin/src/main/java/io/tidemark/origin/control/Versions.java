@@ -73,7 +73,8 @@ public interface Versions {
 
   /**
    * The exact state of a version at or past a position, once it is loaded here and a majority of
-   * the origins has the same digest for it. The caller closes it.
+   * the origins has the same digest for it. The caller closes it. For a retired version that no
+   * majority keeps, it is soon refused with {@code version_moved}.
    */
   CompletableFuture<Scan> scan(long version, long atLeast);
 

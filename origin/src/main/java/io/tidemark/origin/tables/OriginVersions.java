@@ -65,6 +65,9 @@ public record OriginVersions(
   /** How long a damaged copy is given to be made good, by a peer or by a disk that recovers. */
   private static final Duration REPAIR = Duration.ofSeconds(20);
 
+  /** The others may have dropped a retired version, and will not load it again. */
+  private static final Duration KEPT_PATIENCE = Duration.ofSeconds(2);
+
   /** Time enough to load or copy the largest table. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
@@ -156,11 +159,12 @@ public record OriginVersions(
     var confirmation =
         new Confirmation<ExactState>(
             peers, Peers.Quorum.MAJORITY, env, exact -> exact.scan().close());
+    long keptDeadline = nanos() + KEPT_PATIENCE.toNanos();
     return poll(
             "version " + version + " to load and be confirmed by a majority",
             () -> {
               if (history().get(version).filter(known -> known.status().inService()).isEmpty()
-                  && !isInMemory(version)) {
+                  && (!isInMemory(version) || nanos() > keptDeadline)) {
                 throw moved("version %d is no longer in service".formatted(version));
               }
               return confirmation.attempt(

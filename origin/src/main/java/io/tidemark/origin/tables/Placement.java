@@ -48,11 +48,12 @@ final class Placement {
         replica.close();
       }
     }
-    // A rollback to a served table costs nothing there, so the halted version makes way for it.
+    // A rollback that shares a served table's chain costs nothing there, so a halted one makes way.
     for (Version version : wanted.values()) {
       replicas.stream()
           .filter(replica ->
               replica.served().number() == version.restores() && !placed(version.number()))
+          .filter(_ -> version.snapshot() == null)
           .filter(replica -> replica.next() == null || replica.next().number() < version.number())
           .findAny()
           .ifPresent(replica -> replica.pin(replica.served(), version));

@@ -9,6 +9,7 @@ import io.tidemark.core.Shards;
 import io.tidemark.core.VersionChain;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.store.Scan;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the version that restores an earlier one. Its chain is that one's with an empty delta, so
@@ -31,6 +33,7 @@ public final class Rollback {
   private final Terms terms;
   private final VersionChain chain;
   private final Job job;
+  private boolean inMemory;
 
   /** The caller holds the log that the chain needs. */
   public Rollback(BuildSite site, long number, Terms terms, VersionChain chain, Job job) {
@@ -39,6 +42,7 @@ public final class Rollback {
     this.terms = terms;
     this.chain = chain;
     this.job = job;
+    inMemory = site.versions().isInMemory(terms.rollbackOf());
   }
 
   public Published commit() throws IOException {
@@ -61,13 +65,22 @@ public final class Rollback {
     }
   }
 
-  /** Reads the restored version from memory while this origin keeps it, and otherwise from disk. */
+  /** Reads the restored version from memory while a majority keeps it, and otherwise from disk. */
   private <T> T withRows(StoredChain stored, Work<T> work) throws IOException {
-    if (!site.versions().isInMemory(terms.rollbackOf())) {
-      return work.with(plan(stored, stored.rollTo(0, job)));
+    try (Scan scan = scan()) {
+      return work.with(
+          scan == null
+              ? plan(stored, stored.rollTo(0, job))
+              : plan(new ScannedRows(scan), scan.position()));
     }
-    try (Scan scan = job.await(site.versions().scan(terms.rollbackOf(), 0), Scan::close)) {
-      return work.with(plan(new ScannedRows(scan), scan.position()));
+  }
+
+  private @Nullable Scan scan() {
+    try {
+      return inMemory ? job.await(site.versions().scan(terms.rollbackOf(), 0), Scan::close) : null;
+    } catch (RefusedException gone) {
+      inMemory = false;
+      return null;
     }
   }
 
@@ -81,11 +94,7 @@ public final class Rollback {
     var deltas = new ArrayList<DeltaBuild>();
     try (var empty = new ChunkOutput(site.chunks().write());
         var committer = new Committer(site, job)) {
-      if (!site.versions().isInMemory(terms.rollbackOf())) {
-        // Nothing else has read a retired version lately, and no table could replace what is lost.
-        job.report("reading the stored version back", 0);
-        stored.readBack();
-      }
+
       for (long base : bases) {
         boolean pays =
             withRows(
@@ -97,6 +106,11 @@ public final class Rollback {
         if (!pays) {
           deltas.removeLast().close();
         }
+      }
+      if (!inMemory) {
+        // Nothing else has read a retired version lately, and no table could replace what is lost.
+        job.report("reading the stored version back", 0);
+        stored.readBack();
       }
       Manifest.Table link = emptyLink();
       empty.join(new RowChunk(0, Shards.COUNT, new byte[0]));

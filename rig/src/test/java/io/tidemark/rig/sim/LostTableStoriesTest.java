@@ -92,6 +92,20 @@ class LostTableStoriesTest {
   }
 
   @Test
+  void aRollbackDoesNotWaitForARetiredVersionThatOnlyItsOwnOriginKeeps() {
+    start();
+    refresh();
+    fleet.origins().subList(1, 3).forEach(LostTableStoriesTest::restart);
+    sim.runUntil(this::allServe, ofSeconds(40));
+
+    var versions = origin(fleet.origins().getFirst()).versions();
+    assertThat(versions.isInMemory(1)).isTrue();
+    var scan = versions.scan(1, 0);
+    sim.runUntil(scan::isDone, ofSeconds(10));
+    assertThat(scan.exceptionNow()).hasMessageContaining("no longer in service");
+  }
+
+  @Test
   void aBuildDoesNotWaitForAVersionThatNoOriginCanLoad() {
     start();
     sim.runUntil(() -> !fleet.control().roster().nodes(Role.SUBSCRIBER).isEmpty(), ofSeconds(20));

@@ -60,7 +60,8 @@ groups:
           runbook: docs/runbook.md#tidemarkdiverged
       - alert: TidemarkRelaysDown
         expr: >-
-          min by (cluster) (max by (cluster, instance) (sum by (cluster, instance, table) (tidemark_fleet_relays{state!="live"}))
+          min by (cluster) (max by (cluster, instance)
+          (sum by (cluster, instance, table) (tidemark_fleet_relays{state!="live"}))
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
         for: 5m
         labels: {severity: warning}
@@ -168,8 +169,10 @@ groups:
         expr: >-
           (min by (cluster, table) (tidemark_fleet_verdict
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
-          unless on (cluster, table) ALERTS{alertname=~"Tidemark.+", alertname!="TidemarkCheckFails", alertstate="firing"}
-          unless on (cluster) ALERTS{alertname=~"Tidemark(NoLeader|Origin.+|RelaysDown|NodeProblem|CertificateExpiring)", alertstate="firing"})
+          unless on (cluster, table)
+          ALERTS{alertname=~"Tidemark.+", alertname!="TidemarkCheckFails", alertstate="firing"}
+          unless on (cluster) ALERTS{alertstate="firing",
+          alertname=~"Tidemark(NoLeader|Origin.+|RelaysDown|NodeProblem|CertificateExpiring)"})
           or (min by (cluster, table) (tidemark_erasure_delays
           and on (cluster, instance) tidemark_origin_in_touch == 1) > 0)
           or (max by (cluster) (tidemark_fleet_problem_nodes{role="origin"}

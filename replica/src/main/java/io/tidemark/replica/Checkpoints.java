@@ -44,7 +44,7 @@ final class Checkpoints implements Keeper {
   private static final String FILE = "checkpoint";
   private static final int FORMAT = 3;
 
-  /** Replaying a log of this share of the table takes about as long as loading the table. */
+  /** The disk keeps about this share of the table's size as log, at most. */
   private static final double LOG_SHARE = 0.1;
 
   /**
@@ -53,7 +53,14 @@ final class Checkpoints implements Keeper {
    */
   private static final double MAX_STAGGER = 1.5;
 
-  private static final double CORES = 0.1;
+  /** A shorter replay is not worth a checkpoint. */
+private static final double LEAST_REPLAY_NANOS = 3e9;
+
+/** At 2,000 changes a second, this keeps a day's checkpoints under 100 GB. */
+private static final int MOST_BYTES_A_CHANGE = 560;
+
+private static final double CORES = 0.1;
+private static final double WRITE_NANOS_A_BYTE = 4;
 
   /** Lets a refresh finish, and spreads the fleet's writing out, before a checkpoint starts. */
   private static final Duration SETTLE = Duration.ofSeconds(10);
@@ -95,7 +102,9 @@ final class Checkpoints implements Keeper {
   /** What {@link Served#appliedBytes} was at that position, or would have been. */
   private long appliedBytes;
 
-  private long seenLogAfter;
+  private long keptAtNanos;
+private boolean urgent;
+private long seenLogAfter;
   private boolean obsolete;
   private boolean busy = true;
   private long settledAtNanos;
@@ -235,9 +244,12 @@ final class Checkpoints implements Keeper {
       postpone(1 + table.rowBytes() / SETTLE_BYTES);
     }
     obsolete = step.kind() != Step.Kind.CHECKPOINT;
+// A restart cannot get from a checkpoint of the undone version to this one.
+urgent |= step.kind() == Step.Kind.ROLLBACK && (busy || keptVersion > step.transfer().base());
     if (step.kind() == Step.Kind.CHECKPOINT) {
       position = loadedAt;
       keptVersion = table.version();
+keptAtNanos = parts.env().clock().nanos();
       appliedBytes = bytesAt;
       keepLogFor(position);
     } else if (step.kind() == Step.Kind.SNAPSHOT && !busy && holdsLogWithin(step.asChain())) {
@@ -304,7 +316,7 @@ final class Checkpoints implements Keeper {
       var state = parts.served().capture();
       var written =
           SnapshotWriter.checkpoint(
-              parts.budget().paced(parts.env()), state, table.groups(), writer, CORES);
+              parts.budget().paced(parts.env()), state, table.groups(), writer, cores());
       keep(
           written.thenApply(snapshot -> List.of(snapshot.manifest())),
           table.position(),
@@ -362,10 +374,22 @@ final class Checkpoints implements Keeper {
     }
     long logBytes = parts.served().appliedBytes() - appliedBytes;
     long worthwhile = foreign ? 0 : worthwhileBytes();
-    return obsolete
-        || (!foreign && manifests.stream().anyMatch(strays::contains))
-        || logBytes > worthwhile * (isBeingReplaced() ? MAX_STAGGER : stagger);
-  }
+    double factor = isBeingReplaced() ? MAX_STAGGER : stagger;
+return obsolete || (!foreign && manifests.stream().anyMatch(strays::contains)) || logBytes > worthwhile * factor || replaysTooLong(0.8 + 0.2 * factor); }
+
+/** Whether a restart would take longer to replay the log than to load the table. */
+private boolean replaysTooLong(double factor) {
+  Costs costs = parts.served().costs();
+  long changes = (long) ((table.position() - position) / factor);
+  return position != Health.NONE && changes * MOST_BYTES_A_CHANGE > Math.min(table.rowBytes(), table.memoryBytes())
+    && costs.replayNanos(changes) > Math.max(LEAST_REPLAY_NANOS, costs.loadNanos(table.rowBytes()));
+}
+
+/** Enough to be done in a fifth of the time that it took for this one to become due. */
+private double cores() {
+  double sinceNanos = Math.max(1.0, (double) (parts.env().clock().nanos() - keptAtNanos));
+  return urgent ? 1 : obsolete ? CORES : Math.clamp(5 * WRITE_NANOS_A_BYTE * table.rowBytes() / sinceNanos, CORES, 1);
+}
 
   private long worthwhileBytes() {
     return Math.max(parts.settings().checkpointAfterBytes(), (long) (table.rowBytes() * LOG_SHARE));
@@ -391,9 +415,9 @@ final class Checkpoints implements Keeper {
     long version = table.version();
     EpochHistory commit = parts.served().commit();
     int begunIn = era;
-    busy = true;
-    obsolete = false;
-    retain();
+    busy = true; obsolete = false; urgent = false;
+keptAtNanos = parts.env().clock().nanos();
+retain();
     durable
         .thenCompose(links -> parts.env().offload(() -> save(links, commit, begunIn)))
         .whenCompleteAsync(

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
@@ -20,8 +21,7 @@ final class ChunkUnpacker {
 
   private record Unpacked(PreparedChunk chunk, Buffers buffers) {}
 
-  /** More at once would only take the cores from the compiler, while they run its slow code. */
-  private static final Semaphore CORES = new Semaphore(Runtime.getRuntime().availableProcessors());
+  static final int MOST_AHEAD = 6;
 
   private final ReplicaParts parts;
   private final Download download;
@@ -33,7 +33,8 @@ final class ChunkUnpacker {
   /** Used in turn, as a table's worth of garbage would bring on collections. */
   private final ArrayDeque<Buffers> buffers = new ArrayDeque<>();
 
-  private @Nullable Unpacked lent;
+  private final AtomicLong workNanos = new AtomicLong();
+private @Nullable Unpacked lent;
   private int underWay;
   private boolean ended;
 
@@ -48,7 +49,7 @@ final class ChunkUnpacker {
     this.download = download;
     this.wake = wake;
     this.failed = failed;
-    for (int ahead = parts.budget().unlimited() ? 6 : 3; ahead > 0; ahead--) {
+    for (int ahead = parts.budget().unlimited() ? MOST_AHEAD : 3; ahead > 0; ahead--) {
       buffers.add(new Buffers(new Encoder(0), new Encoder(0)));
     }
   }
@@ -77,12 +78,12 @@ final class ChunkUnpacker {
     int bytes = piece.chunk().rawBytes();
     var own = new Buffers(withRoom(spare.entries(), bytes), withRoom(spare.rows(), bytes));
     parts.table().prepareMemory();
-    CORES.acquireUninterruptibly();
+    long before = parts.env().clock().threadNanos();
     try {
       PackedChunk chunk = PackedChunk.open(piece.bytes(), own.entries());
       return new Unpacked(parts.table().prepare(chunk, own.rows(), groups), own);
     } finally {
-      CORES.release();
+      workNanos.addAndGet(parts.env().clock().threadNanos() - before);
     }
   }
 
@@ -102,7 +103,10 @@ final class ChunkUnpacker {
     wake.run();
   }
 
-  /** Whether every chunk has been handed out. */
+  /** The processor time that unpacking has taken. */
+long workNanos() { return workNanos.get(); }
+
+/** Whether every chunk has been handed out. */
   boolean exhausted() {
     return ended && underWay == 0 && unpacked.isEmpty();
   }

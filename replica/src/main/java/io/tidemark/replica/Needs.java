@@ -18,7 +18,10 @@ final class Needs {
 
   record Need(Step step, Reach reach) {}
 
-  private final ReplicaParts parts;
+  /** Weighs time against bytes: a download at 200 Mbit/s. */
+private static final double BYTES_A_NANO = 0.025;
+
+private final ReplicaParts parts;
   private final Table table;
   private final Outcomes outcomes;
   private final Admission admission;
@@ -209,6 +212,12 @@ final class Needs {
         parts.previous().version(),
         table.position(),
         version,
-        parts.settings().reloadSavesBytes());
-  }
+        this::reloadMargin); }
+
+/** A reload costs the time of loading, and saves that of replaying up to its snapshot. */
+private long reloadMargin(long snapshotAt) {
+  Costs costs = parts.served().costs();
+  double savedNanos = costs.replayNanos(snapshotAt - table.position()) - costs.loadNanos(table.rowBytes());
+  return parts.settings().reloadSavesBytes() - (long) (Math.max(0, savedNanos) * BYTES_A_NANO);
+}
 }

@@ -1,12 +1,14 @@
 package io.tidemark.replica;
 
+import java.util.concurrent.Semaphore;
+import io.tidemark.core.io.Loop;
 import io.tidemark.core.io.Env;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
- * Holds background work, on loops and on workers together, to a share of one core. It charges
+ * Holds background work, on loops and on workers together, to a {@link CoreShare}. It charges
  * processor time alone: waiting for a core or a disk costs nothing. Safe on any thread.
  */
 final class Pacer {
@@ -14,20 +16,28 @@ final class Pacer {
   private static final long SLACK_NANOS = Duration.ofMillis(2).toNanos();
 
   private final Env env;
-  private final double cores;
+  private final CoreShare share;
   private final AtomicLong paidUpAtNanos;
   private volatile boolean lifted;
 
-  /** With infinitely many cores, nothing ever waits. */
+/** Whether the loop is doing work that cannot wait. */
+private volatile boolean urgent;
+
+/** More at once would only take the cores from the compiler, while they run its slow code. */
+private final Semaphore processors = new Semaphore(Runtime.getRuntime().availableProcessors());
+
+  /** For a fixed share. With infinitely many cores, nothing ever waits. */
   Pacer(Env env, double cores) {
-    this(env, cores, new AtomicLong());
+    this(env, new CoreShare(cores, cores), new AtomicLong());
   }
 
-  /** Pacers that are given one account have the cores between them. */
-  Pacer(Env env, double cores, AtomicLong paidUpAtNanos) {
+  /** For what the host can spare, up to so many cores. Pacers with one account share those. */
+Pacer(Env env, double mostCores, AtomicLong account) { this(env, new CoreShare(Math.min(CoreShare.LEAST, mostCores), mostCores), account); }
+
+private Pacer(Env env, CoreShare share, AtomicLong paidUpAtNanos) {
     this.paidUpAtNanos = paidUpAtNanos;
     this.env = env;
-    this.cores = cores;
+    this.share = share;
   }
 
   /** While it is lifted, nothing is charged and nothing waits. */
@@ -36,32 +46,46 @@ final class Pacer {
   }
 
   boolean unlimited() {
-    return lifted || Double.isInfinite(cores);
+    return lifted || Double.isInfinite(share.cores());
   }
 
   /** Does work on this thread now, and charges it. */
-  boolean charge(BooleanSupplier work) {
+  boolean charge(BooleanSupplier work) { return charge(work, true); }
+
+/** Does work on the loop that cannot wait. Neither it nor the tasks that it starts are charged. */
+boolean exempt(BooleanSupplier work) { urgent = true; try { return work.getAsBoolean(); } finally { urgent = false; } }
+
+void streamIsLate() { share.streamIsLate(); }
+
+private boolean charge(BooleanSupplier work, boolean needsOnlyACore) {
     if (unlimited()) {
       return work.getAsBoolean();
     }
     long start = env.clock().nanos();
     long ranBefore = env.clock().threadNanos();
     boolean result = work.getAsBoolean();
-    long cost = (long) ((env.clock().threadNanos() - ranBefore) / cores);
+    long ran = env.clock().threadNanos() - ranBefore;
+if (needsOnlyACore) { long now = env.clock().nanos(); share.note(now, ran, now - start - ran); }
+long cost = (long) (ran / share.cores());
     paidUpAtNanos.updateAndGet(paidUpAt -> Math.max(paidUpAt, start) + cost);
     return result;
   }
 
-  /** Runs a task that touches no disk off the loop now, and charges it. */
+  /** Runs a task that touches no disk on another thread now, and charges it. */
   void work(Runnable task) {
-    env.computers().execute(charged(task));
+    Runnable billed = urgent ? task : charged(task, true);
+env.computers().execute(() -> {
+  processors.acquireUninterruptibly();
+  try { billed.run(); } finally { processors.release(); }
+});
   }
 
   /** Runs the task on the loop as soon as the budget allows, behind whatever is waiting there. */
-  void later(Runnable task) {
+  Loop.Timer later(Runnable task) {
     // A timer, even of no delay, lets the loop read its sockets first.
-    env.loop().schedule(debt(), task);
-  }
+    return env.loop().schedule(debt(), task); }
+
+
 
   /** The same world, with workers whose tasks wait for this budget and are charged to it. */
   Env paced(Env other) {
@@ -71,19 +95,17 @@ final class Pacer {
 
   private void whenDue(Env other, Runnable task) {
     Duration wait = debt();
-    if (wait.isZero()) {
-      other.workers().execute(charged(task));
+    if (wait.isZero()) { other.workers().execute(charged(task, false));
     } else {
-      other.loop().schedule(wait, () -> other.workers().execute(charged(task)));
+      other.loop().schedule(wait, () -> other.workers().execute(charged(task, false)));
     }
   }
 
-  private Runnable charged(Runnable task) {
+  private Runnable charged(Runnable task, boolean needsOnlyACore) {
     return () ->
         charge(() -> {
           task.run();
-          return true;
-        });
+          return true; }, needsOnlyACore);
   }
 
   private Duration debt() {

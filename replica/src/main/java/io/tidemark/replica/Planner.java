@@ -150,7 +150,7 @@ final class Planner {
   /** A level stage that waits for its turn follows the table by itself. */
   private void prompt(Staging current) {
     boolean level = current.level() != null;
-    if (!level || current.released() || current.unswept()) {
+    if (!level || current.released() ) {
       current.wake();
     }
     if (level && !levelLogged) {

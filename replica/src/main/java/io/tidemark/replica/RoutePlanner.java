@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.function.LongUnaryOperator;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.EpochHistory;
@@ -56,9 +57,9 @@ record RoutePlanner(
    * or if there is no way.
    *
    * @param kept the version that is kept beside it; 0 if none is
-   * @param reloadSavesBytes the least that loading the served version afresh must save
+   * @param reloadMargin the least that loading the served version afresh must save, in bytes, by the position of its snapshot
    */
-  @Nullable Step from(long version, long kept, long position, long wanted, long reloadSavesBytes) {
+  @Nullable Step from(long version, long kept, long position, long wanted, LongUnaryOperator reloadMargin) {
     Way byLog = throughDeltas(version, kept, position, wanted).get(wanted);
     byLog = byLog != null ? byLog : restOfChain(version, position, wanted);
     Step snapshot = snapshot(wanted);
@@ -70,7 +71,7 @@ record RoutePlanner(
     long bySnapshotBytes =
         snapshot.links().stream().mapToLong(bytes).sum() + logBytes.applyAsLong(at, position);
     long byLogBytes = byLog.bytes() + logBytes.applyAsLong(position, at);
-    long margin = wanted == version ? reloadSavesBytes : 0;
+    long margin = wanted == version ? reloadMargin.applyAsLong(at) : 0;
     return bySnapshotBytes + margin < byLogBytes ? snapshot : byLog.first();
   }
 

@@ -49,7 +49,8 @@ final class Served {
   private final Freshness freshness;
   private final CursorTracker cursors;
   private final Runnable wake;
-  private final Trail trail = new Trail();
+  private final Costs costs = new Costs();
+private final Trail trail = new Trail();
 
   /** An origin holds versions that no catalog lists yet. */
   private final boolean goesByCatalog;
@@ -176,18 +177,22 @@ final class Served {
       env.loop().schedule(Duration.ZERO, wake);
     }
     forgetAbandonedTick();
-    var slice = new Slice(SLICE_CHANGES);
+    boolean backlog = hasBacklog();
+long ranBefore = backlog ? env.clock().threadNanos() : 0;
+var slice = new Slice(SLICE_CHANGES);
     while (table.position() < end(through)) {
       if (slice.full()) {
         env.loop().schedule(Duration.ZERO, wake);
         break;
       }
       List<Batch> run = nextRun(slice, through);
-      if (run.isEmpty() || !apply(run, applied, afterEach)) {
+      if (backlog) { reader.unpackAhead(SLICE_CHANGES); }
+if (run.isEmpty() || !apply(run, applied, afterEach)) {
         break;
       }
     }
-    if (reader.foundInsideBatch(table.position())) {
+    if (backlog) { costs.replayed(applied.size(), env.clock().threadNanos() - ranBefore); }
+if (reader.foundInsideBatch(table.position())) {
       block = Block.FORKED;
     }
     mark();
@@ -249,7 +254,7 @@ final class Served {
         if (batch.chainBefore() != linked) {
           return Block.FORKED;
         }
-        contents.add(batch.contents());
+        contents.add(reader.contents(batch));
         if (partsFromVersion(contents.getLast().stated())) {
           return Block.FORKED;
         }
@@ -461,7 +466,12 @@ final class Served {
     return goesByCatalog ? GroupDigests.NONE : digests.get();
   }
 
-  Trail trail() {
+  /** Whether more changes wait than two slices take. */
+boolean hasBacklog() { return feed.head() - table.position() > 2 * SLICE_CHANGES; }
+
+Costs costs() { return costs; }
+
+Trail trail() {
     return trail;
   }
 

@@ -28,7 +28,11 @@ final class Slice {
     }
   }
 
-  boolean full() {
-    return changesLeft <= 0 || bytesLeft <= 0;
+  long rawBytes() { return RAW_BYTES - bytesLeft; }
+
+boolean tooLarge() { return bytesLeft <= 0; }
+
+boolean full() {
+    return changesLeft <= 0 || tooLarge();
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.concurrent.CompletableFuture;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
@@ -18,10 +19,8 @@ import java.util.Objects;
  * loads the snapshot, and then each delta at exactly its own position.
  */
 final class StageBuilder {
-  // Rows, changes and edits that each take about 0.1 ms, once their code is compiled.
-  static final int FILL_PIECE = 150;
-  private static final int REPLAY_PIECE = 100;
-  private static final int MERGE_PIECE = 15;
+  /** So many rows take about 0.1 ms to place, once their code is compiled. */
+static final int FILL_PIECE = 150;
 
   /** Whom it works for. */
   interface Owner {
@@ -35,15 +34,15 @@ final class StageBuilder {
   private final Step step;
   private final ChainDownload download;
   private final Owner owner;
-  private final LogReader reader;
+  private final Replayer replayer;
   private ChunkUnpacker intake;
   private int link;
   private boolean blanked;
+private long fillNanos;
   private boolean filling;
   private boolean loaded;
   private int chunksStaged;
-  private long logBytes;
-  private long chain;
+  
 
   /** Starts to unpack chunks once it is asked to load. */
   StageBuilder(ReplicaParts parts, Step step, ChainDownload download, Owner owner) {
@@ -51,7 +50,7 @@ final class StageBuilder {
     this.step = step;
     this.download = download;
     this.owner = owner;
-    reader = new LogReader(parts.env(), parts.feed(), owner::wake);
+    replayer = new Replayer(parts, owner::wake);
     intake = unpacker();
     loaded = step.kind() == Step.Kind.ROLLBACK;
   }
@@ -68,13 +67,12 @@ final class StageBuilder {
   /** Does one piece of loading, and tells whether another can follow at once. */
   boolean load(Stage staged) {
     Manifest.Table to = Objects.requireNonNull(download.manifests().resultNow().get(link).table());
-    if (link == 0) {
-      chain = to.chain();
+    if (link == 0) { replayer.startAt(to.chain());
     } else if (staged.position() < to.position()) {
       return replayToDelta(staged, to.position());
     }
     Decoder.require(
-        staged.position() == to.position() && chain == to.chain(),
+        staged.position() == to.position() && chain() == to.chain(),
         "the log does not lead to its next delta");
     if (!blanked) {
       blanked = true;
@@ -85,8 +83,10 @@ final class StageBuilder {
       start(staged, chunk);
     }
     if (filling || chunk != null) {
-      filling = staged.fill(FILL_PIECE);
-      return true;
+      if (awaitsWorkers(staged)) { filling = true; return false; }
+long before = parts.env().clock().threadNanos();
+filling = staged.fill(FILL_PIECE);
+fillNanos += parts.env().clock().threadNanos() - before; return true;
     }
     if (!intake.exhausted()) {
       return false;
@@ -131,12 +131,14 @@ final class StageBuilder {
   }
 
   private void finishLink(Stage staged, Manifest.Table to) {
-    loaded = link == step.deltas().size();
+    if (link == 0 && step.whole()) { parts.served().costs().loaded(to.rowBytes(), fillNanos, intake.workNanos()); }
+loaded = link == step.deltas().size();
     staged.awaitDeltas(!loaded);
     if (step.whole() && !addsUp(staged, to)) {
       owner.end(link == 0 ? new Staging.Unsound() : new Staging.Mismatched());
     } else if (!loaded) {
       link++;
+replayer.close();
       intake = unpacker();
     }
   }
@@ -151,38 +153,20 @@ final class StageBuilder {
             : stated.equals(staged.groupDigests().of(groups)));
   }
 
-  /** Replays the batches at hand as one step, so that a hot row is written once for them all. */
-  boolean replay(Stage staged, long goal) {
-    var changes = new ArrayList<Change>();
-    long through = staged.position();
-    long linked = chain;
-    long bytes = 0;
-    for (var slice = new Slice(REPLAY_PIECE); !slice.full() && through < goal; ) {
-      Batch batch = reader.next(through);
-      if (batch == null) {
-        break;
-      }
-      Decoder.require(batch.chainBefore() == linked, "the log does not continue its snapshot");
-      slice.add(batch);
-      changes.addAll(batch.changes());
-      bytes += batch.packed().length;
-      linked = batch.chain();
-      through = batch.through();
-    }
-    if (changes.isEmpty()) {
-      return false;
-    }
-    Decoder.require(through <= goal, Staging.OFF_THE_TABLE);
-    staged.replay(changes, through);
-    chain = linked;
-    logBytes += bytes;
-    return true;
-  }
+  /** Replays some of the log up to a position, and tells whether it could. */
+boolean replay(Stage staged, long goal) { return replayer.advance(staged, goal); }
 
-  /** Merges some waiting edits into a level stage, and tells whether any are left. */
-  boolean merge(Stage staged) {
-    return staged.work(MERGE_PIECE);
+/** Gives the stage's tasks to workers, and tells whether it must wait for them. */
+boolean awaitsWorkers(Stage staged) {
+  for (Runnable task; (task = staged.nextTask()) != null; ) {
+    CompletableFuture.runAsync(task, parts.budget()::work).whenCompleteAsync((_, error) -> {
+      if (error == null) { owner.wake(); } else { owner.end(Staging.Failed.by(error)); }
+    }, parts.env().loop());
   }
+  return staged.awaitsTask();
+}
+
+void close() { replayer.close(); }
 
   /** Whether the stage has all its rows. */
   boolean loaded() {
@@ -191,12 +175,12 @@ final class StageBuilder {
 
   /** The hash chain at the position to which it has brought the stage. */
   long chain() {
-    return chain;
+    return replayer.chain();
   }
 
   /** The size of the log that it has replayed. */
   long logBytes() {
-    return logBytes;
+    return replayer.bytes();
   }
 
   int chunksStaged() {
@@ -205,6 +189,6 @@ final class StageBuilder {
 
   /** Whether it waits for log that cannot be had. */
   boolean lacksLog() {
-    return reader.failing();
+    return replayer.lacksLog();
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.replica;
 
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import io.tidemark.core.io.Loop;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Cursors;
@@ -79,7 +82,7 @@ final class Staging implements StageBuilder.Owner {
   private final Admission admission;
   private final LastServed lastServed;
   private final Room room;
-  private final Sweep sweep;
+  
   private final Consumer<End> onEnd;
   private final StageBuilder builder;
   private final ReplayLag lag = new ReplayLag();
@@ -95,7 +98,8 @@ final class Staging implements StageBuilder.Owner {
   private boolean begun;
   private boolean merged;
   private boolean outgrown;
-  private boolean scheduled;
+  private Loop.@Nullable Timer scheduled;
+private boolean hurried;
   private boolean released;
   private boolean closed;
   private long loadedAt;
@@ -122,7 +126,7 @@ final class Staging implements StageBuilder.Owner {
     this.startNanos = parts.env().clock().nanos();
     this.seenAppliedBytes = parts.served().appliedBytes();
     this.onEnd = onEnd;
-    this.sweep = new Sweep(parts);
+    
     this.sameHistory = continuesServed();
 
     if (table.loaded() && !sameHistory) {
@@ -208,6 +212,8 @@ final class Staging implements StageBuilder.Owner {
       logBytes += applied - seenAppliedBytes;
     }
     seenAppliedBytes = applied;
+lag.onApplied(table.position(), behind());
+if (lag.isOwed()) { wake(); }
     if (stage != null && level() != null) {
       trail.add(parts.served().pointOf(stage, stage.version()));
     }
@@ -216,22 +222,23 @@ final class Staging implements StageBuilder.Owner {
   /** Has it look for work, once it is begun. */
   @Override
   public void wake() {
-    if (begun() && !scheduled) {
-      scheduled = true;
-      parts.budget().later(this::slice);
-    }
+    if (scheduled != null && lag.isOwed() && !hurried) { scheduled.cancel(); scheduled = null; }
+if (begun() && scheduled == null) {
+  hurried = lag.isOwed();
+  scheduled = hurried ? parts.env().loop().schedule(Duration.ZERO, this::slice) : parts.budget().later(this::slice);
+}
   }
 
   private void slice() {
-    scheduled = false;
+    scheduled = null;
     Manifest.Table to = target;
 
     if (closed || to == null) {
       return;
     }
     try {
-      if (parts.budget().charge(() -> pieces(to))) {
-        slices++;
+      BooleanSupplier work = () -> pieces(to);
+if (lag.isOwed() ? parts.budget().exempt(work) : parts.budget().charge(work)) {
         wake();
       }
     } catch (TableFullException e) {
@@ -245,7 +252,8 @@ final class Staging implements StageBuilder.Owner {
   private boolean pieces(Manifest.Table to) {
     long end = parts.env().clock().nanos() + SLICE_NANOS;
     for (int pieces = 1; advance(to) && !closed; pieces++) {
-      if (pieces == MAX_PIECES || parts.env().clock().nanos() > end) {
+slices += pieces == 1 ? 1 : 0;
+      if (pieces == MAX_PIECES || (parts.env().clock().nanos() > end && !lag.isOwed())) {
         return true;
       }
     }
@@ -278,7 +286,8 @@ final class Staging implements StageBuilder.Owner {
       return rollForward(staged);
     }
     if (!merged) {
-      merged = !builder.merge(staged);
+      if (builder.awaitsWorkers(staged)) { return false; }
+merged = !staged.work(StageBuilder.FILL_PIECE);
       if (staged.equals(parts.previous().stage())) {
         trail.copy(parts.previous().trail(), to.version());
       }
@@ -296,12 +305,7 @@ final class Staging implements StageBuilder.Owner {
     if (!verified(to, staged)) {
       return false;
     }
-    if (unswept()) {
-      if (!sweep.advance(staged)) {
-        endOnDamage();
-      }
-      return true;
-    }
+    
     if (released
         && admission.admits(parts.feed().catalog(), step)
         && reviewed(staged)
@@ -370,10 +374,7 @@ final class Staging implements StageBuilder.Owner {
     end(parts.integrity().diverged() ? new Rotten() : new Failed("its memory was damaged"));
   }
 
-  /** The rows of a host that does not serve yet have just been hashed, as they were loaded. */
-  boolean unswept() {
-    return step.kind() == Step.Kind.DELTA && admission.serving() && sweep.due();
-  }
+  
 
   private boolean hasRoom() {
     Room.Answer answer = sameHistory ? room.makeFor(released, admission) : Room.Answer.GO;
@@ -430,9 +431,10 @@ final class Staging implements StageBuilder.Owner {
   }
 
   private boolean catchUp(Stage staged) {
-    if (!builder.replay(staged, table.position())) {
-      return false;
-    }
+    long from = staged.position();
+if (!builder.replay(staged, table.position())) { return false; }
+
+lag.onReplayed(staged.position() - from);
     // A stage that starts before a fork is continued by the log of either history.
     Decoder.require(
         staged.position() < table.position() || builder.chain() == parts.served().chain(),
@@ -570,6 +572,7 @@ final class Staging implements StageBuilder.Owner {
   private void stop() {
     closed = true;
     room.close();
+builder.close();
     if (stage != null) {
       parts.previous().takeBack(stage);
       stage = null;
@@ -583,11 +586,12 @@ final class Staging implements StageBuilder.Owner {
         : null;
   }
 
-  /** Looks whether the stage is losing ground, and if so says that. Called a few times a second. */
+  /** How many changes a loaded stage has yet to replay to reach the table. */
+private long behind() { return stage != null && builder.loaded() && sameHistory ? Math.max(0, table.position() - stage.position()) : 0; }
+
+/** Looks whether the stage is losing ground, and if so says that. Called a few times a second. */
   String problem() {
-    long behind =
-        stage != null && builder.loaded() && sameHistory ? table.position() - stage.position() : 0;
-    lag.note(parts.env().clock().nanos(), Math.max(0, behind));
+    lag.note(parts.env().clock().nanos(), behind());
     return lag.problem(step);
   }
 

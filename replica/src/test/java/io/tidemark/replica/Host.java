@@ -1,5 +1,7 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.io.Clock;
+import java.time.Duration;
 import static java.time.Duration.ofSeconds;
 
 import io.tidemark.core.io.Env;
@@ -17,7 +19,10 @@ final class Host implements AutoCloseable {
   TableSettings table = TableSettings.defaults();
   ReplicaSettings settings = ReplicaSettings.defaults();
   Observer observer = Observer.NONE;
-  Replica replica;
+  /** What the budget is charged for each piece of background work. */
+Duration pieceCost = Duration.ZERO;
+
+Replica replica;
 
   Host(Simulation sim, Versions versions) {
     this.sim = sim;
@@ -38,7 +43,7 @@ final class Host implements AutoCloseable {
             versions.chunks,
             new Table(table, env.clock()),
             settings,
-            new Pacer(env, settings.stagingCores()),
+            new Pacer(costly(env), settings.stagingCores()),
             observer,
             new Target.ByRollout("s"),
             new Errands(),
@@ -48,7 +53,20 @@ final class Host implements AutoCloseable {
     sim.runUntil(replica::ready, ofSeconds(60));
   }
 
-  /** Runs until it has the latest version at the head, and checks every row. */
+  private Env costly(Env env) {
+var clock = new Clock() {
+  private long ranNanos;
+
+  @Override public long nanos() { return env.clock().nanos(); }
+
+  @Override public long threadNanos() { ranNanos += pieceCost.toNanos(); return ranNanos; }
+
+  @Override public long wallMillis() { return 0; }
+};
+return new Env(clock, env.loop(), env.workers(), env.network(), env.random());
+}
+
+/** Runs until it has the latest version at the head, and checks every row. */
   void assertLevel() {
     long version = versions.latest().number();
     sim.runUntil(

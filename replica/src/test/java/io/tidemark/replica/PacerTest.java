@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,12 +18,17 @@ class PacerTest {
   private final Simulation sim = new Simulation(1);
   private final Env world = sim.host("subscriber").env();
   private long ranNanos;
+
+/** How long each task takes by the clock, and how long all have. */
+private long takesNanos;
+
+private long tookNanos;
   private final Env env =
       new Env(
           new Clock() {
             @Override
             public long nanos() {
-              return world.clock().nanos();
+              return world.clock().nanos() + tookNanos;
             }
 
             @Override
@@ -39,7 +45,7 @@ class PacerTest {
           world.workers(),
           world.network(),
           world.random());
-  private final Pacer budget = new Pacer(env, 0.25);
+  private Pacer budget = new Pacer(env, 0.25);
 
   @Test
   void stagingAndHashingTogetherStayWithinTheShare() {
@@ -56,7 +62,32 @@ class PacerTest {
     sim.runUntil(() -> ranNanos >= 100 * TASK_NANOS, ofMillis(500));
   }
 
-  private void stageForEver() {
+  @Test
+void theShareFollowsWhatTheHostAndTheStreamCanSpare() {
+  budget = new Pacer(env, 0.8, new AtomicLong());
+takesNanos = TASK_NANOS;
+  stageForEver();
+  assertThat(coresUsed()).as("idle").isBetween(0.75, 0.85);
+
+  takesNanos = 2 * TASK_NANOS;
+  assertThat(coresUsed()).as("short of cores").isBetween(0.2, 0.3);
+
+  takesNanos = TASK_NANOS;
+  assertThat(coresUsed()).as("idle again").isBetween(0.75, 0.85);
+
+  env.every(ofMillis(5), budget::streamIsLate);
+  assertThat(coresUsed()).as("changes wait").isBetween(0.2, 0.3);
+}
+
+private double coresUsed() {
+  sim.runFor(ofSeconds(1));
+  long ranBefore = ranNanos;
+  long start = env.clock().nanos();
+  sim.runFor(ofSeconds(2));
+  return (double) (ranNanos - ranBefore) / (double) (env.clock().nanos() - start);
+}
+
+private void stageForEver() {
     budget.charge(this::run);
     budget.later(this::stageForEver);
   }
@@ -67,6 +98,7 @@ class PacerTest {
 
   private boolean run() {
     ranNanos += TASK_NANOS;
+tookNanos += takesNanos;
     return true;
   }
 }

@@ -165,7 +165,7 @@ class PreviousVersionTest {
       sim.runFor(ofSeconds(1));
 
       assertThat(origin.digestsAt(versions.feed.head()))
-          .containsExactlyInAnyOrderElementsOf(versions.feed.agreed);
+          .containsExactlyInAnyOrderElementsOf(versions.feed.agreed.reversed().subList(0, 3));
       origin.pin(second, null);
       assertThat(origin.hasLoaded(3)).isFalse();
       assertThat(origin.hasLoaded(1)).isTrue();

@@ -53,8 +53,7 @@ class StagingTest {
     Step delta = delta(new RowChunk(0, Shards.COUNT, entries.toBytes()));
 
     Staging rotting = begin(delta);
-    sim.runUntil(() -> rotting.chunksStaged() == 1, ofSeconds(5));
-    Rot.inWaitingEdits(table);
+    sim.runUntil(() -> rotting.chunksStaged() == 1 && Rot.inWaitingEdits(table), ofSeconds(5));
     sim.runUntil(() -> ends.size() == 1, ofSeconds(5));
     assertThat(ends.getFirst())
         .isInstanceOfSatisfying(

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.RowChunk;
@@ -16,11 +17,10 @@ import java.util.BitSet;
  * edit was made for, and takes it like any change. The edits of other rows wait in {@link Edits}.
  */
 final class Editing {
-  /** What an edit takes from a budget of rows that are only copied. */
+  /** What an edit takes from a budget of rows that are only copied, if no other thread has worked it out. */
   private static final int COST = 5;
 
-  /** This many rows are read ahead together. */
-  private static final int GROUP = 32;
+  final LookaheadQueue rows;
 
   private final Engine engine;
   private final Shard[] served;
@@ -58,28 +58,25 @@ final class Editing {
     entries = chunk.entries();
     ahead = chunk.cursor();
     entry = chunk.cursor();
-  }
+rows = new LookaheadQueue(this::nextGroup, share -> engine.prefetch.rows(share, staged)); }
+
+private @Nullable Lookahead nextGroup() {
+  var group = new ArrayList<RowChanges>();
+  while (group.size() < LookaheadQueue.GROUP && ahead.next()) { group.add(asChanges(ahead)); }
+  return group.isEmpty() ? null : new Lookahead(engine, (tools, share) -> tools.workOut(share, staged)).of(group);
+}
 
   /** Places edits for about {@code budget} rows, and says whether any may be left. */
   boolean advance(int budget) {
-    for (int left = budget; left > 0; ) {
-      var rows = new ArrayList<RowChanges>();
-      while (rows.size() < Math.min(GROUP, 1 + left / COST) && ahead.next()) {
-        rows.add(asChanges(ahead));
-      }
-      if (rows.isEmpty()) {
-        edits.flush();
-        return false;
-      }
-      engine.prefetch.rows(rows, served);
-      for (RowChanges row : rows) {
-        entry.next();
-        boolean wanted = replaced.isEmpty() || replaced.get(row.shard());
-        left -= wanted ? fork(row.shard()) + COST * Block.cost(place(row)) : 1;
-      }
-    }
-    return true;
-  }
+    int left = budget;
+do {
+  RowChanges row = rows.poll();
+  if (row == null) { edits.flush(); return false; }
+  entry.next();
+  boolean wanted = replaced.isEmpty() || replaced.get(row.shard());
+  left -= wanted ? fork(row.shard()) + (row.staged == null ? COST : 1) * Block.cost(place(row)) : 1;
+} while (left > 0 && !rows.isWaiting());
+return true; }
 
   /** A large edit gets no changes, as it might be over their limit. */
   private RowChanges asChanges(RowChunk.Cursor edit) {

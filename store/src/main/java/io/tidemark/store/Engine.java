@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import io.tidemark.core.io.Clock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -57,9 +59,10 @@ final class Engine {
   @SuppressWarnings("FieldCanBeLocal")
   private final Arena lifetime = Arena.ofAuto();
 
-  /** Held for the spares, which may not hold it. */
-  @SuppressWarnings({"FieldCanBeLocal", "UnusedVariable"})
-  private @Nullable Executor helper;
+  /** Held for the spares too, which may not hold it. */
+@Nullable Executor helper;
+
+private final Deque<Lookahead.Tools> tools = new ConcurrentLinkedDeque<>();
 
   /** See {@link Table#shareCap}. */
   volatile long sharedBytes;
@@ -122,7 +125,15 @@ final class Engine {
         > Math.max(MIN_GARBAGE_BYTES, allocator.usedBytes() / GARBAGE_SHARE);
   }
 
-  /** What counts against the cap. */
+  /** Safe on any thread, as is {@link #giveBack}. */
+Lookahead.Tools borrowTools() {
+  Lookahead.Tools spare = tools.poll();
+  return spare != null ? spare : new Lookahead.Tools(new RowWriter(shards, drafting, dictionary, viewClock), new Prefetch(allocator, dictionary), new EditMerger());
+}
+
+void giveBack(Lookahead.Tools borrowed) { tools.push(borrowed); }
+
+/** What counts against the cap. */
   long takenBytes() {
     return allocator.residentBytes() + dictionary.memoryBytes();
   }

@@ -28,7 +28,15 @@ final class Prefetch {
     this.dictionary = dictionary;
   }
 
-  void rows(List<RowChanges> rows, Shard[] shards) {
+  /** For the writer, which also reads the allocator's books. */
+void rows(List<RowChanges> rows, Shard[] shards) {
+  long read = 0;
+  for (long image : images(rows, shards)) { read += allocator.inUse(image) ? 1 : 0; }
+  sum = read;
+}
+
+/** Returns where the images are likely to be. */
+long[] images(List<RowChanges> rows, Shard[] shards) {
     int count = rows.size();
     var hashes = new long[count];
     var found = new long[count];
@@ -54,10 +62,8 @@ final class Prefetch {
         read += Block.word(image + at);
       }
     }
-    for (long image : found) {
-      read += allocator.inUse(image) ? 1 : 0;
-    }
     sum = read;
+return found;
   }
 
   /** Reads the images in a range of an index's slots. */

@@ -49,6 +49,7 @@ public final class Stage {
   private boolean overlaid;
   private boolean awaitsDeltas;
   private boolean kept;
+private @Nullable KeyFilter overlaidKeys;
   private Digest formerExcess = Digest.ZERO;
   private @Nullable Filling filling;
   private @Nullable Editing editing;
@@ -66,7 +67,7 @@ public final class Stage {
     this.version = version;
     this.position = position;
     shards = served.clone();
-    edits = new Edits(engine);
+    edits = new Edits(engine, shards, served);
   }
 
   public long version() {
@@ -113,6 +114,7 @@ public final class Stage {
     start(prepared, _ -> true, true);
     overlaid = true;
     engine.allocator.expect(0);
+noteKeys(prepared);
     editing =
         new Editing(
             engine,
@@ -144,6 +146,7 @@ public final class Stage {
     totals = null;
     formerExcess = Digest.ZERO;
     overlaid = replaced.isEmpty();
+if (overlaid) { noteKeys(prepared); }
     require(!overlaid || table.position() >= position, "the table has not reached the delta");
     filling =
         new Filling(
@@ -167,7 +170,11 @@ public final class Stage {
             false);
   }
 
-  private static RowChunk editsOf(PreparedChunk prepared) {
+  private void noteKeys(PreparedChunk delta) {
+if (overlaidKeys == null) { overlaidKeys = new KeyFilter(table.rows()); }
+overlaidKeys.add(delta, editsOf(delta)); }
+
+private static RowChunk editsOf(PreparedChunk prepared) {
     return new RowChunk(0, Shards.COUNT, prepared.edits.array(), prepared.edits.length());
   }
 
@@ -215,11 +222,43 @@ public final class Stage {
    *
    * @throws TableFullException if they do not fit; the stage has then not changed
    */
-  public void replay(List<Change> changes, long through) {
+  public void replay(List<Change> changes, long through) { replayRows(RowChanges.group(changes, table.groups()), through); }
+
+/** The same, for changes that have been prepared. */
+public void replay(Replay prepared, long through) { replayRows(new ArrayList<>(prepared.lookahead.rows()), through); }
+
+/** Lets another thread prepare a replay. No chunk may be taken until that is closed. */
+public Replay newReplay() {
+  seal();
+  KeyFilter keys = overlaidKeys;
+  var lookahead = new Lookahead(engine, (tools, share) -> tools.workOut(share, shards));
+  return new Replay(lookahead, change -> {
+    long hash = Shards.hash(change.key(), 0, change.key().length);
+    return replaced.get(Shards.of(hash)) || (keys != null && keys.mayHold(hash)); }, table.groups());
+}
+
+/**
+ * A task that another thread may run, to leave {@link #fill} or {@link #work} less to do; null if there is none for now.
+ */
+public @Nullable Runnable nextTask() {
+  LookaheadQueue rows = queue();
+  return rows == null ? null : rows.handOut();
+}
+
+/** Whether {@link #fill} or {@link #work} would repeat a task that is under way. */
+public boolean awaitsTask() {
+  LookaheadQueue rows = queue();
+  return filling == null && rows != null && rows.isWaiting();
+}
+
+private @Nullable LookaheadQueue queue() { return editing != null ? editing.rows : followsTable() ? edits.rows : null; }
+
+Shard[] shards() { return shards; }
+
+private void replayRows(List<RowChanges> rows, long through) {
     seal();
     require(through >= position, "the position would go back");
     require(!overlaid || through <= table.position(), "a delta's stage would pass the table");
-    List<RowChanges> rows = RowChanges.group(changes, table.groups());
     engine.prefetch.rows(rows, shards);
     rows.removeIf(row -> !staged(row));
     var drafts = new ArrayList<Draft>(rows.size());
@@ -256,7 +295,7 @@ public final class Stage {
     if (!followsTable() || edits.isEmpty()) {
       return false;
     }
-    alter(Phase.SEALED, () -> edits.merge(shards, served, budget));
+    alter(Phase.SEALED, () -> edits.merge(budget));
     engine.reclaim(2 * budget);
     return !edits.isEmpty();
   }
@@ -397,7 +436,8 @@ public final class Stage {
   /** Drops the stage. Does nothing once it has ended. */
   public void abandon() {
     if (phase != Phase.ENDED) {
-      edits.discard();
+      if (editing != null) { editing.rows.close(); }
+edits.discard();
       end(shards);
       table.dropStage();
     }

@@ -68,7 +68,7 @@ public final class Table implements AutoCloseable {
     Arrays.setAll(shards, Shard::new);
   }
 
-  /** Has these threads, and not the writer, take memory from the system and give it back. */
+  /** Has these threads take memory from the system and give it back, and share in large steps. */
   public void helpedBy(Executor workers) {
     engine.helpedBy(workers);
   }
@@ -236,11 +236,11 @@ public final class Table implements AutoCloseable {
     requireWhole();
     require(loaded, "the table is not loaded");
     require(through >= position, "the position would go back");
-    List<RowChanges> rows = RowChanges.group(changes, groups());
+    
     Stage spare = stage != null && stage.kept() ? stage : null;
     if (spare != null) {
       try {
-        apply(rows, through, engine::requireRoomToTidy);
+        apply(RowChanges.group(changes, groups()), through, engine::requireRoomToTidy);
         return;
       } catch (TableFullException e) {
         spare.abandon();
@@ -249,23 +249,24 @@ public final class Table implements AutoCloseable {
         }
       }
     }
-    apply(rows, through, engine::requireRoomToApply);
+    apply(RowChanges.group(changes, groups()), through, engine::requireRoomToApply);
   }
 
   private void apply(List<RowChanges> rows, long through, IntConsumer room) {
-    engine.prefetch.rows(rows, shards);
     Stage level = stage != null && stage.followsTable() ? stage : null;
     var drafts = new ArrayList<Draft>(rows.size());
     var stageDrafts = new ArrayList<Draft>();
     var indexes = new LinkedHashMap<Shard, Long>();
     torn = true;
     engine.dictionary.allowFor(engine.allocator.usedBytes());
-    try {
-      engine.drafting.allOrNone(
+    try (StepHelpers helpers = StepHelpers.start(engine, rows, shards, level == null ? shards : level.shards())) {
+engine.prefetch.rows(rows, shards);
+engine.drafting.allOrNone(
           room,
           () -> {
             for (RowChanges row : rows) {
-              Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
+              if (helpers != null) { helpers.joinUntil(row); }
+Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
               drafts.add(engine.rows.draft(row, shards[row.shard()], sharer));
             }
             engine.shards.draftIndexes(

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Versions that have no snapshot of their own. */
-class ChainsTest {
+class ChainLoadingTest {
   private final Simulation sim = new Simulation(Long.getLong("seed", 1));
   private final Versions versions = new Versions(sim.host("origin"), sim.random());
   private final Host host = new Host(sim, versions);

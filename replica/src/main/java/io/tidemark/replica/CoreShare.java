@@ -1,0 +1,53 @@
+package io.tidemark.replica;
+
+import java.time.Duration;
+/**
+ * How many cores background work may use now. The share grows while the host has cores to spare,
+ * and shrinks when that work has to wait for one, or changes wait to be applied. Safe on any thread.
+ */
+final class CoreShare {
+  /** Even a host with nothing to spare must finish a refresh. */
+  static final double LEAST = 0.25;
+
+  private static final long PERIOD_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** What was learned before a rest this long is forgotten. */
+  private static final long REST_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final double least;
+  private final double most;
+  private volatile double cores;
+  private long sinceNanos;
+  private long ranNanos;
+  private long waitedNanos;
+  private boolean streamLate;
+
+  CoreShare(double least, double most) {
+    this.least = least;
+    this.most = most;
+    cores = least;
+  }
+
+  double cores() {
+    return cores;
+  }
+
+  /** A task that needs only a core has run for one time, and waited for another. */
+  synchronized void note(long nowNanos, long ran, long waited) {
+    ranNanos += ran;
+    waitedNanos += waited;
+    if (nowNanos - sinceNanos >= PERIOD_NANOS) {
+      boolean crowded = streamLate || waitedNanos > ranNanos / 2;
+      double next = nowNanos - sinceNanos > REST_NANOS ? least : cores * (crowded ? 0.6 : 1.5);
+      cores = Math.clamp(next, least, most);
+      sinceNanos = nowNanos;
+      ranNanos = 0;
+      waitedNanos = 0;
+      streamLate = false;
+    }
+  }
+
+  synchronized void streamIsLate() {
+    streamLate = true;
+  }
+}

@@ -1,0 +1,42 @@
+package io.tidemark.replica;
+
+/** What loading the table and replaying the log take on this host, as far as it has seen. */
+final class Costs {
+  /** Until measured: those of rows of 1 KB on four cores. */
+  private static final double LOAD_NANOS_A_BYTE = 1;
+
+  private static final double NANOS_A_CHANGE = 2000;
+
+  /** The guess weighs as much as so many changes, and measurements fade after ten times that. */
+  private static final double GUESS_CHANGES = 500_000;
+
+  /** A smaller load measures only the compiler. */
+  private static final long LEAST_LOAD_BYTES = 100_000_000;
+
+  private double loadNanosPerByte = LOAD_NANOS_A_BYTE;
+  private double replayNanos = GUESS_CHANGES * NANOS_A_CHANGE;
+  private double replayedChanges = GUESS_CHANGES;
+
+  /** A snapshot has been loaded, for this processor time of the loop and of workers. */
+  void loaded(long rowBytes, long loopNanos, long workerNanos) {
+    int cores = Math.min(Runtime.getRuntime().availableProcessors(), ChunkUnpacker.MOST_AHEAD);
+    if (rowBytes >= LEAST_LOAD_BYTES && loopNanos > 0) {
+      loadNanosPerByte = (double) Math.max(loopNanos, (loopNanos + workerNanos) / cores) / (double) rowBytes;
+    }
+  }
+
+  /** The loop has applied changes of a backlog in this processor time. */
+  void replayed(long changes, long nanos) {
+    double kept = Math.min(1, 10 * GUESS_CHANGES / replayedChanges);
+    replayNanos = replayNanos * kept + (double) nanos;
+    replayedChanges = replayedChanges * kept + (double) changes;
+  }
+
+  double loadNanos(long rowBytes) {
+    return loadNanosPerByte * (double) rowBytes;
+  }
+
+  double replayNanos(long changes) {
+    return replayNanos / replayedChanges * (double) changes;
+  }
+}

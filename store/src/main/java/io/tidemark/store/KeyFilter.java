@@ -1,0 +1,34 @@
+package io.tidemark.store;
+
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+/** The keys that deltas have staged, and a few more: a Bloom filter with one hash. */
+final class KeyFilter {
+  private final long[] words;
+
+  /** With one or two bits for each of the table's rows, it passes twice the keys at most. */
+  KeyFilter(long tableRows) {
+    words = new long[Integer.highestOneBit(Math.clamp(tableRows / 32, 1, 1 << 20))];
+  }
+
+  void add(PreparedChunk delta, RowChunk edits) {
+    for (int shard = delta.firstShard; shard < delta.endShard; shard++) {
+      delta.part(shard).entries.forEach(entry -> add(entry.keyHash()));
+    }
+    for (var at = edits.cursor(); at.next(); ) {
+      add(Shards.hash(edits.entries(), at.keyOffset(), at.keyLength()));
+    }
+  }
+
+  private void add(long keyHash) {
+    words[word(keyHash)] |= 1L << keyHash;
+  }
+
+  boolean mayHold(long keyHash) {
+    return (words[word(keyHash)] & 1L << keyHash) != 0;
+  }
+
+  private int word(long keyHash) {
+    return (int) (keyHash >>> 6) & (words.length - 1);
+  }
+}

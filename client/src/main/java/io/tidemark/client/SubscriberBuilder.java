@@ -196,7 +196,10 @@ public final class SubscriberBuilder {
     return this;
   }
 
-  /** The most cores for fetching, staging and tidying while it serves. It takes over a quarter of one only while the host has them to spare. By default half of all, from 0.8 to 4. */
+  /**
+   * The most cores for fetching, staging and tidying while it serves. It takes over a quarter of
+   * one only while the host has them to spare. By default half of all, from 0.8 to 4.
+   */
   public SubscriberBuilder stagingCores(double cores) {
     replica = replica.withStagingCores(cores);
     return this;

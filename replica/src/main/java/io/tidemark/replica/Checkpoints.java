@@ -54,13 +54,13 @@ final class Checkpoints implements Keeper {
   private static final double MAX_STAGGER = 1.5;
 
   /** A shorter replay is not worth a checkpoint. */
-private static final double LEAST_REPLAY_NANOS = 3e9;
+  private static final double LEAST_REPLAY_NANOS = 3e9;
 
-/** At 2,000 changes a second, this keeps a day's checkpoints under 100 GB. */
-private static final int MOST_BYTES_A_CHANGE = 560;
+  /** At 2,000 changes a second, this keeps a day's checkpoints under 100 GB. */
+  private static final int MOST_BYTES_A_CHANGE = 560;
 
-private static final double CORES = 0.1;
-private static final double WRITE_NANOS_A_BYTE = 4;
+  private static final double CORES = 0.1;
+  private static final double WRITE_NANOS_A_BYTE = 4;
 
   /** Lets a refresh finish, and spreads the fleet's writing out, before a checkpoint starts. */
   private static final Duration SETTLE = Duration.ofSeconds(10);
@@ -103,8 +103,8 @@ private static final double WRITE_NANOS_A_BYTE = 4;
   private long appliedBytes;
 
   private long keptAtNanos;
-private boolean urgent;
-private long seenLogAfter;
+  private boolean urgent;
+  private long seenLogAfter;
   private boolean obsolete;
   private boolean busy = true;
   private long settledAtNanos;
@@ -219,6 +219,11 @@ private long seenLogAfter;
   }
 
   @Override
+  public boolean reaches(long version) {
+    return !busy && keptVersion <= version;
+  }
+
+  @Override
   public boolean checkpointSoon() {
     if (!busy && problem.isEmpty()) {
       obsolete = true;
@@ -244,12 +249,13 @@ private long seenLogAfter;
       postpone(1 + table.rowBytes() / SETTLE_BYTES);
     }
     obsolete = step.kind() != Step.Kind.CHECKPOINT;
-// A restart cannot get from a checkpoint of the undone version to this one.
-urgent |= step.kind() == Step.Kind.ROLLBACK && (busy || keptVersion > step.transfer().base());
+    // A restart cannot get from a checkpoint of the undone version to this one.
+    urgent |= step.kind() == Step.Kind.ROLLBACK && !reaches(step.transfer().base());
+    notBeforeNanos = urgent ? parts.env().clock().nanos() : notBeforeNanos;
     if (step.kind() == Step.Kind.CHECKPOINT) {
       position = loadedAt;
       keptVersion = table.version();
-keptAtNanos = parts.env().clock().nanos();
+      keptAtNanos = parts.env().clock().nanos();
       appliedBytes = bytesAt;
       keepLogFor(position);
     } else if (step.kind() == Step.Kind.SNAPSHOT && !busy && holdsLogWithin(step.asChain())) {
@@ -375,21 +381,31 @@ keptAtNanos = parts.env().clock().nanos();
     long logBytes = parts.served().appliedBytes() - appliedBytes;
     long worthwhile = foreign ? 0 : worthwhileBytes();
     double factor = isBeingReplaced() ? MAX_STAGGER : stagger;
-return obsolete || (!foreign && manifests.stream().anyMatch(strays::contains)) || logBytes > worthwhile * factor || replaysTooLong(0.8 + 0.2 * factor); }
+    return obsolete
+        || (!foreign && manifests.stream().anyMatch(strays::contains))
+        || logBytes > worthwhile * factor
+        || replaysTooLong(0.8 + 0.2 * factor);
+  }
 
-/** Whether a restart would take longer to replay the log than to load the table. */
-private boolean replaysTooLong(double factor) {
-  Costs costs = parts.served().costs();
-  long changes = (long) ((table.position() - position) / factor);
-  return position != Health.NONE && changes * MOST_BYTES_A_CHANGE > Math.min(table.rowBytes(), table.memoryBytes())
-    && costs.replayNanos(changes) > Math.max(LEAST_REPLAY_NANOS, costs.loadNanos(table.rowBytes()));
-}
+  /** Whether a restart would take longer to replay the log than to load the table. */
+  private boolean replaysTooLong(double factor) {
+    Costs costs = parts.served().costs();
+    long changes = (long) ((table.position() - position) / factor);
+    return position != Health.NONE
+        && changes * MOST_BYTES_A_CHANGE > Math.min(table.rowBytes(), table.memoryBytes())
+        && costs.replayNanos(changes)
+            > Math.max(LEAST_REPLAY_NANOS, costs.loadNanos(table.rowBytes()));
+  }
 
-/** Enough to be done in a fifth of the time that it took for this one to become due. */
-private double cores() {
-  double sinceNanos = Math.max(1.0, (double) (parts.env().clock().nanos() - keptAtNanos));
-  return urgent ? 1 : obsolete ? CORES : Math.clamp(5 * WRITE_NANOS_A_BYTE * table.rowBytes() / sinceNanos, CORES, 1);
-}
+  /** Enough to be done in a fifth of the time that it took for this one to become due. */
+  private double cores() {
+    double sinceNanos = Math.max(1.0, (double) (parts.env().clock().nanos() - keptAtNanos));
+    return urgent
+        ? 1
+        : obsolete
+            ? CORES
+            : Math.clamp(5 * WRITE_NANOS_A_BYTE * table.rowBytes() / sinceNanos, CORES, 1);
+  }
 
   private long worthwhileBytes() {
     return Math.max(parts.settings().checkpointAfterBytes(), (long) (table.rowBytes() * LOG_SHARE));
@@ -415,9 +431,11 @@ private double cores() {
     long version = table.version();
     EpochHistory commit = parts.served().commit();
     int begunIn = era;
-    busy = true; obsolete = false; urgent = false;
-keptAtNanos = parts.env().clock().nanos();
-retain();
+    busy = true;
+    obsolete = false;
+    urgent = false;
+    keptAtNanos = parts.env().clock().nanos();
+    retain();
     durable
         .thenCompose(links -> parts.env().offload(() -> save(links, commit, begunIn)))
         .whenCompleteAsync(

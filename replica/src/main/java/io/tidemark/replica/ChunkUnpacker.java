@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
@@ -8,7 +7,7 @@ import io.tidemark.core.PackedChunk;
 import io.tidemark.store.PreparedChunk;
 import java.util.ArrayDeque;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,7 @@ final class ChunkUnpacker {
   private final ArrayDeque<Buffers> buffers = new ArrayDeque<>();
 
   private final AtomicLong workNanos = new AtomicLong();
-private @Nullable Unpacked lent;
+  private @Nullable Unpacked lent;
   private int underWay;
   private boolean ended;
 
@@ -104,9 +103,11 @@ private @Nullable Unpacked lent;
   }
 
   /** The processor time that unpacking has taken. */
-long workNanos() { return workNanos.get(); }
+  long workNanos() {
+    return workNanos.get();
+  }
 
-/** Whether every chunk has been handed out. */
+  /** Whether every chunk has been handed out. */
   boolean exhausted() {
     return ended && underWay == 0 && unpacked.isEmpty();
   }

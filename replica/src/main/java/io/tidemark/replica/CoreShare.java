@@ -1,9 +1,11 @@
 package io.tidemark.replica;
 
 import java.time.Duration;
+
 /**
  * How many cores background work may use now. The share grows while the host has cores to spare,
- * and shrinks when that work has to wait for one, or changes wait to be applied. Safe on any thread.
+ * and shrinks when that work has to wait for one, or changes wait to be applied. Safe on any
+ * thread.
  */
 final class CoreShare {
   /** Even a host with nothing to spare must finish a refresh. */

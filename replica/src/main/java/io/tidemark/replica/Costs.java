@@ -21,7 +21,8 @@ final class Costs {
   void loaded(long rowBytes, long loopNanos, long workerNanos) {
     int cores = Math.min(Runtime.getRuntime().availableProcessors(), ChunkUnpacker.MOST_AHEAD);
     if (rowBytes >= LEAST_LOAD_BYTES && loopNanos > 0) {
-      loadNanosPerByte = (double) Math.max(loopNanos, (loopNanos + workerNanos) / cores) / (double) rowBytes;
+      loadNanosPerByte =
+          (double) Math.max(loopNanos, (loopNanos + workerNanos) / cores) / (double) rowBytes;
     }
   }
 

@@ -37,6 +37,11 @@ interface Keeper {
     return null;
   }
 
+  /** Whether a restart could rebuild a version that was served before this one. */
+  default boolean reaches(long version) {
+    return true;
+  }
+
   /** Has a checkpoint written without the usual wait. False if none is to be expected. */
   default boolean checkpointSoon() {
     return false;

@@ -1,18 +1,18 @@
 package io.tidemark.replica;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
-import io.tidemark.core.MalformedException;
-import java.util.IdentityHashMap;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Failures;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.InsideBatchException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Hands out a feed's batches one by one, fetching more in the background when it runs out. */
@@ -20,20 +20,25 @@ final class LogReader {
   private static final Duration RETRY = Duration.ofMillis(250);
 
   /** A read this large is part of a backlog, so the next is started at once. */
-private static final int LARGE_READ_CHANGES = 4000;
+  private static final int LARGE_READ_CHANGES = 4000;
 
-private final Env env;
+  /** A worker is given so many changes to unpack. */
+  private static final int TASK_CHANGES = 1000;
+
+  private final Env env;
   private final Feed feed;
   private final Runnable wake;
   private final ArrayDeque<Batch> fetched = new ArrayDeque<>();
+
   /** Batches that workers have been asked to unpack, and the contents of those that they have. */
-private final IdentityHashMap<Batch, AtomicReference<Batch.@Nullable Contents>> unpacked = new IdentityHashMap<>();
+  private final IdentityHashMap<Batch, AtomicReference<Batch.@Nullable Contents>> unpacked =
+      new IdentityHashMap<>();
 
-/** The read that follows the fetched batches, if it has been started. */
-private @Nullable CompletableFuture<List<Batch>> ahead;
+  /** The read that follows the fetched batches, if it has been started. */
+  private @Nullable CompletableFuture<List<Batch>> ahead;
 
-private long aheadAfter;
-private boolean busy;
+  private long aheadAfter;
+  private boolean busy;
   private boolean failing;
   private long insideBatch = -1;
 
@@ -69,48 +74,61 @@ private boolean busy;
   }
 
   /** Has workers unpack the next few slices of this many changes, if so many are waiting. */
-void unpackAhead(int sliceChanges) {
-  var all = new Slice(4 * sliceChanges);
-  var tasks = new ArrayList<Batch>();
-  int changes = 0;
-  for (Batch batch : fetched) {
-    all.add(batch);
-    if (all.tooLarge()) { return; }
-    if (!unpacked.containsKey(batch)) {
-      tasks.add(batch);
-      changes += batch.count();
+  void unpackAhead(int sliceChanges) {
+    var all = new Slice(4 * sliceChanges);
+    var tasks = new ArrayList<Batch>();
+    int changes = 0;
+    for (Batch batch : fetched) {
+      all.add(batch);
+      if (all.tooLarge()) {
+        return;
+      }
+      if (!unpacked.containsKey(batch)) {
+        tasks.add(batch);
+        changes += batch.count();
+      }
+      if (changes >= TASK_CHANGES) {
+        unpack(List.copyOf(tasks));
+        tasks.clear();
+        changes = 0;
+      }
+      if (all.full()) {
+        return;
+      }
     }
-    if (changes >= sliceChanges) {
-      unpack(List.copyOf(tasks));
-      tasks.clear();
-      changes = 0;
-    }
-    if (all.full()) { return; }
   }
-}
 
-private void unpack(List<Batch> batches) {
-  List<AtomicReference<Batch.@Nullable Contents>> results = batches.stream().map(batch -> unpacked.computeIfAbsent(batch, _ -> new AtomicReference<>())).toList();
-  env.computers().execute(() -> {
-    try {
-      for (int i = 0; i < batches.size(); i++) { results.get(i).set(batches.get(i).contents()); }
-    } catch (MalformedException e) {
-      // The loop finds the same.
+  private void unpack(List<Batch> batches) {
+    List<AtomicReference<Batch.@Nullable Contents>> results =
+        batches.stream()
+            .map(batch -> unpacked.computeIfAbsent(batch, _ -> new AtomicReference<>()))
+            .toList();
+    env.computers()
+        .execute(() -> {
+          try {
+            for (int i = 0; i < batches.size(); i++) {
+              results.get(i).set(batches.get(i).contents());
+            }
+          } catch (MalformedException e) {
+            // The loop finds the same.
+          }
+        });
+  }
+
+  /** The contents of a batch that it has handed out. It never waits for a worker. */
+  Batch.Contents contents(Batch batch) {
+    var result = unpacked.isEmpty() ? null : unpacked.remove(batch);
+    Batch.Contents ready = result == null ? null : result.get();
+    return ready == null ? batch.contents() : ready;
+  }
+
+  private void fetch(long after) {
+    CompletableFuture<List<Batch>> read =
+        ahead != null && aheadAfter == after ? ahead : feed.read(after);
+    ahead = null;
+    if (!unpacked.isEmpty()) {
+      unpacked.clear();
     }
-  });
-}
-
-/** The contents of a batch that it has handed out. It never waits for a worker. */
-Batch.Contents contents(Batch batch) {
-  var result = unpacked.isEmpty() ? null : unpacked.remove(batch);
-  Batch.Contents ready = result == null ? null : result.get();
-  return ready == null ? batch.contents() : ready;
-}
-
-private void fetch(long after) {
-CompletableFuture<List<Batch>> read = ahead != null && aheadAfter == after ? ahead : feed.read(after);
-ahead = null;
-if (!unpacked.isEmpty()) { unpacked.clear(); }
     boolean immediate = read.isDone();
     busy = true;
     read.whenComplete((batches, error) -> {
@@ -123,8 +141,12 @@ if (!unpacked.isEmpty()) { unpacked.clear(); }
       busy = false;
       failing = false;
       fetched.addAll(batches);
-aheadAfter = batches.getLast().through();
-if (batches.size() > 1 && aheadAfter - after >= LARGE_READ_CHANGES && aheadAfter < feed.head()) { ahead = feed.read(aheadAfter); }
+      aheadAfter = batches.getLast().through();
+      if (batches.size() > 1
+          && aheadAfter - after >= LARGE_READ_CHANGES
+          && aheadAfter < feed.head()) {
+        ahead = feed.read(aheadAfter);
+      }
       if (!immediate) {
         wake.run();
       }

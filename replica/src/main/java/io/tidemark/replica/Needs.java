@@ -19,9 +19,9 @@ final class Needs {
   record Need(Step step, Reach reach) {}
 
   /** Weighs time against bytes: a download at 200 Mbit/s. */
-private static final double BYTES_A_NANO = 0.025;
+  private static final double BYTES_A_NANO = 0.025;
 
-private final ReplicaParts parts;
+  private final ReplicaParts parts;
   private final Table table;
   private final Outcomes outcomes;
   private final Admission admission;
@@ -207,17 +207,22 @@ private final ReplicaParts parts;
   }
 
   private @Nullable Step route(RoutePlanner routes, long version) {
-    return routes.from(
-        table.version(),
-        parts.previous().version(),
-        table.position(),
-        version,
-        this::reloadMargin); }
+    long kept = parts.previous().version();
+    if (kept != 0 && !keeper.reaches(kept)) {
+      // A restart could not repeat a switch back to that version, so a delta is worth its download.
+      Step loaded = routes.from(table.version(), 0, table.position(), version, this::reloadMargin);
+      if (loaded != null && loaded.derived()) {
+        return loaded;
+      }
+    }
+    return routes.from(table.version(), kept, table.position(), version, this::reloadMargin);
+  }
 
-/** A reload costs the time of loading, and saves that of replaying up to its snapshot. */
-private long reloadMargin(long snapshotAt) {
-  Costs costs = parts.served().costs();
-  double savedNanos = costs.replayNanos(snapshotAt - table.position()) - costs.loadNanos(table.rowBytes());
-  return parts.settings().reloadSavesBytes() - (long) (Math.max(0, savedNanos) * BYTES_A_NANO);
-}
+  /** A reload costs the time of loading, and saves that of replaying up to its snapshot. */
+  private long reloadMargin(long snapshotAt) {
+    Costs costs = parts.served().costs();
+    double savedNanos =
+        costs.replayNanos(snapshotAt - table.position()) - costs.loadNanos(table.rowBytes());
+    return parts.settings().reloadSavesBytes() - (long) (Math.max(0, savedNanos) * BYTES_A_NANO);
+  }
 }

@@ -1,9 +1,9 @@
 package io.tidemark.replica;
 
-import java.util.concurrent.Semaphore;
-import io.tidemark.core.io.Loop;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -20,11 +20,11 @@ final class Pacer {
   private final AtomicLong paidUpAtNanos;
   private volatile boolean lifted;
 
-/** Whether the loop is doing work that cannot wait. */
-private volatile boolean urgent;
+  /** Whether the loop is doing work that cannot wait. */
+  private volatile boolean urgent;
 
-/** More at once would only take the cores from the compiler, while they run its slow code. */
-private final Semaphore processors = new Semaphore(Runtime.getRuntime().availableProcessors());
+  /** More at once would only take the cores from the compiler, while they run its slow code. */
+  private final Semaphore processors = new Semaphore(Runtime.getRuntime().availableProcessors());
 
   /** For a fixed share. With infinitely many cores, nothing ever waits. */
   Pacer(Env env, double cores) {
@@ -32,9 +32,11 @@ private final Semaphore processors = new Semaphore(Runtime.getRuntime().availabl
   }
 
   /** For what the host can spare, up to so many cores. Pacers with one account share those. */
-Pacer(Env env, double mostCores, AtomicLong account) { this(env, new CoreShare(Math.min(CoreShare.LEAST, mostCores), mostCores), account); }
+  Pacer(Env env, double mostCores, AtomicLong account) {
+    this(env, new CoreShare(Math.min(CoreShare.LEAST, mostCores), mostCores), account);
+  }
 
-private Pacer(Env env, CoreShare share, AtomicLong paidUpAtNanos) {
+  private Pacer(Env env, CoreShare share, AtomicLong paidUpAtNanos) {
     this.paidUpAtNanos = paidUpAtNanos;
     this.env = env;
     this.share = share;
@@ -50,14 +52,27 @@ private Pacer(Env env, CoreShare share, AtomicLong paidUpAtNanos) {
   }
 
   /** Does work on this thread now, and charges it. */
-  boolean charge(BooleanSupplier work) { return charge(work, true); }
+  boolean charge(BooleanSupplier work) {
+    return charge(work, true);
+  }
 
-/** Does work on the loop that cannot wait. Neither it nor the tasks that it starts are charged. */
-boolean exempt(BooleanSupplier work) { urgent = true; try { return work.getAsBoolean(); } finally { urgent = false; } }
+  /**
+   * Does work on the loop that cannot wait. Neither it nor the tasks that it starts are charged.
+   */
+  boolean exempt(BooleanSupplier work) {
+    urgent = true;
+    try {
+      return work.getAsBoolean();
+    } finally {
+      urgent = false;
+    }
+  }
 
-void streamIsLate() { share.streamIsLate(); }
+  void streamIsLate() {
+    share.streamIsLate();
+  }
 
-private boolean charge(BooleanSupplier work, boolean needsOnlyACore) {
+  private boolean charge(BooleanSupplier work, boolean needsOnlyACore) {
     if (unlimited()) {
       return work.getAsBoolean();
     }
@@ -65,8 +80,11 @@ private boolean charge(BooleanSupplier work, boolean needsOnlyACore) {
     long ranBefore = env.clock().threadNanos();
     boolean result = work.getAsBoolean();
     long ran = env.clock().threadNanos() - ranBefore;
-if (needsOnlyACore) { long now = env.clock().nanos(); share.note(now, ran, now - start - ran); }
-long cost = (long) (ran / share.cores());
+    if (needsOnlyACore) {
+      long now = env.clock().nanos();
+      share.note(now, ran, now - start - ran);
+    }
+    long cost = (long) (ran / share.cores());
     paidUpAtNanos.updateAndGet(paidUpAt -> Math.max(paidUpAt, start) + cost);
     return result;
   }
@@ -74,18 +92,22 @@ long cost = (long) (ran / share.cores());
   /** Runs a task that touches no disk on another thread now, and charges it. */
   void work(Runnable task) {
     Runnable billed = urgent ? task : charged(task, true);
-env.computers().execute(() -> {
-  processors.acquireUninterruptibly();
-  try { billed.run(); } finally { processors.release(); }
-});
+    env.computers()
+        .execute(() -> {
+          processors.acquireUninterruptibly();
+          try {
+            billed.run();
+          } finally {
+            processors.release();
+          }
+        });
   }
 
   /** Runs the task on the loop as soon as the budget allows, behind whatever is waiting there. */
   Loop.Timer later(Runnable task) {
     // A timer, even of no delay, lets the loop read its sockets first.
-    return env.loop().schedule(debt(), task); }
-
-
+    return env.loop().schedule(debt(), task);
+  }
 
   /** The same world, with workers whose tasks wait for this budget and are charged to it. */
   Env paced(Env other) {
@@ -95,7 +117,8 @@ env.computers().execute(() -> {
 
   private void whenDue(Env other, Runnable task) {
     Duration wait = debt();
-    if (wait.isZero()) { other.workers().execute(charged(task, false));
+    if (wait.isZero()) {
+      other.workers().execute(charged(task, false));
     } else {
       other.loop().schedule(wait, () -> other.workers().execute(charged(task, false)));
     }
@@ -103,9 +126,12 @@ env.computers().execute(() -> {
 
   private Runnable charged(Runnable task, boolean needsOnlyACore) {
     return () ->
-        charge(() -> {
-          task.run();
-          return true; }, needsOnlyACore);
+        charge(
+            () -> {
+              task.run();
+              return true;
+            },
+            needsOnlyACore);
   }
 
   private Duration debt() {

@@ -150,7 +150,7 @@ final class Planner {
   /** A level stage that waits for its turn follows the table by itself. */
   private void prompt(Staging current) {
     boolean level = current.level() != null;
-    if (!level || current.released() ) {
+    if (!level || current.released()) {
       current.wake();
     }
     if (level && !levelLogged) {
@@ -225,11 +225,12 @@ final class Planner {
     return leadsThere && !stalled(current);
   }
 
-  /** Whether it holds the version beside a table that can carry it to its switch. */
+  /** Whether it holds the version beside a table that can carry it to an agreed digest. */
   private boolean isAsGoodAsDone(Staging current) {
     return current.level() != null
         && admission.admitsTable()
         && parts.served().moving()
+        && !parts.feed().nothingFresherInReach()
         && !parts.integrity().diverged();
   }
 

@@ -1,16 +1,17 @@
 package io.tidemark.replica;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import java.util.concurrent.CompletableFuture;
 import io.tidemark.core.Decoder;
-import java.util.Deque;
-import java.util.concurrent.Executor;
-import java.util.List;
 import io.tidemark.store.Replay;
 import io.tidemark.store.Stage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
 /**
  * Replays the log on a stage. Workers unpack it, pick out the changes to staged rows and work out
  * those rows, a few stretches ahead. That leaves the loop only the copying.
@@ -26,7 +27,8 @@ final class Replayer {
   /** Bounds the heap that the stretches under way take. */
   private static final int MOST_RAW_BYTES = 4 << 20;
 
-  private record Stretch(List<Batch> batches, long rawBytes, Replay replay, CompletableFuture<Void> prepared) {
+  private record Stretch(
+      List<Batch> batches, long rawBytes, Replay replay, CompletableFuture<Void> prepared) {
     long through() {
       return batches.getLast().through();
     }
@@ -117,7 +119,9 @@ final class Replayer {
         rethrow(stretch.prepared.exceptionNow());
       }
       staged.replay(replay, stretch.through());
-      stretchChanges = Math.clamp(changes * PICKED_CHANGES / (replay.changes() + 1), PICKED_CHANGES, MOST_CHANGES);
+      stretchChanges =
+          Math.clamp(
+              changes * PICKED_CHANGES / (replay.changes() + 1), PICKED_CHANGES, MOST_CHANGES);
     }
     chain = stretch.batches.getLast().chain();
     bytes += stretch.batches.stream().mapToLong(batch -> batch.packed().length).sum();

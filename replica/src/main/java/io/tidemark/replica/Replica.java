@@ -268,7 +268,9 @@ public final class Replica {
   /** The host hears of a whole slice at once, as waking its threads costs more than a batch. */
   private void follow() {
     List<Change> changes = parts.served().follow(planner.followThrough(), planner::onApplied);
-    if (!changes.isEmpty() && parts.served().hasBacklog()) { parts.budget().streamIsLate(); }
+    if (!changes.isEmpty() && parts.served().isLate()) {
+      parts.budget().streamIsLate();
+    }
     Groups held = table.groups();
     if (!held.isAll()) {
       changes.removeIf(change -> !held.hasShard(Shards.of(change.key())));

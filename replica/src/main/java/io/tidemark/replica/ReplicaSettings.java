@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * @param behindAfter the staleness past which the state is {@code behind}
  * @param readyWithoutSourceAfter how long a loaded table waits for a fresh source before it serves
- * @param stagingCores the most cores that background work may use while reads are served, if the host can spare them
+ * @param stagingCores the most cores that background work may use while reads are served, if the
+ *     host can spare them
  * @param scrubBytesPerSecond how fast memory is re-hashed
  * @param checkpointAfterBytes the least log, on average, that makes a new checkpoint worthwhile
  * @param reloadSavesBytes the least that a snapshot must save to be loaded in place of the log
@@ -61,6 +62,7 @@ public record ReplicaSettings(
 
   public static ReplicaSettings defaults() {
     double cores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2.0, 0.8, 4);
-return new ReplicaSettings(Duration.ofSeconds(5), Duration.ofSeconds(30), cores, 4L << 20, 32L << 20, 256L << 20);
+    return new ReplicaSettings(
+        Duration.ofSeconds(5), Duration.ofSeconds(30), cores, 4L << 20, 32L << 20, 256L << 20);
   }
 }

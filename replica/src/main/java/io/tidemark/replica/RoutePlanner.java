@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.function.LongUnaryOperator;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.EpochHistory;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -57,9 +57,11 @@ record RoutePlanner(
    * or if there is no way.
    *
    * @param kept the version that is kept beside it; 0 if none is
-   * @param reloadMargin the least that loading the served version afresh must save, in bytes, by the position of its snapshot
+   * @param reloadMargin the least that loading the served version afresh must save, in bytes, by
+   *     the position of its snapshot
    */
-  @Nullable Step from(long version, long kept, long position, long wanted, LongUnaryOperator reloadMargin) {
+  @Nullable Step from(
+      long version, long kept, long position, long wanted, LongUnaryOperator reloadMargin) {
     Way byLog = throughDeltas(version, kept, position, wanted).get(wanted);
     byLog = byLog != null ? byLog : restOfChain(version, position, wanted);
     Step snapshot = snapshot(wanted);

@@ -31,6 +31,12 @@ final class Served {
   /** A successor reads the log of at most so long again, for its cursors. */
   private static final Duration MARK_EVERY = Duration.ofSeconds(10);
 
+  /**
+   * A table that is late takes larger steps, which share out better and write hot rows less often.
+   */
+  private static final int LATE_SLICE_CHANGES = 4000;
+
+  private static final long LATE_NANOS = Duration.ofMillis(30).toNanos();
   private static final long NO_PERIOD = Long.MIN_VALUE;
 
   /** Why the log cannot be followed. */
@@ -50,7 +56,7 @@ final class Served {
   private final CursorTracker cursors;
   private final Runnable wake;
   private final Costs costs = new Costs();
-private final Trail trail = new Trail();
+  private final Trail trail = new Trail();
 
   /** An origin holds versions that no catalog lists yet. */
   private final boolean goesByCatalog;
@@ -74,6 +80,7 @@ private final Trail trail = new Trail();
   private long unconfirmedThrough = -1;
   private long appliedBytes;
   private long appliedChanges;
+  private long backlogSinceNanos = Long.MAX_VALUE;
   private boolean noting;
 
   // Of the cursors in the bookmark.
@@ -177,22 +184,28 @@ private final Trail trail = new Trail();
       env.loop().schedule(Duration.ZERO, wake);
     }
     forgetAbandonedTick();
-    boolean backlog = hasBacklog();
-long ranBefore = backlog ? env.clock().threadNanos() : 0;
-var slice = new Slice(SLICE_CHANGES);
+    boolean backlog = feed.head() - table.position() > 2 * SLICE_CHANGES;
+    backlogSinceNanos = backlog ? Math.min(backlogSinceNanos, env.clock().nanos()) : Long.MAX_VALUE;
+    int sliceChanges = isLate() ? LATE_SLICE_CHANGES : SLICE_CHANGES;
+    long ranBefore = backlog ? env.clock().threadNanos() : 0;
+    var slice = new Slice(sliceChanges);
     while (table.position() < end(through)) {
       if (slice.full()) {
         env.loop().schedule(Duration.ZERO, wake);
         break;
       }
       List<Batch> run = nextRun(slice, through);
-      if (backlog) { reader.unpackAhead(SLICE_CHANGES); }
-if (run.isEmpty() || !apply(run, applied, afterEach)) {
+      if (backlog) {
+        reader.unpackAhead(sliceChanges);
+      }
+      if (run.isEmpty() || !apply(run, applied, afterEach)) {
         break;
       }
     }
-    if (backlog) { costs.replayed(applied.size(), env.clock().threadNanos() - ranBefore); }
-if (reader.foundInsideBatch(table.position())) {
+    if (backlog) {
+      costs.replayed(applied.size(), env.clock().threadNanos() - ranBefore);
+    }
+    if (reader.foundInsideBatch(table.position())) {
       block = Block.FORKED;
     }
     mark();
@@ -466,12 +479,17 @@ if (reader.foundInsideBatch(table.position())) {
     return goesByCatalog ? GroupDigests.NONE : digests.get();
   }
 
-  /** Whether more changes wait than two slices take. */
-boolean hasBacklog() { return feed.head() - table.position() > 2 * SLICE_CHANGES; }
+  /** Whether more changes than two slices take have been waiting for a while. */
+  boolean isLate() {
+    return backlogSinceNanos != Long.MAX_VALUE
+        && env.clock().nanos() - backlogSinceNanos > LATE_NANOS;
+  }
 
-Costs costs() { return costs; }
+  Costs costs() {
+    return costs;
+  }
 
-Trail trail() {
+  Trail trail() {
     return trail;
   }
 

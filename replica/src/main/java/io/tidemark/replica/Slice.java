@@ -28,11 +28,15 @@ final class Slice {
     }
   }
 
-  long rawBytes() { return RAW_BYTES - bytesLeft; }
+  long rawBytes() {
+    return RAW_BYTES - bytesLeft;
+  }
 
-boolean tooLarge() { return bytesLeft <= 0; }
+  boolean tooLarge() {
+    return bytesLeft <= 0;
+  }
 
-boolean full() {
+  boolean full() {
     return changesLeft <= 0 || tooLarge();
   }
 }

@@ -1,8 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.core.Batch;
-import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Groups;
@@ -11,8 +8,8 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;
-import java.util.ArrayList;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Puts a step's rows into a stage, and replays the log on it, a piece at a time. Of a chain it
@@ -20,7 +17,7 @@ import java.util.Objects;
  */
 final class StageBuilder {
   /** So many rows take about 0.1 ms to place, once their code is compiled. */
-static final int FILL_PIECE = 150;
+  static final int FILL_PIECE = 150;
 
   /** Whom it works for. */
   interface Owner {
@@ -38,11 +35,10 @@ static final int FILL_PIECE = 150;
   private ChunkUnpacker intake;
   private int link;
   private boolean blanked;
-private long fillNanos;
+  private long fillNanos;
   private boolean filling;
   private boolean loaded;
   private int chunksStaged;
-  
 
   /** Starts to unpack chunks once it is asked to load. */
   StageBuilder(ReplicaParts parts, Step step, ChainDownload download, Owner owner) {
@@ -67,7 +63,8 @@ private long fillNanos;
   /** Does one piece of loading, and tells whether another can follow at once. */
   boolean load(Stage staged) {
     Manifest.Table to = Objects.requireNonNull(download.manifests().resultNow().get(link).table());
-    if (link == 0) { replayer.startAt(to.chain());
+    if (link == 0) {
+      replayer.startAt(to.chain());
     } else if (staged.position() < to.position()) {
       return replayToDelta(staged, to.position());
     }
@@ -83,10 +80,14 @@ private long fillNanos;
       start(staged, chunk);
     }
     if (filling || chunk != null) {
-      if (awaitsWorkers(staged)) { filling = true; return false; }
-long before = parts.env().clock().threadNanos();
-filling = staged.fill(FILL_PIECE);
-fillNanos += parts.env().clock().threadNanos() - before; return true;
+      if (awaitsWorkers(staged)) {
+        filling = true;
+        return false;
+      }
+      long before = parts.env().clock().threadNanos();
+      filling = staged.fill(FILL_PIECE);
+      fillNanos += parts.env().clock().threadNanos() - before;
+      return true;
     }
     if (!intake.exhausted()) {
       return false;
@@ -131,14 +132,16 @@ fillNanos += parts.env().clock().threadNanos() - before; return true;
   }
 
   private void finishLink(Stage staged, Manifest.Table to) {
-    if (link == 0 && step.whole()) { parts.served().costs().loaded(to.rowBytes(), fillNanos, intake.workNanos()); }
-loaded = link == step.deltas().size();
+    if (link == 0 && step.whole()) {
+      parts.served().costs().loaded(to.rowBytes(), fillNanos, intake.workNanos());
+    }
+    loaded = link == step.deltas().size();
     staged.awaitDeltas(!loaded);
     if (step.whole() && !addsUp(staged, to)) {
       owner.end(link == 0 ? new Staging.Unsound() : new Staging.Mismatched());
     } else if (!loaded) {
       link++;
-replayer.close();
+      replayer.close();
       intake = unpacker();
     }
   }
@@ -154,19 +157,30 @@ replayer.close();
   }
 
   /** Replays some of the log up to a position, and tells whether it could. */
-boolean replay(Stage staged, long goal) { return replayer.advance(staged, goal); }
-
-/** Gives the stage's tasks to workers, and tells whether it must wait for them. */
-boolean awaitsWorkers(Stage staged) {
-  for (Runnable task; (task = staged.nextTask()) != null; ) {
-    CompletableFuture.runAsync(task, parts.budget()::work).whenCompleteAsync((_, error) -> {
-      if (error == null) { owner.wake(); } else { owner.end(Staging.Failed.by(error)); }
-    }, parts.env().loop());
+  boolean replay(Stage staged, long goal) {
+    return replayer.advance(staged, goal);
   }
-  return staged.awaitsTask();
-}
 
-void close() { replayer.close(); }
+  /** Gives the stage's tasks to workers, and tells whether it must wait for them. */
+  boolean awaitsWorkers(Stage staged) {
+    for (Runnable task; (task = staged.nextTask()) != null; ) {
+      CompletableFuture.runAsync(task, parts.budget()::work)
+          .whenCompleteAsync(
+              (_, error) -> {
+                if (error == null) {
+                  owner.wake();
+                } else {
+                  owner.end(Staging.Failed.by(error));
+                }
+              },
+              parts.env().loop());
+    }
+    return staged.awaitsTask();
+  }
+
+  void close() {
+    replayer.close();
+  }
 
   /** Whether the stage has all its rows. */
   boolean loaded() {

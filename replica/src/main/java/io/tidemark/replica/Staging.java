@@ -1,8 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import io.tidemark.core.io.Loop;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Cursors;
@@ -12,14 +9,17 @@ import io.tidemark.core.Health;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.io.Loop;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +82,7 @@ final class Staging implements StageBuilder.Owner {
   private final Admission admission;
   private final LastServed lastServed;
   private final Room room;
-  
+
   private final Consumer<End> onEnd;
   private final StageBuilder builder;
   private final ReplayLag lag = new ReplayLag();
@@ -99,7 +99,7 @@ final class Staging implements StageBuilder.Owner {
   private boolean merged;
   private boolean outgrown;
   private Loop.@Nullable Timer scheduled;
-private boolean hurried;
+  private boolean hurried;
   private boolean released;
   private boolean closed;
   private long loadedAt;
@@ -126,7 +126,7 @@ private boolean hurried;
     this.startNanos = parts.env().clock().nanos();
     this.seenAppliedBytes = parts.served().appliedBytes();
     this.onEnd = onEnd;
-    
+
     this.sameHistory = continuesServed();
 
     if (table.loaded() && !sameHistory) {
@@ -212,8 +212,10 @@ private boolean hurried;
       logBytes += applied - seenAppliedBytes;
     }
     seenAppliedBytes = applied;
-lag.onApplied(table.position(), behind());
-if (lag.isOwed()) { wake(); }
+    lag.onApplied(table.position(), behind());
+    if (lag.isOwed()) {
+      wake();
+    }
     if (stage != null && level() != null) {
       trail.add(parts.served().pointOf(stage, stage.version()));
     }
@@ -222,11 +224,17 @@ if (lag.isOwed()) { wake(); }
   /** Has it look for work, once it is begun. */
   @Override
   public void wake() {
-    if (scheduled != null && lag.isOwed() && !hurried) { scheduled.cancel(); scheduled = null; }
-if (begun() && scheduled == null) {
-  hurried = lag.isOwed();
-  scheduled = hurried ? parts.env().loop().schedule(Duration.ZERO, this::slice) : parts.budget().later(this::slice);
-}
+    if (scheduled != null && lag.isOwed() && !hurried) {
+      scheduled.cancel();
+      scheduled = null;
+    }
+    if (begun() && scheduled == null) {
+      hurried = lag.isOwed();
+      scheduled =
+          hurried
+              ? parts.env().loop().schedule(Duration.ZERO, this::slice)
+              : parts.budget().later(this::slice);
+    }
   }
 
   private void slice() {
@@ -238,7 +246,7 @@ if (begun() && scheduled == null) {
     }
     try {
       BooleanSupplier work = () -> pieces(to);
-if (lag.isOwed() ? parts.budget().exempt(work) : parts.budget().charge(work)) {
+      if (lag.isOwed() ? parts.budget().exempt(work) : parts.budget().charge(work)) {
         wake();
       }
     } catch (TableFullException e) {
@@ -252,7 +260,7 @@ if (lag.isOwed() ? parts.budget().exempt(work) : parts.budget().charge(work)) {
   private boolean pieces(Manifest.Table to) {
     long end = parts.env().clock().nanos() + SLICE_NANOS;
     for (int pieces = 1; advance(to) && !closed; pieces++) {
-slices += pieces == 1 ? 1 : 0;
+      slices += pieces == 1 ? 1 : 0;
       if (pieces == MAX_PIECES || (parts.env().clock().nanos() > end && !lag.isOwed())) {
         return true;
       }
@@ -286,8 +294,10 @@ slices += pieces == 1 ? 1 : 0;
       return rollForward(staged);
     }
     if (!merged) {
-      if (builder.awaitsWorkers(staged)) { return false; }
-merged = !staged.work(StageBuilder.FILL_PIECE);
+      if (builder.awaitsWorkers(staged)) {
+        return false;
+      }
+      merged = !staged.work(StageBuilder.FILL_PIECE);
       if (staged.equals(parts.previous().stage())) {
         trail.copy(parts.previous().trail(), to.version());
       }
@@ -305,7 +315,7 @@ merged = !staged.work(StageBuilder.FILL_PIECE);
     if (!verified(to, staged)) {
       return false;
     }
-    
+
     if (released
         && admission.admits(parts.feed().catalog(), step)
         && reviewed(staged)
@@ -374,8 +384,6 @@ merged = !staged.work(StageBuilder.FILL_PIECE);
     end(parts.integrity().diverged() ? new Rotten() : new Failed("its memory was damaged"));
   }
 
-  
-
   private boolean hasRoom() {
     Room.Answer answer = sameHistory ? room.makeFor(released, admission) : Room.Answer.GO;
     if (answer == Room.Answer.TOO_LARGE) {
@@ -432,9 +440,11 @@ merged = !staged.work(StageBuilder.FILL_PIECE);
 
   private boolean catchUp(Stage staged) {
     long from = staged.position();
-if (!builder.replay(staged, table.position())) { return false; }
+    if (!builder.replay(staged, table.position())) {
+      return false;
+    }
 
-lag.onReplayed(staged.position() - from);
+    lag.onReplayed(staged.position() - from);
     // A stage that starts before a fork is continued by the log of either history.
     Decoder.require(
         staged.position() < table.position() || builder.chain() == parts.served().chain(),
@@ -572,7 +582,7 @@ lag.onReplayed(staged.position() - from);
   private void stop() {
     closed = true;
     room.close();
-builder.close();
+    builder.close();
     if (stage != null) {
       parts.previous().takeBack(stage);
       stage = null;
@@ -587,9 +597,13 @@ builder.close();
   }
 
   /** How many changes a loaded stage has yet to replay to reach the table. */
-private long behind() { return stage != null && builder.loaded() && sameHistory ? Math.max(0, table.position() - stage.position()) : 0; }
+  private long behind() {
+    return stage != null && builder.loaded() && sameHistory
+        ? Math.max(0, table.position() - stage.position())
+        : 0;
+  }
 
-/** Looks whether the stage is losing ground, and if so says that. Called a few times a second. */
+  /** Looks whether the stage is losing ground, and if so says that. Called a few times a second. */
   String problem() {
     lag.note(parts.env().clock().nanos(), behind());
     return lag.problem(step);

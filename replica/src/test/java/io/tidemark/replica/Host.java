@@ -1,14 +1,14 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.io.Clock;
-import java.time.Duration;
 import static java.time.Duration.ofSeconds;
 
+import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** A subscriber's replica beside {@link Versions}. It keeps its checkpoint across restarts. */
@@ -19,10 +19,11 @@ final class Host implements AutoCloseable {
   TableSettings table = TableSettings.defaults();
   ReplicaSettings settings = ReplicaSettings.defaults();
   Observer observer = Observer.NONE;
-  /** What the budget is charged for each piece of background work. */
-Duration pieceCost = Duration.ZERO;
 
-Replica replica;
+  /** What the budget is charged for each piece of background work. */
+  Duration pieceCost = Duration.ZERO;
+
+  Replica replica;
 
   Host(Simulation sim, Versions versions) {
     this.sim = sim;
@@ -54,19 +55,30 @@ Replica replica;
   }
 
   private Env costly(Env env) {
-var clock = new Clock() {
-  private long ranNanos;
+    var clock =
+        new Clock() {
+          private long ranNanos;
 
-  @Override public long nanos() { return env.clock().nanos(); }
+          @Override
+          public long nanos() {
+            return env.clock().nanos();
+          }
 
-  @Override public long threadNanos() { ranNanos += pieceCost.toNanos(); return ranNanos; }
+          @Override
+          public long threadNanos() {
+            ranNanos += pieceCost.toNanos();
+            return ranNanos;
+          }
 
-  @Override public long wallMillis() { return 0; }
-};
-return new Env(clock, env.loop(), env.workers(), env.network(), env.random());
-}
+          @Override
+          public long wallMillis() {
+            return 0;
+          }
+        };
+    return new Env(clock, env.loop(), env.workers(), env.network(), env.random());
+  }
 
-/** Runs until it has the latest version at the head, and checks every row. */
+  /** Runs until it has the latest version at the head, and checks every row. */
   void assertLevel() {
     long version = versions.latest().number();
     sim.runUntil(

@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.Simulation;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** One budget covers the work of loops and of workers. */
@@ -19,10 +19,10 @@ class PacerTest {
   private final Env world = sim.host("subscriber").env();
   private long ranNanos;
 
-/** How long each task takes by the clock, and how long all have. */
-private long takesNanos;
+  /** How long each task takes by the clock, and how long all have. */
+  private long takesNanos;
 
-private long tookNanos;
+  private long tookNanos;
   private final Env env =
       new Env(
           new Clock() {
@@ -63,31 +63,31 @@ private long tookNanos;
   }
 
   @Test
-void theShareFollowsWhatTheHostAndTheStreamCanSpare() {
-  budget = new Pacer(env, 0.8, new AtomicLong());
-takesNanos = TASK_NANOS;
-  stageForEver();
-  assertThat(coresUsed()).as("idle").isBetween(0.75, 0.85);
+  void theShareFollowsWhatTheHostAndTheStreamCanSpare() {
+    budget = new Pacer(env, 0.8, new AtomicLong());
+    takesNanos = TASK_NANOS;
+    stageForEver();
+    assertThat(coresUsed()).as("idle").isBetween(0.75, 0.85);
 
-  takesNanos = 2 * TASK_NANOS;
-  assertThat(coresUsed()).as("short of cores").isBetween(0.2, 0.3);
+    takesNanos = 2 * TASK_NANOS;
+    assertThat(coresUsed()).as("short of cores").isBetween(0.2, 0.3);
 
-  takesNanos = TASK_NANOS;
-  assertThat(coresUsed()).as("idle again").isBetween(0.75, 0.85);
+    takesNanos = TASK_NANOS;
+    assertThat(coresUsed()).as("idle again").isBetween(0.75, 0.85);
 
-  env.every(ofMillis(5), budget::streamIsLate);
-  assertThat(coresUsed()).as("changes wait").isBetween(0.2, 0.3);
-}
+    env.every(ofMillis(5), budget::streamIsLate);
+    assertThat(coresUsed()).as("changes wait").isBetween(0.2, 0.3);
+  }
 
-private double coresUsed() {
-  sim.runFor(ofSeconds(1));
-  long ranBefore = ranNanos;
-  long start = env.clock().nanos();
-  sim.runFor(ofSeconds(2));
-  return (double) (ranNanos - ranBefore) / (double) (env.clock().nanos() - start);
-}
+  private double coresUsed() {
+    sim.runFor(ofSeconds(1));
+    long ranBefore = ranNanos;
+    long start = env.clock().nanos();
+    sim.runFor(ofSeconds(2));
+    return (double) (ranNanos - ranBefore) / (double) (env.clock().nanos() - start);
+  }
 
-private void stageForEver() {
+  private void stageForEver() {
     budget.charge(this::run);
     budget.later(this::stageForEver);
   }
@@ -98,7 +98,7 @@ private void stageForEver() {
 
   private boolean run() {
     ranNanos += TASK_NANOS;
-tookNanos += takesNanos;
+    tookNanos += takesNanos;
     return true;
   }
 }

@@ -68,7 +68,7 @@ class PreviousVersionTest {
   }
 
   @Test
-  void aRewriteIsUndoneByASwitchToo() {
+  void aRewriteIsUndoneByASwitchTooAndACheckpointFollowsAtOnce() {
     host.start();
     versions.publish(rows -> rows.replaceAll((key, _) -> Map.of("new", key)));
     versions.cutSnapshot();
@@ -76,6 +76,10 @@ class PreviousVersionTest {
     versions.write();
 
     assertRollsBack(1, true);
+
+    host.start();
+    host.assertLevel();
+    assertThat(host.replica.counts().snapshotLoads()).isZero();
   }
 
   @Test

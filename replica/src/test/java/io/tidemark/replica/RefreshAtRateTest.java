@@ -1,15 +1,15 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Change;
-import java.util.stream.IntStream;
-import java.util.Map;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Change;
 import io.tidemark.core.Problem;
 import io.tidemark.simkit.Simulation;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,24 +25,28 @@ class RefreshAtRateTest {
   }
 
   @Test
-void aRefreshEndsThoughItsBudgetWouldReplayFewerChangesThanArrive() {
-  host.settings = host.settings.withStagingCores(0.02);
-  host.pieceCost = ofMillis(1);
-  host.start();
-  Change[] batch = IntStream.range(0, 1000).mapToObj(i -> Change.increment("hot" + i % 5, "n", 1)).toArray(Change[]::new);
-  versions.publish(rows -> IntStream.range(0, 5).forEach(i -> rows.put("hot" + i, Map.of("n", "7"))));
+  void aRefreshEndsThoughItsBudgetWouldReplayFewerChangesThanArrive() {
+    host.settings = host.settings.withStagingCores(0.02);
+    host.pieceCost = ofMillis(1);
+    host.start();
+    Change[] batch =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> Change.increment("hot" + i % 5, "n", 1))
+            .toArray(Change[]::new);
+    versions.publish(
+        rows -> IntStream.range(0, 5).forEach(i -> rows.put("hot" + i, Map.of("n", "7"))));
 
-  for (int frame = 0; host.replica.table().version() < 2; frame++) {
-    assertThat(frame).as("frames of 25 ms").isLessThan(200);
-    versions.save(batch);
-    sim.runFor(ofMillis(25));
+    for (int frame = 0; host.replica.table().version() < 2; frame++) {
+      assertThat(frame).as("frames of 25 ms").isLessThan(200);
+      versions.save(batch);
+      sim.runFor(ofMillis(25));
+    }
+
+    host.assertLevel();
   }
 
-  host.assertLevel();
-}
-
-@Test
-void aStageThatLosesGroundIsAProblemUntilItCatchesUp() {
+  @Test
+  void aStageThatLosesGroundIsAProblemUntilItCatchesUp() {
     host.start();
     long at = versions.feed.head();
     Catalog before = versions.feed.catalog;

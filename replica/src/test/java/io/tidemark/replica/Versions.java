@@ -178,7 +178,12 @@ final class Versions {
   }
 
   private void agree() {
-    feed.agreed = Stream.concat(feed.agreed.stream().filter(earlier -> earlier.position() < feed.head()), rows.keySet().stream().map(number -> new StateDigest(number, feed.head(), digest(number)))).toList();
+    feed.agreed =
+        Stream.concat(
+                feed.agreed.stream().filter(earlier -> earlier.position() < feed.head()),
+                rows.keySet().stream()
+                    .map(number -> new StateDigest(number, feed.head(), digest(number))))
+            .toList();
   }
 
   Map<String, Map<String, String>> rows(long version) {

@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.RowChunk;
@@ -9,6 +8,7 @@ import io.tidemark.core.Tags;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One chunk's tag edits on their way into a stage's shards, a few at a time.
@@ -17,7 +17,10 @@ import java.util.BitSet;
  * edit was made for, and takes it like any change. The edits of other rows wait in {@link Edits}.
  */
 final class Editing {
-  /** What an edit takes from a budget of rows that are only copied, if no other thread has worked it out. */
+  /**
+   * What an edit takes from a budget of rows that are only copied, if no other thread has worked it
+   * out.
+   */
   private static final int COST = 5;
 
   final LookaheadQueue rows;
@@ -58,25 +61,35 @@ final class Editing {
     entries = chunk.entries();
     ahead = chunk.cursor();
     entry = chunk.cursor();
-rows = new LookaheadQueue(this::nextGroup, share -> engine.prefetch.rows(share, staged)); }
+    rows = new LookaheadQueue(this::nextGroup, share -> engine.prefetch.rows(share, staged));
+  }
 
-private @Nullable Lookahead nextGroup() {
-  var group = new ArrayList<RowChanges>();
-  while (group.size() < LookaheadQueue.GROUP && ahead.next()) { group.add(asChanges(ahead)); }
-  return group.isEmpty() ? null : new Lookahead(engine, (tools, share) -> tools.workOut(share, staged)).of(group);
-}
+  private @Nullable Lookahead nextGroup() {
+    var group = new ArrayList<RowChanges>();
+    while (group.size() < LookaheadQueue.GROUP && ahead.next()) {
+      group.add(asChanges(ahead));
+    }
+    return group.isEmpty()
+        ? null
+        : new Lookahead(engine, (tools, share) -> tools.workOut(share, staged)).of(group);
+  }
 
   /** Places edits for about {@code budget} rows, and says whether any may be left. */
   boolean advance(int budget) {
     int left = budget;
-do {
-  RowChanges row = rows.poll();
-  if (row == null) { edits.flush(); return false; }
-  entry.next();
-  boolean wanted = replaced.isEmpty() || replaced.get(row.shard());
-  left -= wanted ? fork(row.shard()) + (row.staged == null ? COST : 1) * Block.cost(place(row)) : 1;
-} while (left > 0 && !rows.isWaiting());
-return true; }
+    do {
+      RowChanges row = rows.poll();
+      if (row == null) {
+        edits.flush();
+        return false;
+      }
+      entry.next();
+      boolean wanted = replaced.isEmpty() || replaced.get(row.shard());
+      left -=
+          wanted ? fork(row.shard()) + (row.staged == null ? COST : 1) * Block.cost(place(row)) : 1;
+    } while (left > 0 && !rows.isWaiting());
+    return true;
+  }
 
   /** A large edit gets no changes, as it might be over their limit. */
   private RowChanges asChanges(RowChunk.Cursor edit) {

@@ -1,7 +1,5 @@
 package io.tidemark.store;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
@@ -15,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tag edits of deltas to rows that have changed since their positions, waiting for their stage
@@ -38,25 +38,32 @@ final class Edits {
   /** Some notes of one shard, off the heap. The hash guards them, as no scrub does. */
   private record Pending(long block, int length, Digest hash) {}
 
-  
-
   private static final List<Note> NOTES = List.of(Note.values());
 
   /** What a merge takes from a budget of rows, if no other thread has worked it out. */
-private static final int COST = 10;
+  private static final int COST = 10;
 
-private final Engine engine;
+  private final Engine engine;
   private final NavigableMap<Integer, List<Pending>> pending = new TreeMap<>();
   private final Encoder notes = new Encoder(0);
   private int notesShard;
   private final Deque<RowChanges> merges = new ArrayDeque<>();
-private final Shard[] staged;
-private final Shard[] served;
-final LookaheadQueue rows;
+  private final Shard[] staged;
+  private final Shard[] served;
+  final LookaheadQueue rows;
   private final EditMerger merger = new EditMerger();
 
-  Edits(Engine engine, Shard[] staged, Shard[] served) { this.engine = engine; this.staged = staged; this.served = served;
-rows = new LookaheadQueue(this::nextGroup, share -> { engine.prefetch.rows(share, staged); engine.prefetch.rows(share, served); });
+  Edits(Engine engine, Shard[] staged, Shard[] served) {
+    this.engine = engine;
+    this.staged = staged;
+    this.served = served;
+    rows =
+        new LookaheadQueue(
+            this::nextGroup,
+            share -> {
+              engine.prefetch.rows(share, staged);
+              engine.prefetch.rows(share, served);
+            });
   }
 
   /** The caller must {@link #flush} after its last. */
@@ -87,39 +94,53 @@ rows = new LookaheadQueue(this::nextGroup, share -> { engine.prefetch.rows(share
 
   /** Merges about {@code budget} rows. The two sets of shards must be at the same position. */
   void merge(int budget) {
-int left = budget;
-for (RowChanges row; left > 0 && (row = rows.poll()) != null; ) {
-  try {
-    left -= (row.staged == null ? COST : 1) * Block.cost(merge(row));
-  } catch (DivergedException | MalformedException e) {
-    staged[row.shard()].markDamaged();
-  }
-  left = rows.isWaiting() ? 0 : left;
-}
-if (isEmpty()) { rows.close(); }
-}
-
-private @Nullable Lookahead nextGroup() {
-  while (merges.size() < LookaheadQueue.GROUP && !pending.isEmpty()) { takeShard(); }
-  List<RowChanges> group = Stream.generate(merges::remove).limit(Math.min(merges.size(), LookaheadQueue.GROUP)).toList();
-  return group.isEmpty() ? null : new Lookahead(engine, this::workOut).of(group);
-}
-
-
-private void workOut(Lookahead.Tools tools, List<RowChanges> share) {
-  tools.prefetch().images(share, staged);
-  tools.prefetch().images(share, served);
-  for (RowChanges row : share) {
-    long servedSlot = served[row.shard()].find(row.keyHash, row.key);
-    NextImage next = Slot.live(servedSlot) && !Pages.paged(Slot.address(servedSlot)) ? merged(tools.rows(), tools.merger(), row, staged[row.shard()].find(row.keyHash, row.key), servedSlot) : null;
-    if (next != null) {
-      row.mergedFrom = servedSlot;
-row.staged = next.copy();
+    int left = budget;
+    for (RowChanges row; left > 0 && (row = rows.poll()) != null; ) {
+      try {
+        left -= (row.staged == null ? COST : 1) * Block.cost(merge(row));
+      } catch (DivergedException | MalformedException e) {
+        staged[row.shard()].markDamaged();
+      }
+      left = rows.isWaiting() ? 0 : left;
+    }
+    if (isEmpty()) {
+      rows.close();
     }
   }
-}
 
-private void takeShard() {
+  private @Nullable Lookahead nextGroup() {
+    while (merges.size() < LookaheadQueue.GROUP && !pending.isEmpty()) {
+      takeShard();
+    }
+    List<RowChanges> group =
+        Stream.generate(merges::remove)
+            .limit(Math.min(merges.size(), LookaheadQueue.GROUP))
+            .toList();
+    return group.isEmpty() ? null : new Lookahead(engine, this::workOut).of(group);
+  }
+
+  private void workOut(Lookahead.Tools tools, List<RowChanges> share) {
+    tools.prefetch().images(share, staged);
+    tools.prefetch().images(share, served);
+    for (RowChanges row : share) {
+      long servedSlot = served[row.shard()].find(row.keyHash, row.key);
+      NextImage next =
+          Slot.live(servedSlot) && !Pages.paged(Slot.address(servedSlot))
+              ? merged(
+                  tools.rows(),
+                  tools.merger(),
+                  row,
+                  staged[row.shard()].find(row.keyHash, row.key),
+                  servedSlot)
+              : null;
+      if (next != null) {
+        row.mergedFrom = servedSlot;
+        row.staged = next.copy();
+      }
+    }
+  }
+
+  private void takeShard() {
     var partial = new LinkedHashMap<RowChanges, byte[]>();
     for (Pending each : pending.firstEntry().getValue()) {
       var bytes = new byte[each.length];
@@ -140,46 +161,56 @@ private void takeShard() {
       }
     }
     retire(pending.pollFirstEntry().getValue());
-    partial.forEach((row, names) -> { row.names = names; merges.add(row); });
+    partial.forEach((row, names) -> {
+      row.names = names;
+      merges.add(row);
+    });
   }
 
   /** Returns the size of the merged row. */
   private int merge(RowChanges row) {
-Shard shard = staged[row.shard()];
-long partialSlot = shard.find(row.keyHash, row.key);
-long servedSlot = served[row.shard()].find(row.keyHash, row.key);
-NextImage next = row.after(partialSlot);
-if (next == null || row.mergedFrom != servedSlot) { next = Slot.live(servedSlot) ? merged(engine.rows, merger, row, partialSlot, servedSlot) : null; }
-return next == null ? 0 : put(shard, row, next);
-}
+    Shard shard = staged[row.shard()];
+    long partialSlot = shard.find(row.keyHash, row.key);
+    long servedSlot = served[row.shard()].find(row.keyHash, row.key);
+    NextImage next = row.after(partialSlot);
+    if (next == null || row.mergedFrom != servedSlot) {
+      next =
+          Slot.live(servedSlot) ? merged(engine.rows, merger, row, partialSlot, servedSlot) : null;
+    }
+    return next == null ? 0 : put(shard, row, next);
+  }
 
-/** Null if the row does not exist. */
-private static @Nullable NextImage merged(RowWriter rows, EditMerger merger, RowChanges row, long partialSlot, long servedSlot) {
-rows.read(partialSlot, merger.partialRow);
-rows.read(servedSlot, merger.servedRow);
-Encoder whole = merger.merge(row.key.length, row.names);
-// Expiry may have taken the partial row, but not the tags that it lacked.
-return Slot.live(partialSlot) || whole.length() > merger.partialRow.length() ? rows.pack(row.keyHash, partialSlot, whole.array(), whole.length()) : null;
-}
+  /** Null if the row does not exist. */
+  private static @Nullable NextImage merged(
+      RowWriter rows, EditMerger merger, RowChanges row, long partialSlot, long servedSlot) {
+    rows.read(partialSlot, merger.partialRow);
+    rows.read(servedSlot, merger.servedRow);
+    Encoder whole = merger.merge(row.key.length, row.names);
+    // Expiry may have taken the partial row, but not the tags that it lacked.
+    return Slot.live(partialSlot) || whole.length() > merger.partialRow.length()
+        ? rows.pack(row.keyHash, partialSlot, whole.array(), whole.length())
+        : null;
+  }
 
   /** Edits a row that stands at the delta's position, and returns its new size. */
   int applyNow(byte[] entries, RowChunk.Cursor edit, RowChanges row, Shard shard, long slot) {
     merger.partialRow.length(0).raw(entries, edit.rowOffset(), edit.rowLength());
     engine.rows.read(slot, merger.servedRow);
     Encoder whole = merger.merge(row.key.length, EditMerger.names(entries, edit));
-return put(shard, row, engine.rows.pack(row.keyHash, slot, whole.array(), whole.length()));
+    return put(shard, row, engine.rows.pack(row.keyHash, slot, whole.array(), whole.length()));
   }
 
-  private int put(Shard shard, RowChanges row, NextImage next) { engine.requireRoomToStage(next.length());
-engine.rows.put(shard, row.keyHash, next);
-return next.length();
+  private int put(Shard shard, RowChanges row, NextImage next) {
+    engine.requireRoomToStage(next.length());
+    engine.rows.put(shard, row.keyHash, next);
+    return next.length();
   }
 
   void discard() {
     pending.values().forEach(this::retire);
     pending.clear();
     merges.clear();
-rows.close();
+    rows.close();
   }
 
   private void retire(List<Pending> blocks) {

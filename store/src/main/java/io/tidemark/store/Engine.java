@@ -1,13 +1,13 @@
 package io.tidemark.store;
 
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import io.tidemark.core.io.Clock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -60,9 +60,9 @@ final class Engine {
   private final Arena lifetime = Arena.ofAuto();
 
   /** Held for the spares too, which may not hold it. */
-@Nullable Executor helper;
+  @Nullable Executor helper;
 
-private final Deque<Lookahead.Tools> tools = new ConcurrentLinkedDeque<>();
+  private final Deque<Lookahead.Tools> tools = new ConcurrentLinkedDeque<>();
 
   /** See {@link Table#shareCap}. */
   volatile long sharedBytes;
@@ -126,14 +126,21 @@ private final Deque<Lookahead.Tools> tools = new ConcurrentLinkedDeque<>();
   }
 
   /** Safe on any thread, as is {@link #giveBack}. */
-Lookahead.Tools borrowTools() {
-  Lookahead.Tools spare = tools.poll();
-  return spare != null ? spare : new Lookahead.Tools(new RowWriter(shards, drafting, dictionary, viewClock), new Prefetch(allocator, dictionary), new EditMerger());
-}
+  Lookahead.Tools borrowTools() {
+    Lookahead.Tools spare = tools.poll();
+    return spare != null
+        ? spare
+        : new Lookahead.Tools(
+            new RowWriter(shards, drafting, dictionary, viewClock),
+            new Prefetch(allocator, dictionary),
+            new EditMerger());
+  }
 
-void giveBack(Lookahead.Tools borrowed) { tools.push(borrowed); }
+  void giveBack(Lookahead.Tools borrowed) {
+    tools.push(borrowed);
+  }
 
-/** What counts against the cap. */
+  /** What counts against the cap. */
   long takenBytes() {
     return allocator.residentBytes() + dictionary.memoryBytes();
   }

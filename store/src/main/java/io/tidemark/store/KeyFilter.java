@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+
 /** The keys that deltas have staged, and a few more: a Bloom filter with one hash. */
 final class KeyFilter {
   private final long[] words;

@@ -1,9 +1,10 @@
 package io.tidemark.store;
 
+import io.tidemark.core.MalformedException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.List;
-import io.tidemark.core.MalformedException;
+
 /**
  * Some rows whose next images other threads work out ahead of the writer. They only read the table:
  * the writer still allocates, links and publishes alone. It never waits for them, and works out by
@@ -17,11 +18,16 @@ final class Lookahead {
 
   /** What one thread works with. */
   record Tools(RowWriter rows, Prefetch prefetch, EditMerger merger) {
-/** Works out what the rows' changes make of their images in a stage. */
-void workOut(List<RowChanges> share, Shard[] staged) {
-  prefetch.images(share, staged);
-  for (RowChanges row : share) { if (!row.changes.isEmpty()) { row.staged = rows.workOut(row, staged[row.shard()].find(row.keyHash, row.key)); } }
-} }
+    /** Works out what the rows' changes make of their images in a stage. */
+    void workOut(List<RowChanges> share, Shard[] staged) {
+      prefetch.images(share, staged);
+      for (RowChanges row : share) {
+        if (!row.changes.isEmpty()) {
+          row.staged = rows.workOut(row, staged[row.shard()].find(row.keyHash, row.key));
+        }
+      }
+    }
+  }
 
   private final Engine engine;
   private final BiConsumer<Tools, List<RowChanges>> work;
@@ -58,9 +64,10 @@ void workOut(List<RowChanges> share, Shard[] staged) {
   }
 
   /** Works out all the rows that no other thread has taken. */
-  void run() { Tools tools = engine.borrowTools();
-while (runShare(tools)) {}
-engine.giveBack(tools);
+  void run() {
+    Tools tools = engine.borrowTools();
+    while (runShare(tools)) {}
+    engine.giveBack(tools);
     done = true;
   }
 
@@ -88,7 +95,8 @@ engine.giveBack(tools);
     } catch (RuntimeException e) {
       if (isValid()) {
         throw e;
-      } }
+      }
+    }
   }
 
   int unclaimed() {

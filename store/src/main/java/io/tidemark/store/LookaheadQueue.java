@@ -1,11 +1,12 @@
 package io.tidemark.store;
 
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Rows that the writer takes one by one, while other threads work out the groups behind them. */
 final class LookaheadQueue {
   /** How many rows make a group. */

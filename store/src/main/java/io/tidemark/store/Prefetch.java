@@ -29,14 +29,16 @@ final class Prefetch {
   }
 
   /** For the writer, which also reads the allocator's books. */
-void rows(List<RowChanges> rows, Shard[] shards) {
-  long read = 0;
-  for (long image : images(rows, shards)) { read += allocator.inUse(image) ? 1 : 0; }
-  sum = read;
-}
+  void rows(List<RowChanges> rows, Shard[] shards) {
+    long read = 0;
+    for (long image : images(rows, shards)) {
+      read += allocator.inUse(image) ? 1 : 0;
+    }
+    sum = read;
+  }
 
-/** Returns where the images are likely to be. */
-long[] images(List<RowChanges> rows, Shard[] shards) {
+  /** Returns where the images are likely to be. */
+  long[] images(List<RowChanges> rows, Shard[] shards) {
     int count = rows.size();
     var hashes = new long[count];
     var found = new long[count];
@@ -63,7 +65,7 @@ long[] images(List<RowChanges> rows, Shard[] shards) {
       }
     }
     sum = read;
-return found;
+    return found;
   }
 
   /** Reads the images in a range of an index's slots. */

@@ -1,16 +1,20 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Groups;
 import java.util.List;
 import java.util.function.Predicate;
+
 /** A stretch of the log for {@link Stage#replay(Replay, long)}, which any thread may prepare. */
 public final class Replay implements AutoCloseable {
   final Lookahead lookahead;
   private final Predicate<Change> concernsStage;
   private final Groups held;
-private int changes;
+  private int changes;
 
-  Replay(Lookahead lookahead, Predicate<Change> concernsStage, Groups held) { this.held = held; this.lookahead = lookahead;
+  Replay(Lookahead lookahead, Predicate<Change> concernsStage, Groups held) {
+    this.held = held;
+    this.lookahead = lookahead;
     this.concernsStage = concernsStage;
   }
 

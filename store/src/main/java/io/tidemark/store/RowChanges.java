@@ -14,25 +14,25 @@ import org.jspecify.annotations.Nullable;
 final class RowChanges implements Comparable<RowChanges> {
   private static final byte[] NO_NAMES = {};
 
-final byte[] key;
+  final byte[] key;
   final long keyHash;
   final List<Change> changes = new ArrayList<>(2);
 
   /** For a partial row that is to be merged, the names in which it is right. */
-byte[] names = NO_NAMES;
+  byte[] names = NO_NAMES;
 
-/** The served slot with which another thread has merged it. */
-long mergedFrom;
+  /** The served slot with which another thread has merged it. */
+  long mergedFrom;
 
-/** Set if other threads may work out the row. */
-@Nullable Lookahead lookahead;
+  /** Set if other threads may work out the row. */
+  @Nullable Lookahead lookahead;
 
-/** What they have worked out from its served image, and from a staged one. */
-volatile @Nullable NextImage served;
+  /** What they have worked out from its served image, and from a staged one. */
+  volatile @Nullable NextImage served;
 
-volatile @Nullable NextImage staged;
+  volatile @Nullable NextImage staged;
 
-RowChanges(byte[] key) {
+  RowChanges(byte[] key) {
     this.key = key;
     keyHash = Shards.hash(key, 0, key.length);
   }
@@ -57,14 +57,16 @@ RowChanges(byte[] key) {
   }
 
   /** The image that has been worked out to follow this slot, if there is one. */
-@Nullable NextImage after(long previous) {
-  if (lookahead == null || !lookahead.isValid()) { return null; }
-  NextImage next = served;
-  next = next != null && next.previous() == previous ? next : staged;
-  return next != null && next.previous() == previous ? next : null;
-}
+  @Nullable NextImage after(long previous) {
+    if (lookahead == null || !lookahead.isValid()) {
+      return null;
+    }
+    NextImage next = served;
+    next = next != null && next.previous() == previous ? next : staged;
+    return next != null && next.previous() == previous ? next : null;
+  }
 
-int shard() {
+  int shard() {
     return Shards.of(keyHash);
   }
 

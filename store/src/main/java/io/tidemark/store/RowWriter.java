@@ -48,8 +48,11 @@ final class RowWriter {
         throw Block.damaged(shard.number);
       }
       NextImage ready = row.after(previous);
-if (ready != null) { return draft(row, shard, sharer, ready); }
-long image = Slot.address(previous); boolean inPart = Slot.live(previous) && !sweepsAny(row, image);
+      if (ready != null) {
+        return draft(row, shard, sharer, ready);
+      }
+      long image = Slot.address(previous);
+      boolean inPart = Slot.live(previous) && !sweepsAny(row, image);
       if (inPart && Pages.paged(image) && pages.draft(row, image)) {
         boolean inherits = sharer != null || !ShardWriter.sharedWithTwin(shard, previous);
         long slot = pages.write(row, previous, inherits);
@@ -59,36 +62,44 @@ long image = Slot.address(previous); boolean inPart = Slot.live(previous) && !sw
       return draft(row, shard, sharer, next(row, previous, inPart));
     } catch (DivergedException | MalformedException e) {
       markDamaged(shard, sharer);
-      return new Draft(shard, sharer, 0, 0, false, Totals.NONE, 0); } }
-
-private Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer, NextImage next) {
-  long slot = next.length() == 0 ? 0 : write(row.keyHash, next);
-  return new Draft(shard, sharer, next.previous(), slot, false, next.difference(), next.anomalies());
-}
-
-/**
- * Works out what a row's changes make of this slot; null for a row in pages. It only reads the table, so any thread may call it that has this object to itself.
- */
-@Nullable NextImage workOut(RowChanges row, long previous) {
-  boolean live = Slot.live(previous);
-  return live && Pages.paged(Slot.address(previous)) ? null : next(row, previous, live && !sweepsAny(row, Slot.address(previous))).copy();
-}
-
-/** The result's bytes are valid until the next call. */
-private NextImage next(RowChanges row, long previous, boolean inPart) {
-  if (inPart && splice(row, Slot.address(previous))) {
-    var difference = new Totals(splicer.difference(row.key), 0, splicer.grownBytes());
-    return new NextImage(previous, true, packed.array(), packed.length(), difference, splicer.anomalies());
+      return new Draft(shard, sharer, 0, 0, false, Totals.NONE, 0);
+    }
   }
-  Totals before = totalsOf(previous);
-  int anomalies = edit(row, previous);
-  if (!editor.exists() && !Slot.live(previous)) {
-    return new NextImage(previous, false, packed.array(), 0, Totals.NONE, anomalies);
+
+  private Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer, NextImage next) {
+    long slot = next.length() == 0 ? 0 : write(row.keyHash, next);
+    return new Draft(
+        shard, sharer, next.previous(), slot, false, next.difference(), next.anomalies());
   }
-  Totals after = editor.exists() ? Totals.ofRow(editor.array(), 0, editor.length()) : Totals.NONE;
-  packer.pack(row.keyHash, editor.array(), 0, editor.length(), loadedParts, packed.length(0));
-  return new NextImage(previous, editor.exists(), packed.array(), packed.length(), after.minus(before), anomalies);
-}
+
+  /**
+   * Works out what a row's changes make of this slot; null for a row in pages. It only reads the
+   * table, so any thread may call it that has this object to itself.
+   */
+  @Nullable NextImage workOut(RowChanges row, long previous) {
+    boolean live = Slot.live(previous);
+    return live && Pages.paged(Slot.address(previous))
+        ? null
+        : next(row, previous, live && !sweepsAny(row, Slot.address(previous))).copy();
+  }
+
+  /** The result's bytes are valid until the next call. */
+  private NextImage next(RowChanges row, long previous, boolean inPart) {
+    if (inPart && splice(row, Slot.address(previous))) {
+      var difference = new Totals(splicer.difference(row.key), 0, splicer.grownBytes());
+      return new NextImage(
+          previous, true, packed.array(), packed.length(), difference, splicer.anomalies());
+    }
+    Totals before = totalsOf(previous);
+    int anomalies = edit(row, previous);
+    if (!editor.exists() && !Slot.live(previous)) {
+      return new NextImage(previous, false, packed.array(), 0, Totals.NONE, anomalies);
+    }
+    Totals after = editor.exists() ? Totals.ofRow(editor.array(), 0, editor.length()) : Totals.NONE;
+    packer.pack(row.keyHash, editor.array(), 0, editor.length(), loadedParts, packed.length(0));
+    return new NextImage(
+        previous, editor.exists(), packed.array(), packed.length(), after.minus(before), anomalies);
+  }
 
   /** Whether a change may drop expired tags, for which it needs the whole row. */
   private boolean sweepsAny(RowChanges row, long image) {
@@ -176,23 +187,25 @@ private NextImage next(RowChanges row, long previous, boolean inPart) {
   }
 
   private long write(long keyHash, NextImage next) {
-  return shards.newImage(keyHash, next.previous(), next.exists(), next.row(), 0, next.length());
-}
+    return shards.newImage(keyHash, next.previous(), next.exists(), next.row(), 0, next.length());
+  }
 
-/** Packs a canonical row to take a slot's place. Its bytes are valid until the next call. */
-NextImage pack(long keyHash, long previous, byte[] row, int length) {
-  Totals difference = Totals.ofRow(row, 0, length).minus(totalsOf(previous));
-  packer.pack(keyHash, row, 0, length, null, packed.length(0));
-  return new NextImage(previous, true, packed.array(), packed.length(), difference, 0);
-}
+  /** Packs a canonical row to take a slot's place. Its bytes are valid until the next call. */
+  NextImage pack(long keyHash, long previous, byte[] row, int length) {
+    Totals difference = Totals.ofRow(row, 0, length).minus(totalsOf(previous));
+    packer.pack(keyHash, row, 0, length, null, packed.length(0));
+    return new NextImage(previous, true, packed.array(), packed.length(), difference, 0);
+  }
 
-/** Sets a row outright, in the place of any in slot {@code previous}. */
-void put(Shard shard, long keyHash, long previous, byte[] row, int length) { put(shard, keyHash, pack(keyHash, previous, row, length)); }
+  /** Sets a row outright, in the place of any in slot {@code previous}. */
+  void put(Shard shard, long keyHash, long previous, byte[] row, int length) {
+    put(shard, keyHash, pack(keyHash, previous, row, length));
+  }
 
-void put(Shard shard, long keyHash, NextImage next) {
-  shards.link(shard, next.previous(), write(keyHash, next));
-  shard.count(next.difference());
-}
+  void put(Shard shard, long keyHash, NextImage next) {
+    shards.link(shard, next.previous(), write(keyHash, next));
+    shard.count(next.difference());
+  }
 
   /**
    * What the slot's row amounts to, if it has one. Hashes what memory really holds, so that rot in

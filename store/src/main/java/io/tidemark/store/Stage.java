@@ -49,7 +49,7 @@ public final class Stage {
   private boolean overlaid;
   private boolean awaitsDeltas;
   private boolean kept;
-private @Nullable KeyFilter overlaidKeys;
+  private @Nullable KeyFilter overlaidKeys;
   private Digest formerExcess = Digest.ZERO;
   private @Nullable Filling filling;
   private @Nullable Editing editing;
@@ -114,7 +114,7 @@ private @Nullable KeyFilter overlaidKeys;
     start(prepared, _ -> true, true);
     overlaid = true;
     engine.allocator.expect(0);
-noteKeys(prepared);
+    noteKeys(prepared);
     editing =
         new Editing(
             engine,
@@ -146,7 +146,9 @@ noteKeys(prepared);
     totals = null;
     formerExcess = Digest.ZERO;
     overlaid = replaced.isEmpty();
-if (overlaid) { noteKeys(prepared); }
+    if (overlaid) {
+      noteKeys(prepared);
+    }
     require(!overlaid || table.position() >= position, "the table has not reached the delta");
     filling =
         new Filling(
@@ -171,10 +173,13 @@ if (overlaid) { noteKeys(prepared); }
   }
 
   private void noteKeys(PreparedChunk delta) {
-if (overlaidKeys == null) { overlaidKeys = new KeyFilter(table.rows()); }
-overlaidKeys.add(delta, editsOf(delta)); }
+    if (overlaidKeys == null) {
+      overlaidKeys = new KeyFilter(table.rows());
+    }
+    overlaidKeys.add(delta, editsOf(delta));
+  }
 
-private static RowChunk editsOf(PreparedChunk prepared) {
+  private static RowChunk editsOf(PreparedChunk prepared) {
     return new RowChunk(0, Shards.COUNT, prepared.edits.array(), prepared.edits.length());
   }
 
@@ -222,40 +227,53 @@ private static RowChunk editsOf(PreparedChunk prepared) {
    *
    * @throws TableFullException if they do not fit; the stage has then not changed
    */
-  public void replay(List<Change> changes, long through) { replayRows(RowChanges.group(changes, table.groups()), through); }
+  public void replay(List<Change> changes, long through) {
+    replayRows(RowChanges.group(changes, table.groups()), through);
+  }
 
-/** The same, for changes that have been prepared. */
-public void replay(Replay prepared, long through) { replayRows(new ArrayList<>(prepared.lookahead.rows()), through); }
+  /** The same, for changes that have been prepared. */
+  public void replay(Replay prepared, long through) {
+    replayRows(new ArrayList<>(prepared.lookahead.rows()), through);
+  }
 
-/** Lets another thread prepare a replay. No chunk may be taken until that is closed. */
-public Replay newReplay() {
-  seal();
-  KeyFilter keys = overlaidKeys;
-  var lookahead = new Lookahead(engine, (tools, share) -> tools.workOut(share, shards));
-  return new Replay(lookahead, change -> {
-    long hash = Shards.hash(change.key(), 0, change.key().length);
-    return replaced.get(Shards.of(hash)) || (keys != null && keys.mayHold(hash)); }, table.groups());
-}
+  /** Lets another thread prepare a replay. No chunk may be taken until that is closed. */
+  public Replay newReplay() {
+    seal();
+    KeyFilter keys = overlaidKeys;
+    var lookahead = new Lookahead(engine, (tools, share) -> tools.workOut(share, shards));
+    return new Replay(
+        lookahead,
+        change -> {
+          long hash = Shards.hash(change.key(), 0, change.key().length);
+          return replaced.get(Shards.of(hash)) || (keys != null && keys.mayHold(hash));
+        },
+        table.groups());
+  }
 
-/**
- * A task that another thread may run, to leave {@link #fill} or {@link #work} less to do; null if there is none for now.
- */
-public @Nullable Runnable nextTask() {
-  LookaheadQueue rows = queue();
-  return rows == null ? null : rows.handOut();
-}
+  /**
+   * A task that another thread may run, to leave {@link #fill} or {@link #work} less to do; null if
+   * there is none for now.
+   */
+  public @Nullable Runnable nextTask() {
+    LookaheadQueue rows = queue();
+    return rows == null ? null : rows.handOut();
+  }
 
-/** Whether {@link #fill} or {@link #work} would repeat a task that is under way. */
-public boolean awaitsTask() {
-  LookaheadQueue rows = queue();
-  return filling == null && rows != null && rows.isWaiting();
-}
+  /** Whether {@link #fill} or {@link #work} would repeat a task that is under way. */
+  public boolean awaitsTask() {
+    LookaheadQueue rows = queue();
+    return filling == null && rows != null && rows.isWaiting();
+  }
 
-private @Nullable LookaheadQueue queue() { return editing != null ? editing.rows : followsTable() ? edits.rows : null; }
+  private @Nullable LookaheadQueue queue() {
+    return editing != null ? editing.rows : followsTable() ? edits.rows : null;
+  }
 
-Shard[] shards() { return shards; }
+  Shard[] shards() {
+    return shards;
+  }
 
-private void replayRows(List<RowChanges> rows, long through) {
+  private void replayRows(List<RowChanges> rows, long through) {
     seal();
     require(through >= position, "the position would go back");
     require(!overlaid || through <= table.position(), "a delta's stage would pass the table");
@@ -436,8 +454,10 @@ private void replayRows(List<RowChanges> rows, long through) {
   /** Drops the stage. Does nothing once it has ended. */
   public void abandon() {
     if (phase != Phase.ENDED) {
-      if (editing != null) { editing.rows.close(); }
-edits.discard();
+      if (editing != null) {
+        editing.rows.close();
+      }
+      edits.discard();
       end(shards);
       table.dropStage();
     }

@@ -1,8 +1,9 @@
 package io.tidemark.store;
 
-import java.util.concurrent.Executor;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+
 /** Has other threads work out the rows of a large step while the writer drafts it. */
 final class StepHelpers implements AutoCloseable {
   /** Smaller steps come only while one thread keeps up, and are not worth waking another. */
@@ -28,7 +29,8 @@ final class StepHelpers implements AutoCloseable {
    *
    * @param staged the shards of a stage that takes the step too, or else the served ones
    */
-  static @Nullable StepHelpers start(Engine engine, List<RowChanges> rows, Shard[] served, Shard[] staged) {
+  static @Nullable StepHelpers start(
+      Engine engine, List<RowChanges> rows, Shard[] served, Shard[] staged) {
     Executor workers = engine.helper;
     if (workers == null || rows.size() < LEAST_ROWS) {
       return null;
@@ -50,7 +52,8 @@ final class StepHelpers implements AutoCloseable {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private static void workOut(Lookahead.Tools tools, List<RowChanges> share, Shard[] served, Shard[] staged) {
+  private static void workOut(
+      Lookahead.Tools tools, List<RowChanges> share, Shard[] served, Shard[] staged) {
     tools.prefetch().images(share, served);
     for (RowChanges row : share) {
       long slot = served[row.shard()].find(row.keyHash, row.key);

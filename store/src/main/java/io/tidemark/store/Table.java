@@ -236,7 +236,7 @@ public final class Table implements AutoCloseable {
     requireWhole();
     require(loaded, "the table is not loaded");
     require(through >= position, "the position would go back");
-    
+
     Stage spare = stage != null && stage.kept() ? stage : null;
     if (spare != null) {
       try {
@@ -259,14 +259,17 @@ public final class Table implements AutoCloseable {
     var indexes = new LinkedHashMap<Shard, Long>();
     torn = true;
     engine.dictionary.allowFor(engine.allocator.usedBytes());
-    try (StepHelpers helpers = StepHelpers.start(engine, rows, shards, level == null ? shards : level.shards())) {
-engine.prefetch.rows(rows, shards);
-engine.drafting.allOrNone(
+    try (StepHelpers helpers =
+        StepHelpers.start(engine, rows, shards, level == null ? shards : level.shards())) {
+      engine.prefetch.rows(rows, shards);
+      engine.drafting.allOrNone(
           room,
           () -> {
             for (RowChanges row : rows) {
-              if (helpers != null) { helpers.joinUntil(row); }
-Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
+              if (helpers != null) {
+                helpers.joinUntil(row);
+              }
+              Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
               drafts.add(engine.rows.draft(row, shards[row.shard()], sharer));
             }
             engine.shards.draftIndexes(

@@ -1,22 +1,23 @@
 package io.tidemark.store;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeEach;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.core.Change;
-import java.util.stream.IntStream;
+import io.tidemark.core.Shards;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
-import io.tidemark.core.Shards;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofSeconds;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that other threads work out give the same table as the writer alone. */
 class LookaheadTest {
@@ -40,18 +41,21 @@ class LookaheadTest {
   }
 
   private List<Change> changes(int count) {
-    return Stream.generate(() -> {
-      String key = "k" + random.nextInt(KEYS);
-      String name = "t" + random.nextInt(12);
-      String value = "x".repeat(random.nextInt(200) == 0 ? 9000 : random.nextInt(40));
-      return switch (random.nextInt(10)) {
-        case 0 -> Change.delete(key);
-        case 1 -> Change.put(key, Map.of(name, value));
-        case 2 -> Change.removeTags(key, name);
-        case 3, 4, 5 -> Change.increment(key, "n", 1);
-        default -> Change.setTags(key, Map.of(name, value));
-      };
-    }).limit(count).toList();
+    return Stream.generate(
+            () -> {
+              String key = "k" + random.nextInt(KEYS);
+              String name = "t" + random.nextInt(12);
+              String value = "x".repeat(random.nextInt(200) == 0 ? 9000 : random.nextInt(40));
+              return switch (random.nextInt(10)) {
+                case 0 -> Change.delete(key);
+                case 1 -> Change.put(key, Map.of(name, value));
+                case 2 -> Change.removeTags(key, name);
+                case 3, 4, 5 -> Change.increment(key, "n", 1);
+                default -> Change.setTags(key, Map.of(name, value));
+              };
+            })
+        .limit(count)
+        .toList();
   }
 
   private List<Change> apply(int count) {
@@ -71,7 +75,10 @@ class LookaheadTest {
   void helpersShareLargeStepsOfTheTableAndOfTheVersionBefore() {
     var woken = new AtomicInteger();
     try (var pool = new ForkJoinPool(3)) {
-      table.helpedBy(task -> { woken.incrementAndGet(); pool.execute(task); });
+      table.helpedBy(task -> {
+        woken.incrementAndGet();
+        pool.execute(task);
+      });
       Model before = served.copy();
       Stage next = table.stage(2, 0);
       next.overlay(served.apply(changes(KEYS)).deltaFrom(before, 0, Shards.COUNT, () -> false));
@@ -97,14 +104,19 @@ class LookaheadTest {
     PreparedChunk delta = table.prepare(next.deltaFrom(served, 0, Shards.COUNT, () -> true));
     var log = new ArrayList<>(apply(1000));
     Stage stage = table.stage(2, 0);
-    Runnable tasksThenChanges = () -> {
-      for (Runnable task; (task = stage.nextTask()) != null; ) { task.run(); }
-      log.addAll(apply(300));
-      clock.advance(ofSeconds(expire ? 6 : 0));
-    };
+    Runnable tasksThenChanges =
+        () -> {
+          for (Runnable task; (task = stage.nextTask()) != null; ) {
+            task.run();
+          }
+          log.addAll(apply(300));
+          clock.advance(ofSeconds(expire ? 6 : 0));
+        };
 
     stage.startOverlaying(delta);
-    do { tasksThenChanges.run(); } while (stage.fill(400));
+    do {
+      tasksThenChanges.run();
+    } while (stage.fill(400));
     var replays = new ArrayList<Replay>();
     for (int from = 0; from < log.size(); from += 100) {
       replays.add(stage.newReplay());
@@ -115,7 +127,9 @@ class LookaheadTest {
       replay.close();
       clock.advance(ofSeconds(expire ? 6 : 0));
     }
-    do { tasksThenChanges.run(); } while (stage.work(400));
+    do {
+      tasksThenChanges.run();
+    } while (stage.work(400));
 
     stage.switchOver();
     served = next.apply(log);

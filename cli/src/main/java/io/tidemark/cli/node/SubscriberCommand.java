@@ -59,7 +59,8 @@ public final class SubscriberCommand extends NodeCommand {
   @Option(
       names = "--staging-cores",
       paramLabel = "SHARE",
-      description = "The most cores for fetching and staging versions. Default: half of all, up to 4.")
+      description =
+          "The most cores for fetching and staging versions. Default: half of all, up to 4.")
   @Nullable Double stagingCores;
 
   @Option(

@@ -10,6 +10,8 @@ import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rewrite has gone live under steady writes, and is rolled back. */
 class RollbackSwitchStoriesTest {
@@ -40,7 +42,7 @@ class RollbackSwitchStoriesTest {
 
   @Test
   void everyHostSwitchesBackWithinTwoSecondsAndLoadsNothing() {
-    sim.runFor(ofSeconds(5));
+    sim.runFor(ofSeconds(1));
     List<Long> loads = loads();
 
     fleet.rollBack(true);
@@ -63,16 +65,18 @@ class RollbackSwitchStoriesTest {
     assertExact();
   }
 
-  @Test
-  void aHostThatIsKilledAtItsSwitchNeverServesTheUndoneVersionAgain() {
-    sim.runFor(ofSeconds(20));
+  @ParameterizedTest(name = "its checkpoint is of the undone version: {0}")
+  @ValueSource(booleans = {false, true})
+  void aHostThatIsKilledAtItsSwitchRebuildsTheRollbackWithNoSource(boolean checkpointed) {
+    sim.runFor(ofSeconds(checkpointed ? 20 : 0));
     fleet.rollBack(true);
     untilAllServe(3, 2);
 
     fleet.isolate(List.of(host));
     host.start();
     sim.runFor(ofSeconds(40));
-    assertThat(host.subscription().replica().ready()).isFalse();
+    assertThat(host.subscription().replica().ready()).isTrue();
+    assertThat(host.health().version()).isEqualTo(3);
     fleet.healNetwork();
 
     untilAllServe(3, 60);

@@ -2,20 +2,20 @@ package io.tidemark.experiments.replica;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import io.tidemark.core.Digest;
-import java.util.concurrent.Executor;
-import java.util.HashSet;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Shards;
 import io.tidemark.store.Table;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a backlog in steps of 1,000 changes, which are already unpacked, on up to four cores. */
 public final class Appliers {
@@ -43,7 +43,8 @@ public final class Appliers {
   }
 
   /** The product's design. */
-  private static Digest oneWriter(String label, Data data, List<List<Change>> steps, @Nullable Executor helpers) {
+  private static Digest oneWriter(
+      String label, Data data, List<List<Change>> steps, @Nullable Executor helpers) {
     try (Table table = data.load(_ -> true)) {
       if (helpers != null) {
         table.helpedBy(helpers);
@@ -58,15 +59,27 @@ public final class Appliers {
    * finished it. Showing it to views at once, which the product would need, is left out.
    */
   private static Digest writerForEachGroup(Data data, List<List<Change>> steps, Executor pool) {
-    List<Table> tables = IntStream.range(0, CORES).mapToObj(group -> data.load(shard -> shard % CORES == group)).toList();
-    time("four writers ", steps, step -> {
-      Map<Integer, List<Change>> parts = step.stream().collect(Collectors.groupingBy(change -> Shards.of(change.key()) % CORES));
-      long through = tables.getFirst().position() + step.size();
-      IntConsumer write = group -> tables.get(group).apply(parts.getOrDefault(group, List.of()), through);
-      var others = IntStream.range(1, CORES).mapToObj(group -> CompletableFuture.runAsync(() -> write.accept(group), pool)).toList();
-      write.accept(0);
-      others.forEach(CompletableFuture::join);
-    });
+    List<Table> tables =
+        IntStream.range(0, CORES)
+            .mapToObj(group -> data.load(shard -> shard % CORES == group))
+            .toList();
+    time(
+        "four writers ",
+        steps,
+        step -> {
+          Map<Integer, List<Change>> parts =
+              step.stream()
+                  .collect(Collectors.groupingBy(change -> Shards.of(change.key()) % CORES));
+          long through = tables.getFirst().position() + step.size();
+          IntConsumer write =
+              group -> tables.get(group).apply(parts.getOrDefault(group, List.of()), through);
+          var others =
+              IntStream.range(1, CORES)
+                  .mapToObj(group -> CompletableFuture.runAsync(() -> write.accept(group), pool))
+                  .toList();
+          write.accept(0);
+          others.forEach(CompletableFuture::join);
+        });
     Digest sum = tables.stream().map(Table::digest).reduce(Digest.ZERO, Digest::plus);
     tables.forEach(Table::close);
     return sum;
@@ -76,7 +89,8 @@ public final class Appliers {
     double changes = steps.stream().mapToDouble(List::size).sum();
     double before = cpuSeconds();
     double seconds = Data.seconds(() -> steps.forEach(apply));
-    System.out.printf("%s %11.0f %16.2f%n", label, changes / seconds, (cpuSeconds() - before) * 1e6 / changes);
+    System.out.printf(
+        "%s %11.0f %16.2f%n", label, changes / seconds, (cpuSeconds() - before) * 1e6 / changes);
   }
 
   private static double cpuSeconds() {

@@ -7,8 +7,8 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
-import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.TableSpec;
 import io.tidemark.transfer.Ticket;
 import java.io.IOException;
 import java.net.URI;
@@ -133,11 +133,18 @@ public final class ClusterOptions {
     try (Origins origins = connectToCluster()) {
       return Replies.as(TableList.class, Replies.tree(origins.call(Call.get(TableList.PATH))))
           .tables();
+    }
+  }
+
+  /** The same, also for a cluster of 0.3.0 that is being moved from, which has only one. */
+  public List<TableSpec> tableSpecs() throws IOException {
+    try {
+      return listTables().stream().map(TableSpec::of).toList();
     } catch (RefusedException e) {
-      throw e.code().equals("not_found")
-          ? new Failure(
-              "this is no origin, or one of an earlier release: use that release's command", e)
-          : e;
+      if (!e.code().equals("not_found") || !tables().stream().allMatch(TableName::isDefault)) {
+        throw e;
+      }
+      return List.of(TableSpec.of(TableName.DEFAULT));
     }
   }
 

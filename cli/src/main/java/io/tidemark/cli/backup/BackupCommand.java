@@ -80,9 +80,7 @@ public final class BackupCommand extends TablesAction {
 
   private void findTables() throws IOException {
     if (subscriber == null) {
-      cluster
-          .listTables()
-          .forEach(table -> specs.put(new TableName(table.name()), TableSpec.of(table)));
+      cluster.tableSpecs().forEach(table -> specs.put(new TableName(table.name()), table));
       return;
     }
     try (Origins node = connect(TableName.DEFAULT)) {

@@ -52,7 +52,7 @@ public final class ForgetCommand extends Action {
       tables =
           cluster.logId() != null
               ? List.of(TableName.DEFAULT)
-              : cluster.listTables().stream().map(table -> new TableName(table.name())).toList();
+              : cluster.tableSpecs().stream().map(table -> new TableName(table.name())).toList();
     }
     Set<String> forgotten = forgetIn(tables);
     if (names.size() == 1) {

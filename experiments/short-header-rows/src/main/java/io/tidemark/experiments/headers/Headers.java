@@ -47,11 +47,17 @@ public final class Headers {
     return bytes;
   }
 
-  private static byte[] key(int row) { return noise(~row, 17); }
+  private static byte[] key(int row) {
+    return noise(~row, 17);
+  }
 
-  private static byte[] id(int row, int changes) { return noise((long) changes << 32 | row, 16); }
+  private static byte[] id(int row, int changes) {
+    return noise((long) changes << 32 | row, 16);
+  }
 
-  private static Tags tags(int row, int changes) { return new Tags.Builder().put(ID, id(row, changes)).build(); }
+  private static Tags tags(int row, int changes) {
+    return new Tags.Builder().put(ID, id(row, changes)).build();
+  }
 
   private static List<RowChunk> snapshot(int rows) {
     var shards = new Encoder[Shards.COUNT];
@@ -60,27 +66,41 @@ public final class Headers {
       Encoder encoded = new Encoder().bytes(key(row)).raw(tags(row, 0).encoded());
       RowChunk.addRow(shards[Shards.of(key(row))], encoded.array(), 0, encoded.length());
     }
-    return IntStream.range(0, Shards.COUNT).mapToObj(i -> new RowChunk(i, i + 1, shards[i].toBytes())).toList();
+    return IntStream.range(0, Shards.COUNT)
+        .mapToObj(i -> new RowChunk(i, i + 1, shards[i].toBytes()))
+        .toList();
   }
 
   private void measure() {
     double loaded = (double) map.memoryBytes() / changed.length;
     for (int round = 0; round < 3; round++) {
       long change = nanosToChange();
-      System.out.printf(Locale.ROOT, "%-12s %.1f bytes a row when loaded, %.1f now; %d ns a change, %d a read%n",
-          map.getClass().getSimpleName(), loaded, (double) map.memoryBytes() / changed.length, change, nanosToRead());
+      System.out.printf(
+          Locale.ROOT,
+          "%-12s %.1f bytes a row when loaded, %.1f now; %d ns a change, %d a read%n",
+          map.getClass().getSimpleName(),
+          loaded,
+          (double) map.memoryBytes() / changed.length,
+          change,
+          nanosToRead());
     }
   }
 
   /** Half of the traffic is even, and half is by Zipf's law. */
   private int anyRow() {
-    return random.nextBoolean() ? random.nextInt(changed.length) : (int) Math.pow(changed.length, random.nextDouble()) - 1;
+    return random.nextBoolean()
+        ? random.nextInt(changed.length)
+        : (int) Math.pow(changed.length, random.nextDouble()) - 1;
   }
 
   private long nanosToChange() {
     long nanos = 0;
     for (int write = 0; write < WRITES; write++) {
-      List<Change> changes = IntStream.generate(this::anyRow).limit(CHANGES_IN_A_WRITE).mapToObj(row -> Change.setTags(key(row), tags(row, ++changed[row]))).toList();
+      List<Change> changes =
+          IntStream.generate(this::anyRow)
+              .limit(CHANGES_IN_A_WRITE)
+              .mapToObj(row -> Change.setTags(key(row), tags(row, ++changed[row])))
+              .toList();
       long start = System.nanoTime();
       map.apply(changes);
       nanos += System.nanoTime() - start;
@@ -91,7 +111,8 @@ public final class Headers {
   private long nanosToRead() {
     int[] rows = IntStream.generate(this::anyRow).limit(READS).toArray();
     byte[][] keys = Arrays.stream(rows).mapToObj(Headers::key).toArray(byte[][]::new);
-    byte[][] ids = Arrays.stream(rows).mapToObj(row -> id(row, changed[row])).toArray(byte[][]::new);
+    byte[][] ids =
+        Arrays.stream(rows).mapToObj(row -> id(row, changed[row])).toArray(byte[][]::new);
     var found = new byte[ids[0].length];
     long start = System.nanoTime();
     for (int i = 0; i < READS; i++) {

@@ -41,8 +41,12 @@ final class InBuckets implements IdMap {
   }
 
   @Override
-  public long memoryBytes() { return table.memoryBytes(); }
+  public long memoryBytes() {
+    return table.memoryBytes();
+  }
 
   @Override
-  public void close() { table.close(); }
+  public void close() {
+    table.close();
+  }
 }

@@ -15,8 +15,9 @@ import java.util.List;
  * Each row is a checksum of 4 bytes, a length of 1 and the canonical row, with no alignment. Its
  * slot is in an index that is 85% full.
  *
- * <p>This is the design at its best. It has no views, so a change writes in place, where the product
- * would write a long header first and shorten it later. It takes only changes that keep a row's size.
+ * <p>This is the design at its best. It has no views, so a change writes in place, where the
+ * product would write a long header first and shorten it later. It takes only changes that keep a
+ * row's size.
  */
 final class ShortHeaders implements IdMap {
   private static final int HEADER_BYTES = 5;
@@ -63,7 +64,10 @@ final class ShortHeaders implements IdMap {
   }
 
   private void write(int row, byte[] from, int offset, int length) {
-    RowLayout.putWord(rows.array(), row - HEADER_BYTES, (long) length << 32 | Shards.hash(from, offset, length) >>> 32);
+    RowLayout.putWord(
+        rows.array(),
+        row - HEADER_BYTES,
+        (long) length << 32 | Shards.hash(from, offset, length) >>> 32);
     System.arraycopy(from, offset, rows.array(), row, length);
   }
 
@@ -75,7 +79,8 @@ final class ShortHeaders implements IdMap {
     for (int position = home(hash, index); index[position] != 0; position = next(position, index)) {
       int row = (int) index[position];
       if ((int) (index[position] >>> 32) == (int) hash) {
-        if ((int) RowLayout.word(all, row - HEADER_BYTES) != (int) (Shards.hash(all, row, all[row - 1]) >>> 32)) {
+        if ((int) RowLayout.word(all, row - HEADER_BYTES)
+            != (int) (Shards.hash(all, row, all[row - 1]) >>> 32)) {
           throw new IllegalStateException("a row has rotted");
         }
         if (Arrays.equals(all, row + 1, row + 1 + all[row], key, 0, key.length)) {
@@ -106,7 +111,10 @@ final class ShortHeaders implements IdMap {
       if (editor.length() != length) {
         throw new UnsupportedOperationException("a row has changed its size");
       }
-      digest = digest.minus(Digest.ofRow(rows.array(), row, length)).plus(Digest.ofRow(editor.array(), 0, length));
+      digest =
+          digest
+              .minus(Digest.ofRow(rows.array(), row, length))
+              .plus(Digest.ofRow(editor.array(), 0, length));
       write(row, editor.array(), 0, length);
     }
   }

@@ -41,6 +41,17 @@ Whether a delta pays is found by trying: eight partitions show the trend, and a 
 - **That the simulator's model had a rollback's rows only from its build on.** A host that switches to kept rows serves them at an earlier position. The model was wrong, not the host.
 - **That a first publish idled for want of marks.** Its questions to the peers backed off to 3 s each. They are now asked every 50 ms while the earlier ones stay open. This was not timed by itself.
 
+## Rewrites
+
+The catalog now names a rewrite's instalments, so hosts download during the build. In the bulk simulator, a build that writes slower than the wire leaves under 5% of a table to fetch at the commit (`PrefetchTest`).
+The most that this can save is the length of the build. A refused build's bytes now reach hosts' disks, though never their memory, so one that looks like another table is not sent ahead.
+
+## The audit
+
+It outlasted a small build: 1.0 to 1.3 s beyond builds of 0.3 to 0.6 s, at 300,000 rows on a busy machine. It now picks its changes from the log on all workers, and for changed rows alone only those of their keys.
+
+Reading only the sampled keys of each partition was tried and dropped. On 100,000 rows a dry run's workers took 823 to 936 ms for 874 to 1,151: the chunk must be unpacked either way.
+
 ## The heap
 
 A build's budget counted text, and a small row is nearly all objects. It now counts rows too, at most three million at once. Rows that equal their prints get no object at all, and prints stay on disk.

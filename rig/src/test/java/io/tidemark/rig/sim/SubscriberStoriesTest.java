@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.simkit.SimHost;
 import static io.tidemark.core.Health.State.CUT_OFF;
 import static io.tidemark.core.Health.State.DIVERGED;
 import static io.tidemark.core.Health.State.LIVE;
@@ -315,7 +316,18 @@ class SubscriberStoriesTest {
   }
 
   @Test
-  void withEveryOriginDownItServesACheckpointThatIsPastTheirLastTick() {
+void withEveryOriginFrozenItTakesTheVersionThatItMissed() {
+    sim.runFor(ofSeconds(20));
+    canary.host.kill();
+    refresh();
+    strikeOriginsPastTheirLastTick(SimHost::pause); sim.runFor(ofSeconds(10)); canary.start();
+
+sim.runUntil(() -> replica().ready(), ofSeconds(20));
+    assertThat(canary.health().version()).isEqualTo(2);
+}
+
+@Test
+void withEveryOriginDownItServesACheckpointThatIsPastTheirLastTick() {
     sim.runFor(ofSeconds(30));
     fleet.refresh(0.1);
     until(health -> health.version() == 2);
@@ -328,12 +340,13 @@ class SubscriberStoriesTest {
   }
 
   /** As under any steady load, neither a tick nor a digest covers the last changes. */
-  private void killOriginsPastTheirLastTick() {
+  private void killOriginsPastTheirLastTick() { strikeOriginsPastTheirLastTick(SimHost::kill); }
+
+private void strikeOriginsPastTheirLastTick(Consumer<SimHost> fault) {
     sim.runFor(ofMillis(1400));
     SimSubscriber other = fleet.subscribers().getLast();
     long position = other.health().position();
-    sim.runUntil(() -> other.health().position() > position, ofSeconds(5));
-    fleet.origins().forEach(origin -> origin.host.kill());
+    sim.runUntil(() -> other.health().position() > position, ofSeconds(5)); fleet.origins().forEach(origin -> fault.accept(origin.host));
   }
 
   @Test

@@ -13,12 +13,16 @@ final class Costs {
   /** A smaller load measures only the compiler. */
   private static final long LEAST_LOAD_BYTES = 100_000_000;
 
+  /** Placing rows takes about this part of the time of unpacking them. */
+  private static final int PLACING_SHARE = 3;
+
   private double loadNanosPerByte = LOAD_NANOS_A_BYTE;
   private double replayNanos = GUESS_CHANGES * NANOS_A_CHANGE;
   private double replayedChanges = GUESS_CHANGES;
 
-  /** A snapshot has been loaded, for this processor time of the loop and of workers. */
-  void loaded(long rowBytes, long loopNanos, long workerNanos) {
+  /** A snapshot has been loaded, for this processor time of workers. */
+  void loaded(long rowBytes, long workerNanos) {
+    long loopNanos = workerNanos / PLACING_SHARE;
     int cores = Math.min(Runtime.getRuntime().availableProcessors(), ChunkUnpacker.MOST_AHEAD);
     if (rowBytes >= LEAST_LOAD_BYTES && loopNanos > 0) {
       loadNanosPerByte =

@@ -35,7 +35,7 @@ final class StageBuilder {
   private ChunkUnpacker intake;
   private int link;
   private boolean blanked;
-  private long fillNanos;
+
   private boolean filling;
   private boolean loaded;
   private int chunksStaged;
@@ -84,9 +84,9 @@ final class StageBuilder {
         filling = true;
         return false;
       }
-      long before = parts.env().clock().threadNanos();
+
       filling = staged.fill(FILL_PIECE);
-      fillNanos += parts.env().clock().threadNanos() - before;
+
       return true;
     }
     if (!intake.exhausted()) {
@@ -133,7 +133,7 @@ final class StageBuilder {
 
   private void finishLink(Stage staged, Manifest.Table to) {
     if (link == 0 && step.whole()) {
-      parts.served().costs().loaded(to.rowBytes(), fillNanos, intake.workNanos());
+      parts.served().costs().loaded(to.rowBytes(), intake.workNanos());
     }
     loaded = link == step.deltas().size();
     staged.awaitDeltas(!loaded);

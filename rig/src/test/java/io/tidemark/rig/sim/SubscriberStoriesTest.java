@@ -1,6 +1,5 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.simkit.SimHost;
 import static io.tidemark.core.Health.State.CUT_OFF;
 import static io.tidemark.core.Health.State.DIVERGED;
 import static io.tidemark.core.Health.State.LIVE;
@@ -16,6 +15,7 @@ import io.tidemark.core.Health;
 import io.tidemark.origin.control.Command;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.Replica;
+import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.TableView;
@@ -316,18 +316,20 @@ class SubscriberStoriesTest {
   }
 
   @Test
-void withEveryOriginFrozenItTakesTheVersionThatItMissed() {
+  void withEveryOriginFrozenItTakesTheVersionThatItMissed() {
     sim.runFor(ofSeconds(20));
     canary.host.kill();
     refresh();
-    strikeOriginsPastTheirLastTick(SimHost::pause); sim.runFor(ofSeconds(10)); canary.start();
+    strikeOriginsPastTheirLastTick(SimHost::pause);
+    sim.runFor(ofSeconds(10));
+    canary.start();
 
-sim.runUntil(() -> replica().ready(), ofSeconds(20));
+    sim.runUntil(() -> replica().ready(), ofSeconds(20));
     assertThat(canary.health().version()).isEqualTo(2);
-}
+  }
 
-@Test
-void withEveryOriginDownItServesACheckpointThatIsPastTheirLastTick() {
+  @Test
+  void withEveryOriginDownItServesACheckpointThatIsPastTheirLastTick() {
     sim.runFor(ofSeconds(30));
     fleet.refresh(0.1);
     until(health -> health.version() == 2);
@@ -340,13 +342,16 @@ void withEveryOriginDownItServesACheckpointThatIsPastTheirLastTick() {
   }
 
   /** As under any steady load, neither a tick nor a digest covers the last changes. */
-  private void killOriginsPastTheirLastTick() { strikeOriginsPastTheirLastTick(SimHost::kill); }
+  private void killOriginsPastTheirLastTick() {
+    strikeOriginsPastTheirLastTick(SimHost::kill);
+  }
 
-private void strikeOriginsPastTheirLastTick(Consumer<SimHost> fault) {
+  private void strikeOriginsPastTheirLastTick(Consumer<SimHost> fault) {
     sim.runFor(ofMillis(1400));
     SimSubscriber other = fleet.subscribers().getLast();
     long position = other.health().position();
-    sim.runUntil(() -> other.health().position() > position, ofSeconds(5)); fleet.origins().forEach(origin -> fault.accept(origin.host));
+    sim.runUntil(() -> other.health().position() > position, ofSeconds(5));
+    fleet.origins().forEach(origin -> fault.accept(origin.host));
   }
 
   @Test

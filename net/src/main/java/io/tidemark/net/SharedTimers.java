@@ -40,7 +40,7 @@ final class SharedTimers {
         own.cancel();
       };
     }
-    long steps = Long.highestOneBit(delay.toNanos() / (4 * FINEST_NANOS));
+    long steps = Math.max(1, Long.highestOneBit(delay.toNanos() / (8 * FINEST_NANOS)));
     long grid = Math.min(COARSEST_NANOS, steps * FINEST_NANOS);
     long now = System.nanoTime();
     long due = Math.ceilDiv(now + delay.toNanos(), grid) * grid;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class SharedConnection implements Link.Receiver {
   private static final int PIECE_BYTES = 16 << 10;
   private static final int FRAME_BYTES = 48 << 10;
-  private static final int MAX_LINKS = 32 * TableName.MAX_TABLES;
+  private static final int MAX_LINKS = 2 * TableName.MAX_TABLES;
   private static final Duration OPEN_WITHIN = Duration.ofSeconds(15);
   private static final long UNRESPONSIVE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -85,7 +85,11 @@ final class SharedConnection implements Link.Receiver {
         && env.clock().nanos() - unansweredSinceNanos > UNRESPONSIVE_NANOS;
   }
 
-  void open(TableLink link) {
+  boolean carries(TableName table) {
+return links.values().stream().anyMatch(link -> link.table().equals(table));
+}
+
+void open(TableLink link) {
     long id = ++lastId;
     links.put(id, link);
     if (!link.attach(this, id)) {

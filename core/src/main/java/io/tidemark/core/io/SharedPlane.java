@@ -1,5 +1,7 @@
 package io.tidemark.core.io;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.tidemark.core.TableName;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,8 +15,8 @@ final class SharedPlane {
   private final Map<TableName, TableScope> tables;
   private final SplittableRandom random;
 
-  /** By address, the connection that takes new links. For the loop alone. */
-  private final Map<String, SharedConnection> newest = new HashMap<>();
+  /** By address, oldest first. For the loop alone. */
+  private final Map<String, List<SharedConnection>> dialled = new HashMap<>();
 
   SharedPlane(Env env, Plane plane, Map<TableName, TableScope> tables) {
     this.env = env;
@@ -36,22 +38,23 @@ final class SharedPlane {
       TableScope table, Loop owner, String address, Priority priority, Link.Receiver receiver) {
     var link = new TableLink(table, owner, env.loop());
     link.receiver(receiver);
-    env.loop().execute(() -> connectionTo(address, priority).open(link));
+    env.loop().execute(() -> connectionFor(table.name(), address, priority).open(link));
     return link;
   }
 
-  private SharedConnection connectionTo(String address, Priority priority) {
-    SharedConnection connection = newest.get(address);
-    if (connection == null || connection.isUnresponsive()) {
-      connection =
-          new SharedConnection(
-              env,
-              plane,
-              tables,
-              receiver -> env.network().connect(address, plane, priority, receiver),
-              ended -> newest.remove(address, ended));
-      newest.put(address, connection);
+  /** A table opens a second link to a peer to have a second connection, as over a long path. */
+  private SharedConnection connectionFor(TableName table, String address, Priority priority) {
+    List<SharedConnection> open = dialled.computeIfAbsent(address, _ -> new ArrayList<>());
+    for (SharedConnection connection : open) {
+      if (!connection.carries(table) && !connection.isUnresponsive()) {
+        return connection;
+      }
     }
-    return connection;
+    open.add(new SharedConnection(env, plane, tables, receiver -> env.network().connect(address, plane, priority, receiver),
+        ended -> {
+          open.remove(ended);
+          dialled.remove(address, List.of());
+        }));
+    return open.getLast();
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.core.io.Disk;
+import java.io.IOException;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -152,6 +154,34 @@ class TableStoriesTest {
     operator.drop(ads);
     sim.runFor(ofSeconds(70));
     assertThat(cluster.origins()).noneMatch(hasIt);
+  }
+
+  @Test
+  void aTableWhoseLogIsLostEverywhereStopsNoOther() throws IOException {
+    timeOneChange(ads);
+    writeMegabytes(2);
+    cluster.origins().forEach(origin -> origin.host.kill());
+    for (OriginHost origin : cluster.origins()) {
+      Disk tables = origin.host.disk().folder(TableName.FOLDER);
+      tables.folder(tables.folders().getFirst()).deleteFolder("log");
+      origin.start();
+    }
+    sim.runFor(ofSeconds(20));
+    assertThat(ads.origins()).noneMatch(OriginHost::serves);
+
+    // Raft stops taking entries once it is far past its last snapshot.
+    writeMegabytes(8);
+    assertThat(cluster.origins()).allSatisfy(origin ->
+        assertThat(origin.host.disk().copy().entrySet().stream().filter(file -> file.getKey().startsWith("journal/")).mapToLong(file -> file.getValue().length).sum())
+            .isLessThan(4 << 20));
+  }
+
+  private void writeMegabytes(int count) {
+    for (int i = 0; i < 8 * count; i++) {
+      cluster.write(megabytes(1).subList(0, 4));
+      sim.runUntil(cluster::isIdle, ofSeconds(30));
+      sim.runFor(ofMillis(100));
+    }
   }
 
   @Test

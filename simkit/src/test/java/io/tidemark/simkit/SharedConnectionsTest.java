@@ -1,15 +1,16 @@
 package io.tidemark.simkit;
 
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.TableName;
 import io.tidemark.core.io.Env;
-import java.util.function.Function;
 import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Network;
 import io.tidemark.core.io.Plane;
 import io.tidemark.core.io.SharedEnvs;
-import io.tidemark.core.TableName;
+import java.time.Duration;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.tidemark.core.io.Network;
 
 class SharedConnectionsTest implements Link.Receiver {
   private final Simulation sim = new Simulation(1);
@@ -20,16 +21,17 @@ class SharedConnectionsTest implements Link.Receiver {
   private int dialled;
 
   private Env counting(Env env) {
-    var network = new Network() {
-      @Override
-      public Link connect(String address, Plane plane, Link.Receiver receiver) {
-        dialled++;
-        return env.network().connect(address, plane, receiver);
-      }
+    var network =
+        new Network() {
+          @Override
+          public Link connect(String address, Plane plane, Link.Receiver receiver) {
+            dialled++;
+            return env.network().connect(address, plane, receiver);
+          }
 
-      @Override
-      public void listen(Plane plane, Function<Link, Link.Receiver> acceptor) {}
-    };
+          @Override
+          public void listen(Plane plane, Function<Link, Link.Receiver> acceptor) {}
+        };
     return new Env(env.clock(), env.loop(), env.workers(), network, env.random());
   }
 

@@ -86,10 +86,10 @@ final class SharedConnection implements Link.Receiver {
   }
 
   boolean carries(TableName table) {
-return links.values().stream().anyMatch(link -> link.table().equals(table));
-}
+    return links.values().stream().anyMatch(link -> link.table().equals(table));
+  }
 
-void open(TableLink link) {
+  void open(TableLink link) {
     long id = ++lastId;
     links.put(id, link);
     if (!link.attach(this, id)) {

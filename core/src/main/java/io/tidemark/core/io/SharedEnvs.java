@@ -8,8 +8,7 @@ import java.util.function.Function;
 
 /**
  * Gives each of a node's tables a {@link TableScope}. The default table runs on the node's own
- * loops and connections. All the others share connections. Safe on any
- * thread.
+ * loops and connections. All the others share connections. Safe on any thread.
  */
 public final class SharedEnvs {
   private final Map<Plane, SharedPlane> planes = new EnumMap<>(Plane.class);

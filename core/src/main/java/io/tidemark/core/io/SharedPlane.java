@@ -1,9 +1,9 @@
 package io.tidemark.core.io;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.tidemark.core.TableName;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -50,11 +50,16 @@ final class SharedPlane {
         return connection;
       }
     }
-    open.add(new SharedConnection(env, plane, tables, receiver -> env.network().connect(address, plane, priority, receiver),
-        ended -> {
-          open.remove(ended);
-          dialled.remove(address, List.of());
-        }));
+    open.add(
+        new SharedConnection(
+            env,
+            plane,
+            tables,
+            receiver -> env.network().connect(address, plane, priority, receiver),
+            ended -> {
+              open.remove(ended);
+              dialled.remove(address, List.of());
+            }));
     return open.getLast();
   }
 }

@@ -241,15 +241,16 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   /**
    * The state as it is now. A snapshot holds no changes, so it completes only once this member's
-   * log has them all on disk, and fails while that has a gap which peers may fill. One that they cannot must not stop the other tables.
+   * log has them all on disk, and fails while that has a gap which peers may fill. One that they
+   * cannot must not stop the other tables.
    */
   synchronized CompletableFuture<Rope> snapshot() {
     if (!catchUp.isLogWhole()) {
       // Raft stops taking entries far past a snapshot, so this cannot wait for a tick.
       catchUp.fill(control.logAfter(), ledger.head(), ledger.chain());
       if (feed.lost() == null) {
-return CompletableFuture.failedFuture(new IOException("the log has a gap"));
-}
+        return CompletableFuture.failedFuture(new IOException("the log has a gap"));
+      }
     }
     Rope state = ledger.capture();
     return feed.sync().thenApply(_ -> state);

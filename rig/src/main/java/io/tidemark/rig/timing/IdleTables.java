@@ -1,5 +1,7 @@
 package io.tidemark.rig.timing;
 
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
 import io.tidemark.rig.roles.ProcStat;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +13,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** What idle tables add to each process: the cost of one table, and of that one and many more. */
@@ -21,6 +25,9 @@ record IdleTables(Site site, Duration duration) {
   /** Compilers are counted, so most of their work is left to end first. */
   private static final int SETTLE_FACTOR = 3;
 
+  private static final int CREATED_AT_ONCE = 8;
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   private record Cost(double percent, long mebibytes) {}
 
   /**
@@ -30,8 +37,16 @@ record IdleTables(Site site, Duration duration) {
     var processes = new TreeMap<String, Path>();
     SERVERS.forEach(
         node -> processes.put(node, Path.of("/proc/" + site.node(node).path("pid").asLong())));
-    for (int i = 0; i <= count; i++) {
-      site.http("origin-1", "POST", "/v1/tables/t" + i + "?builds=false", "");
+    try (var origins = new Origins(List.of(site.origins()), null)) {
+      IntStream.rangeClosed(0, count)
+          .mapToObj(i ->
+              Call.post("/v1/tables/t" + i)
+                  .query("builds", false)
+                  .query("id", UUID.randomUUID())
+                  .patience(PATIENCE)
+                  .retryFor(PATIENCE))
+          .gather(Gatherers.mapConcurrent(CREATED_AT_ONCE, origins::call))
+          .forEach(_ -> {});
     }
     Process small = host("small", 1);
     Process large = host("large", count + 1);

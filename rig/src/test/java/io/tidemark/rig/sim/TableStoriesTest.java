@@ -1,7 +1,5 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.core.io.Disk;
-import java.io.IOException;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,8 +8,10 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Features;
 import io.tidemark.core.Health;
 import io.tidemark.core.TableName;
+import io.tidemark.core.io.Disk;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.simkit.Simulation;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -171,9 +171,14 @@ class TableStoriesTest {
 
     // Raft stops taking entries once it is far past its last snapshot.
     writeMegabytes(8);
-    assertThat(cluster.origins()).allSatisfy(origin ->
-        assertThat(origin.host.disk().copy().entrySet().stream().filter(file -> file.getKey().startsWith("journal/")).mapToLong(file -> file.getValue().length).sum())
-            .isLessThan(4 << 20));
+    assertThat(cluster.origins())
+        .allSatisfy(origin ->
+            assertThat(
+                    origin.host.disk().copy().entrySet().stream()
+                        .filter(file -> file.getKey().startsWith("journal/"))
+                        .mapToLong(file -> file.getValue().length)
+                        .sum())
+                .isLessThan(4 << 20));
   }
 
   private void writeMegabytes(int count) {

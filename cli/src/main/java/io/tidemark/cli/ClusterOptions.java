@@ -52,22 +52,30 @@ public final class ClusterOptions {
   @Option(
       names = "--table",
       paramLabel = "NAME",
-      description = "The table. Repeatable where a command takes several. Default: default.")
+      description =
+          "The table. Repeatable where a command takes several. A subscriber also takes NAME:I/N, for slice I of N. Default: default.")
   @Nullable List<String> tables;
 
   /** The tables that were named, if any. It is wrong usage to give a bad name. */
   public List<TableName> tables() {
-    List<String> given =
-        Objects.requireNonNullElse(given("--table", options -> options.tables), List.of());
+    List<String> given = tablesAndSlices();
+    if (given.stream().anyMatch(entry -> entry.contains(":"))) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(),
+          "--table: give the table's name alone, as only a subscriber takes a slice");
+    }
     try {
-      return given.stream()
-          .flatMap(entry -> Arrays.stream(entry.split(",", -1)))
-          .map(TableName::new)
-          .distinct()
-          .toList();
+      return given.stream().map(TableName::new).distinct().toList();
     } catch (IllegalArgumentException e) {
       throw new CommandLine.ParameterException(spec.commandLine(), "--table: " + e.getMessage(), e);
     }
+  }
+
+  /** As they were given, unchecked. */
+  public List<String> tablesAndSlices() {
+    List<String> given =
+        Objects.requireNonNullElse(given("--table", options -> options.tables), List.of());
+    return given.stream().flatMap(entry -> Arrays.stream(entry.split(",", -1))).toList();
   }
 
   /** For a command that acts on one. */

@@ -12,6 +12,7 @@ import io.tidemark.cli.fleet.GetCommand;
 import io.tidemark.cli.fleet.OriginsCommand;
 import io.tidemark.cli.fleet.RollbackCommand;
 import io.tidemark.cli.fleet.RolloutCommand;
+import io.tidemark.cli.fleet.SliceCommand;
 import io.tidemark.cli.fleet.StatusCommand;
 import io.tidemark.cli.fleet.TableCommand;
 import io.tidemark.cli.fleet.VersionsCommand;
@@ -97,6 +98,7 @@ public final class Main {
     commands.put("status", StatusCommand.class);
     commands.put("check", CheckCommand.class);
     commands.put("get", GetCommand.class);
+    commands.put("slice", SliceCommand.class);
     commands.put("versions", VersionsCommand.class);
     commands.put("rollout", RolloutCommand.class);
     commands.put("rollback", RollbackCommand.class);

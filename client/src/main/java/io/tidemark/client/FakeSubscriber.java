@@ -8,6 +8,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.core.Tags;
 import io.tidemark.core.io.Clock;
@@ -56,7 +57,19 @@ public final class FakeSubscriber extends StoreSubscriber {
   private volatile TableName name = TableName.DEFAULT;
   private volatile boolean closed;
   private volatile boolean dropped;
-  private volatile Status status = describe();
+  private final Slice slice;
+  private volatile Status status;
+
+  public FakeSubscriber() {
+    this(Slice.WHOLE);
+  }
+
+  /** One that passes over all rows and changes outside this slice. */
+  public FakeSubscriber(Slice slice) {
+    this.slice = slice;
+    table.holdGroups(slice.groups());
+    status = describe();
+  }
 
   /** A subscriber with these tables, by name. Closing it closes them. */
   public static Subscriber holding(Map<String, FakeSubscriber> tables) {
@@ -128,7 +141,7 @@ public final class FakeSubscriber extends StoreSubscriber {
             reason,
             Health.NONE);
     return new Status(
-        new Node("fake", Role.SUBSCRIBER, "default", "", ""),
+        new Node("fake", Role.SUBSCRIBER, "default", "", "").holding(slice),
         ready,
         health,
         null,

@@ -5,12 +5,14 @@ import static io.tidemark.client.Supervisor.LEAVE_TIME;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Health;
+import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Clock;
 import io.tidemark.net.SystemClock;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.Subscription;
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
 import io.tidemark.store.Table;
@@ -35,11 +37,13 @@ final class HeldTable extends StoreSubscriber {
 
   record Options(
       TableName name,
+      Slice slice,
       Subscription.Settings settings,
       List<Listener> listeners,
       @Nullable Review review) {}
 
   private final TableName name;
+  private final Slice slice;
   private final List<ListenerThread> listeners = new ArrayList<>();
   private final @Nullable ReviewThreads reviews;
   private final Supervisor supervisor;
@@ -54,6 +58,7 @@ final class HeldTable extends StoreSubscriber {
       Deque<AutoCloseable> opened)
       throws IOException {
     name = options.name();
+    slice = options.slice();
     reviews =
         options.review() == null ? null : new ReviewThreads(options.review(), SystemClock.INSTANCE);
     if (reviews != null) {
@@ -102,6 +107,9 @@ final class HeldTable extends StoreSubscriber {
 
   @Override
   public Capture capture() {
+    if (!slice.isWhole()) {
+      throw NotHeldException.beyond(name.value(), slice);
+    }
     ExactState state = pinned();
     Cursors cursors = state.cursors();
     boolean level = cursors != null && cursors.position() == state.scan().position();

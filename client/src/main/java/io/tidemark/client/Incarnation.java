@@ -77,7 +77,8 @@ final class Incarnation {
               options.region(),
               options.zone(),
               Address.parse(transport.address()).advertised(options.advertise()).toString(),
-              options.statusUrl());
+              options.statusUrl(),
+              held.slice());
       subscription =
           new Subscription(
               stream,

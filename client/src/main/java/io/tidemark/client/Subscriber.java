@@ -101,16 +101,20 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
   void awaitPosition(long position, Duration timeout) throws InterruptedException, TimeoutException;
 
   /**
-   * Captures the current state, to go through every row at leisure. Unlike a view it has no
-   * lifetime, and holds only the rows that it has yet to pass. It expires only if changes need that
-   * memory under the cap. It waits a moment for the table's writer, and must be closed.
+   * Captures the current state, to go through every row that it holds at leisure. Unlike a view it
+   * has no lifetime, and holds only the rows that it has yet to pass. It expires only if changes
+   * need that memory under the cap. It waits a moment for the table's writer, and must be closed.
    *
    * @throws io.tidemark.store.NotReadyException as {@link #view} does
    * @throws io.tidemark.store.DivergedException while any part of the table awaits repair
    */
   Scan scan();
 
-  /** As {@link #scan}, with where the sources and named writers stand in that state. */
+  /**
+   * As {@link #scan}, with where the sources and named writers stand in that state.
+   *
+   * @throws NotHeldException if it holds only a slice of the table
+   */
   Capture capture();
 
   /** That of {@code default}, or of its only table. */

@@ -5,6 +5,7 @@ import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +39,7 @@ public final class SubscriberBuilder {
   private final Map<TableName, Review> reviews = new HashMap<>();
   private final Map<TableName, Long> caps = new HashMap<>();
   private List<TableName> tables = List.of(TableName.DEFAULT);
+  private Map<TableName, Slice> slices = Map.of();
   private List<String> origins = List.of();
   private List<String> relays = List.of();
   private @Nullable Path directory;
@@ -81,15 +84,26 @@ public final class SubscriberBuilder {
 
   /**
    * The tables to hold, in place of {@code default}. It waits for any that does not exist yet. Once
-   * all are live, it deletes any other table that its directory holds.
+   * all are live, it deletes any other table that its directory holds. A name such as {@code
+   * "ids:0/4"} asks for only that {@link Slice} of the table.
    */
   public SubscriberBuilder tables(List<String> names) {
-    List<TableName> distinct = names.stream().map(TableName::new).distinct().toList();
+    var distinct = new LinkedHashMap<TableName, Slice>();
+    for (String given : names) {
+      String[] parts = given.split(":", 2);
+      Slice slice = parts.length == 1 ? Slice.WHOLE : Slice.parse(parts[1]);
+      Slice other = distinct.put(new TableName(parts[0]), slice);
+      if (other != null && !other.equals(slice)) {
+        throw new IllegalArgumentException(
+            "the table %s is named with two slices, but a host holds only one".formatted(parts[0]));
+      }
+    }
     if (distinct.isEmpty() || distinct.size() > TableName.MAX_TABLES) {
       throw new IllegalArgumentException(
           "a subscriber holds 1 to " + TableName.MAX_TABLES + " tables");
     }
-    tables = distinct;
+    tables = List.copyOf(distinct.keySet());
+    slices = distinct;
     return this;
   }
 
@@ -303,16 +317,21 @@ public final class SubscriberBuilder {
         .map(each ->
             new HeldTable.Options(
                 each,
+                sliceOf(each),
                 new Subscription.Settings(
                     memory.apply(each),
                     transfers,
                     StreamSettings.defaults(),
                     replica,
                     staging,
-                    share == null ? Table::new : share.opener(each, -1)),
+                    share == null ? Table::new : share.opener(each, sliceOf(each).groups().bits())),
                 List.copyOf(listeners.getOrDefault(each, List.of())),
                 reviews.get(each)))
         .toList();
+  }
+
+  private Slice sliceOf(TableName held) {
+    return slices.getOrDefault(held, Slice.WHOLE);
   }
 
   private Function<TableName, TableSettings> divideMemory() {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A view and its rows belong to one thread at a time. Reads take no lock and touch no network.
  * They throw {@link io.tidemark.store.ViewExpiredException} once the view is closed, or has kept
  * replaced rows alive for longer than its lifetime, and {@link io.tidemark.store.DivergedException}
- * for a row that the subscriber cannot vouch for until it has repaired itself.
+ * for a row that the subscriber cannot vouch for until it has repaired itself. A key outside the
+ * slice that it holds throws {@link io.tidemark.store.NotHeldException}.
  *
  * <p>{@link #get(byte[])} allocates the row's handle, about 40 bytes. For no garbage, keep one view
  * and one row a thread, and use {@link #reopen} and {@link #get(byte[], int, int, Row)}.

@@ -7,6 +7,7 @@ import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.core.Failures;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.Slice;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowJson;
@@ -56,17 +57,23 @@ final class HttpReads {
   private Response dump(Request request) {
     boolean withCursors = request.queryFlag("cursors");
     Capture capture;
+    Scan scan;
     Long staleness;
     // The captured state is no older than a view that was opened before it.
     try (View before = served(subscriber::view)) {
-      capture = served(subscriber::capture);
+      capture = withCursors ? served(subscriber::capture) : null;
+      scan = capture == null ? served(subscriber::scan) : capture.scan();
       staleness = known(before.staleness().millis());
     }
-    Scan scan = capture.scan();
+
     var header =
         Json.object("version", scan.version(), "position", scan.position(), "rows", scan.rows());
     header.put("staleness_ms", staleness);
-    if (withCursors) {
+    Slice slice = subscriber.status().node().slice();
+    if (!slice.isWhole()) {
+      header.put("slice", slice.toString());
+    }
+    if (capture != null) {
       if (capture.cursors() == null) {
         scan.close();
         throw new ApiException(

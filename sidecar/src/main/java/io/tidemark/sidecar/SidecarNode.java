@@ -159,6 +159,8 @@ public final class SidecarNode implements RunningNode {
         health.reason().isEmpty() ? null : health.reason(),
         "dropped",
         table.isDropped(),
+        "slice",
+        status.node().slice().isWhole() ? null : status.node().slice().toString(),
         "repairs",
         status.repairs(),
         "rows",

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Slice;
 import java.util.Collection;
 
 /** This host does not hold what was asked for. That says nothing of whether the row exists. */
@@ -13,6 +14,12 @@ public final class NotHeldException extends RuntimeException {
   public static NotHeldException ofTable(String name, Collection<String> held) {
     return new NotHeldException(
         "this host does not hold the table %s, only %s".formatted(name, String.join(", ", held)));
+  }
+
+  public static NotHeldException beyond(String name, Slice held) {
+    return new NotHeldException(
+        "this host holds only slice %s of the table %s, and a backup needs all of it"
+            .formatted(held, name));
   }
 
   public static NotHeldException dropped(String name) {

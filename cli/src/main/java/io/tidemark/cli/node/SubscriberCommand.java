@@ -5,7 +5,6 @@ import io.tidemark.cli.Quantities;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
 import io.tidemark.core.Role;
-import io.tidemark.core.TableName;
 import io.tidemark.node.RunningNode;
 import io.tidemark.sidecar.SidecarNode;
 import io.tidemark.store.TableSettings;
@@ -28,6 +27,7 @@ import picocli.CommandLine.Option;
       "Examples:",
       "  tidemark subscriber --dir data/sub --origin http://127.0.0.1:7402 --resp 127.0.0.1:6379",
       "  tidemark subscriber --dir data/sub --table users --table spend --memory-cap spend=1GB",
+      "  tidemark subscriber --dir data/sub --table ids:0/4",
       "  tidemark subscriber --dir /var/lib/tidemark --zone east-1a --credentials pki/subscriber \\",
       "      --listen 0.0.0.0:7420 --resp /run/tidemark/redis.sock --origin https://o1:7402"
     })
@@ -74,8 +74,8 @@ public final class SubscriberCommand extends NodeCommand {
     SubscriberBuilder builder = Subscriber.builder().relays(relays.urls(cluster)).share(share);
     try {
       Optional.ofNullable(bulk.budget).ifPresent(builder::bulkBytesPerSecond);
-      if (!cluster.tables().isEmpty()) {
-        builder.tables(cluster.tables().stream().map(TableName::value).toList());
+      if (!cluster.tablesAndSlices().isEmpty()) {
+        builder.tables(cluster.tablesAndSlices());
       }
       capMemory(builder);
       Optional.ofNullable(stagingCores).ifPresent(builder::stagingCores);

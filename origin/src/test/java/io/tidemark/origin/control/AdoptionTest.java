@@ -10,6 +10,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Point;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.core.Validity;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
@@ -34,6 +35,7 @@ class AdoptionTest {
 
   private static final Epoch FIRST = new Epoch(1, 1, 0);
   private final Map<String, Sighting> fleet = new HashMap<>();
+  private Slice slice = Slice.WHOLE;
 
   private void heard(
       String name, UUID log, long version, long position, long staleMs, boolean outdated) {
@@ -60,7 +62,7 @@ class AdoptionTest {
             List.of(),
             history,
             Point.NONE);
-    var node = new Node(name, Role.SUBSCRIBER, "z", "", "");
+    var node = new Node(name, Role.SUBSCRIBER, "z", "", "").holding(slice);
     fleet.put(name, new Sighting(new Report(node, 0, 1, 1, NODE_INFO, health, "", 0, false), 0));
   }
 
@@ -80,6 +82,17 @@ class AdoptionTest {
     heard("restarted", LOST, 2, 101, Health.NONE, false);
     heard("away", LOST, 1, 7, 900_000, false);
     assertThat(named()).isEqualTo("b");
+  }
+
+  @Test
+  void itIsNeverTheHostOfASlice() {
+    slice = new Slice(1, 4);
+    heard("quarter", LOST, 2, 101, 9_000, false);
+    assertThat(named()).isEqualTo("nobody");
+
+    slice = Slice.WHOLE;
+    heard("whole", LOST, 2, 100, 9_000, false);
+    assertThat(named()).isEqualTo("whole");
   }
 
   @Test

@@ -144,11 +144,12 @@ public record StatusAssembler(
         age == null && census.head() == 0 && subscribers.isEmpty() && table.optional.getAsBoolean();
     if (!unused) {
       verdict.closed(awaited.get());
+      verdict.slices(control.roster(), subscribers);
       verdict.table(age, table.builds ? query.maxVersionAge() : null, totals);
     }
     verdict.members("relay", relays, census::isStarting);
     verdict.members("subscriber", subscribers, census::isStarting);
-    verdict.slices(control.roster(), subscribers);
+
     verdict.leftBehind(
         subscribers,
         number -> control.history().get(number).map(old -> ageMillis(control.history(), old)));

@@ -59,7 +59,7 @@ class Fleet:
     def url(self, name: str) -> str:
         return "http://" + self.address(name, 1)
 
-    def start(self, role: str, name: str) -> None:
+    def start(self, role: str, name: str, *flags: str) -> None:
         if name not in self.names:
             self.names.append(name)
         peers = ",".join(f"{origin}={self.address(origin)}" for origin in ORIGINS)
@@ -68,7 +68,7 @@ class Fleet:
             f"--peers {peers}" if role == "origin" else f"--origin {self.urls}"
         )
         with (self.work / f"{name}.log").open("ab") as log:
-            self.processes[name] = subprocess.Popen(words.split(), stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen([*words.split(), *flags], stdout=log, stderr=log)
 
     def kill(self, names: list[str]) -> None:
         for name in names:

@@ -17,6 +17,7 @@ import io.tidemark.node.NodeOptions;
 import io.tidemark.sidecar.SidecarNode;
 import io.tidemark.store.NotHeldException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -145,9 +146,13 @@ class SlicesTest extends AgentStory {
       var status = Json.mapper().readTree(get(http, url + "/v1/status"));
       assertThat(status.path("slice").asString()).isEqualTo("1/4");
       try (var redis =
-          new Socket("127.0.0.1", Address.parse(status.path("resp").asString()).port())) {
-        String commands = "EXISTS %s\r\nEXISTS %s %s\r\nHGETALL %s\r\nQUIT\r\n";
-        redis.getOutputStream().write(commands.formatted(MINE, MINE, OTHER, OTHER).getBytes(UTF_8));
+          new Socket(
+              InetAddress.getLoopbackAddress(),
+              Address.parse(status.path("resp").asString()).port())) {
+        String commands =
+            "EXISTS %s\r\nEXISTS %s %s\r\nHGETALL %s\r\nQUIT\r\n"
+                .formatted(MINE, MINE, OTHER, OTHER);
+        redis.getOutputStream().write(commands.getBytes(UTF_8));
         assertThat(new String(redis.getInputStream().readAllBytes(), UTF_8))
             .matches(":1\r\n(-NOTHELD .*\r\n){2}\\+OK\r\n");
       }

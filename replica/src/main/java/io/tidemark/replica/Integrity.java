@@ -200,6 +200,11 @@ final class Integrity {
     distrust();
   }
 
+  /** Those of the table that it does not lack. */
+  Groups keptGroups() {
+    return new Groups(table.groups().bits() & ~Groups.of(lacking).bits());
+  }
+
   boolean lacksGroups() {
     return !lacking.isEmpty();
   }

@@ -137,6 +137,7 @@ final class Needs {
     }
     if (parts.integrity().diverged()) {
       Step back = ifAdmitted(catalog, wayBack.step());
+      back = back != null ? back : deltaOfOverlap(catalog);
       return back != null ? back : repair(catalog, routes, version);
     }
     if (served.logIsGone(catalog)) {
@@ -152,6 +153,21 @@ final class Needs {
     Step cheapest = route(routes, version);
     boolean cannotWait = !admission.admitsTable() || delaysStart(cheapest);
     return cannotWait && parts.feed().nothingFresherInReach() ? routes.snapshot(version) : cheapest;
+  }
+
+  /** What is kept of another slice goes on to the version that was served, before it is widened. */
+  private @Nullable Step deltaOfOverlap(Catalog catalog) {
+    Integrity integrity = parts.integrity();
+    if (!integrity.lacksGroups() || integrity.whollyDamaged() || !parts.served().moving()) {
+      return null;
+    }
+    Step next = ifAdmitted(catalog, lastServed.nextStep());
+    return next != null
+            && next.derived()
+            && outcomes.usable(next.links())
+            && next.transfer().position() >= catalog.logAfter()
+        ? next
+        : null;
   }
 
   /** Whether the host is not ready, and this is a delta that no earlier process has checked. */

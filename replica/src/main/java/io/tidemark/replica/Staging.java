@@ -5,6 +5,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Manifest;
@@ -134,7 +135,8 @@ final class Staging implements StageBuilder.Owner {
     }
     boolean own = step.kind() == Step.Kind.CHECKPOINT || wayBack.is(step);
     var how = own ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
-    download = new ChainDownload(parts.chunks(), step, how, step.loads(table.groups()));
+    Groups groups = step.bringsGroups() ? table.groups() : parts.integrity().keptGroups();
+    download = new ChainDownload(parts.chunks(), step, how, groups);
     builder = new StageBuilder(parts, step, download, this);
     room = new Room(parts, step, download, wayBack, failedBeside);
     download.manifests().whenCompleteAsync(this::onManifests, parts.env().loop());
@@ -464,6 +466,10 @@ final class Staging implements StageBuilder.Owner {
         && !takenBefore()) {
       return false;
     }
+    // Nothing is served before the repair that follows has been checked.
+    if (step.derived() && integrity.lacksGroups()) {
+      return true;
+    }
     // The agreed digests of its number are those of another table.
     if (rebuildsLostState()) {
       verifiedPosition = integrity.verifiedPosition();
@@ -530,7 +536,7 @@ final class Staging implements StageBuilder.Owner {
 
   /** Whether the host's review has accepted the version, now or when it first took it. */
   private boolean reviewed(Stage staged) {
-    boolean newRows = step.kind() != Step.Kind.CHECKPOINT && parts.integrity().lacksGroups();
+    boolean newRows = step.bringsGroups() && parts.integrity().lacksGroups();
     if (!newRows && (takenBefore() || step.version() == admission.held())) {
       return true;
     }

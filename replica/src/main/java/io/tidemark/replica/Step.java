@@ -171,9 +171,9 @@ record Step(
     };
   }
 
-  /** The groups whose rows it may load into a table that holds these. */
-  Groups loads(Groups held) {
-    return kind == Kind.CHECKPOINT ? held.and(Groups.of(shards)) : held;
+  /** Whether it can bring groups that this node has not held before. */
+  boolean bringsGroups() {
+    return kind == Kind.SNAPSHOT || kind == Kind.REPAIR;
   }
 
   boolean wants(Manifest.Chunk chunk) {

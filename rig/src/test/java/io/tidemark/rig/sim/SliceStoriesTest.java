@@ -20,10 +20,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Two hosts for each quarter of a table, under steady writes. */
+/** A host for each quarter of a table and a second for the first, under steady writes. */
 class SliceStoriesTest {
   private final Simulation sim = new Simulation(Long.getLong("seed", 1));
-  private final Fleet fleet = new Fleet(sim, 1, 1, 8);
+  private final Fleet fleet = new Fleet(sim, 1, 1, 1, 5);
   private final SimSubscriber host = fleet.subscribers().getFirst();
   private final String ownKey =
       IntStream.range(0, Traffic.KEYS)
@@ -34,7 +34,7 @@ class SliceStoriesTest {
 
   @BeforeEach
   void serveQuarters() {
-    for (int i = 0; i < 8; i++) {
+    for (int i = 0; i < 5; i++) {
       fleet.subscribers().get(i).slice = new Slice(i % 4, 4);
     }
     fleet.pipeline().chains = true;
@@ -136,17 +136,19 @@ class SliceStoriesTest {
   @Test
   void aWiderSliceKeepsWhatOverlapsThoughTheOriginsHaveANewerSnapshot() {
     publishLarge();
-    var before = fleet.catalog().version(2).orElseThrow().chain();
-    sim.runFor(ofSeconds(30));
+    fleet.publish(fleet.truth().rows(2));
+    sim.runUntil(() -> host.health().version() == 3, ofSeconds(60));
+    host.host.kill(); // Its checkpoint is still of the version before.
+    sim.runUntil(fleet::isSettled, ofSeconds(90));
+    var before = fleet.catalog().version(3).orElseThrow().chain();
     fleet.cutSnapshot();
     sim.runUntil(
-        () -> !fleet.catalog().version(2).orElseThrow().chain().equals(before), ofSeconds(60));
-    sim.runFor(ofSeconds(10));
+        () -> !fleet.catalog().version(3).orElseThrow().chain().equals(before), ofSeconds(60));
 
     host.slice = new Slice(0, 3);
     host.start();
 
-    untilAllServe(2);
+    untilAllServe(3);
     assertThat(replica().counts().snapshotLoads()).isZero();
     assertThat(host.subscription().bulk().bytesReceived()).isLessThan(before.bytes() / 4);
   }
@@ -155,10 +157,11 @@ class SliceStoriesTest {
   void besideNewOriginsAHostNeverServesASliceThatItsDiskLacksAndLoadsItOnceAdopted() {
     sim.runFor(ofSeconds(5));
     fleet.recreateLog();
+    sim.runFor(ofSeconds(30)); // Until the relay has left the old log, it could supply the rest.
     host.slice = new Slice(0, 2);
     host.start();
     sim.runFor(ofSeconds(60));
-    assertThat(replica().ready()).isFalse();
+    assertThat(replica().ready()).as("%s", host.health()).isFalse();
 
     host.slice = new Slice(0, 4);
     host.start();

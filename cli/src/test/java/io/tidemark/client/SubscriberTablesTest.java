@@ -177,6 +177,40 @@ class SubscriberTablesTest extends SharedTableStory {
   }
 
   @Test
+  void aTableThatIsDroppedAsItsHostFailsStillLeavesIt() throws Exception {
+    create("spend", "ids");
+    try (var host = (FleetSubscriber) ready(holding("spend", "ids").listener("ids", listener))) {
+      Supervisor supervisor = host.table("ids").supervisor();
+      synchronized (supervisor) { // Holds the reload back.
+        supervisor.shown().fuse.blow(new OutOfMemoryError("injected"));
+        run("table", "drop", "ids", "--yes");
+      }
+
+      await()
+          .atMost(LIMIT)
+          .ignoreExceptions()
+          .until(() -> heard.equals(List.of("dropped")) && folders().equals(List.of("spend")));
+      assertThatThrownBy(host.table("ids")::view).isInstanceOf(NotHeldException.class);
+      assertFollows(host, "spend", "after");
+    }
+  }
+
+  @Test
+  void aRollbackOfOneTableLeavesAnothersVersion() throws Exception {
+    for (String table : List.of("a", "b")) {
+      run("table", "create", table);
+      run("publish", build("monday"), "--at", 0, "--table", table);
+      run("publish", build("tuesday"), "--at", 0, "--table", table, "--force", "--wait");
+    }
+    try (Subscriber host = ready(holding("a", "b"))) {
+      run("rollback", "--table", "a", "--wait");
+
+      await().atMost(LIMIT).until(() -> value(host.table("a")).equals("monday"));
+      assertThat(value(host.table("b"))).isEqualTo("tuesday");
+    }
+  }
+
+  @Test
   void aTableThatIsNoLongerNamedIsDeletedButNotForAMistypedName() throws Exception {
     create("spend", "ids");
     try (Subscriber _ = ready(holding("spend", "ids"))) {

@@ -56,6 +56,8 @@ Reading only the sampled keys of each partition was tried and dropped. On 100,00
 
 A build's budget counted text, and a small row is nearly all objects. It now counts rows too, at most three million at once. Rows that equal their prints get no object at all, and prints stay on disk.
 
+A 10% refresh of 20 million rows of 38 bytes, in a heap of 2 GB on a starved machine, went through with 60 allocation stalls, and no write waited over 0.9 s. That is one run, and larger tables were not run.
+
 ## Not built
 
 The log since a cut is still sorted at the publish, not while the job runs. A rewrite's upload and build do not overlap, as any partition may get the last row.

@@ -16,6 +16,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Abandoned histories](abandoned-histories.md) | An answer from another history counts as none, and an origin that a majority contradicts empties itself |
 | [Histories have names](histories.md) | Catalogs, batches and versions carry their epochs, and one function says whether two have forked |
 | [Changing the origins](members.md) | The members are in the log. A change of voters needs both majorities, as the safe start is unsafe without that |
+| [Several tables in one Raft group](tables.md) | Each table has its own ledger, loops and links, and large entries go in pieces. A group for each is an experiment. The targets for idle tables are missed |
 | [One loop for the log](origin-loop.md) | Routing, Raft and light applying share a thread. Its beat of 4 ms is replaced |
 | [The origin's speed](origin-speed.md) | Entries leave every 5 ms of the log's clock, and each origin rehearses a leader's code. The targets for processor time and one writer's rate are missed |
 | [The origin log](origin-log.md) | One batch an entry, and each member's own ticks, still hold. Its choice of Ratis is replaced |

@@ -56,10 +56,7 @@ record Fork(Path home, Path out, List<String> flags) {
 
   private List<String> command(Job job, Path results) throws IOException {
     // Linux shares the cores by session, so a job with many busy threads starves no other.
-    // A simulation has its own clock, so it can give way to the jobs that run on the real one.
-    boolean simulated = job.classes().stream().allMatch(name -> name.contains(".sim."));
-    var command =
-        new ArrayList<>(List.of(simulated ? "nice" : "setsid", TOOLS.resolve("java").toString()));
+    var command = new ArrayList<>(List.of("setsid", TOOLS.resolve("java").toString()));
     command.add("@" + home.resolve("suite/jvm.options"));
     command.add("-Dtidemark.home=" + home);
     command.addAll(job.module().flags());

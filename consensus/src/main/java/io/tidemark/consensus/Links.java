@@ -1,5 +1,6 @@
 package io.tidemark.consensus;
 
+import java.util.function.ToLongFunction;
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Message;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * must not wait behind it. A member sends only on links that it dialled, at its own address for
  * that name. What cannot be sent is dropped.
  *
+ * <p>A far peer also gets a {@link StripedLink}, which takes the first one's place while it is up.
+ * Messages may pass each other as it does, which Raft allows.
+ *
  * <p>If the log and the settings give a peer different addresses, they are tried in turn. Either
  * may be out of date.
  */
@@ -54,6 +58,9 @@ final class Links {
   /** How much of a snapshot is encoded ahead of the link. The rest is shared with its holder. */
   private static final int AHEAD_BYTES = 2 << 20;
 
+  /** From this distance on a peer gets a striped link, and keeps it down to half of that. */
+  private static final long FAR_NANOS = Duration.ofMillis(16).toNanos();
+
   private static final byte[] PING = {};
 
   private record Pair(Outgoing prompt, Outgoing inLine) {}
@@ -66,6 +73,7 @@ final class Links {
   private final Settings settings;
   private final Inbox inbox;
   private final Map<String, Pair> pairs = new TreeMap<>();
+  private final Map<String, Outgoing> striped = new TreeMap<>();
   private final List<Outgoing> outgoing = new ArrayList<>();
   private final Set<Incoming> incoming = new LinkedHashSet<>();
   private Map<String, String> addresses = Map.of();
@@ -91,6 +99,7 @@ final class Links {
     outgoing.stream().filter(out -> moved.test(out.peer)).forEach(Outgoing::drop);
     outgoing.removeIf(out -> moved.test(out.peer));
     pairs.keySet().removeIf(moved);
+    striped.keySet().removeIf(moved);
     addresses = wanted;
     wanted.forEach((name, address) ->
         pairs.computeIfAbsent(name, _ -> new Pair(add(name, address), add(name, address))));
@@ -121,11 +130,25 @@ final class Links {
   void send(String to, Envelope envelope) {
     Pair pair = pairs.get(to);
     if (pair != null) {
-      (envelope.message() instanceof Message.InLine ? pair.inLine : pair.prompt).send(envelope);
+      Outgoing wide = striped.get(to);
+      Outgoing inLine = wide != null && wide.isUp() ? wide : pair.inLine;
+      (envelope.message() instanceof Message.InLine ? inLine : pair.prompt).send(envelope);
     }
   }
 
-  void tick(long now) {
+  private void stripeIfFar(String peer, String address, long distanceNanos) {
+    Outgoing wide = striped.get(peer);
+    if (wide == null && distanceNanos >= FAR_NANOS) {
+      striped.put(peer, add(peer, address));
+    } else if (wide != null && distanceNanos < FAR_NANOS / 2) {
+      wide.drop();
+      outgoing.remove(wide);
+      striped.remove(peer);
+    }
+  }
+
+  void tick(long now, ToLongFunction<String> distanceNanos) {
+    addresses.forEach((peer, address) -> stripeIfFar(peer, address, distanceNanos.applyAsLong(peer)));
     outgoing.forEach(link -> link.review(now));
     if (now >= pingAt) {
       pingAt = now + PING_NANOS;
@@ -231,18 +254,35 @@ final class Links {
     }
 
     void dial(long now) {
+      if (equals(striped.get(peer)) && !Objects.requireNonNull(pairs.get(peer)).prompt.isUp()) {
+        return; // Two connections are enough to find out when a dead peer is back.
+      }
       if (!answered) {
         String tried = address;
         address = otherAddress;
         otherAddress = tried;
       }
       answered = false;
-      link = env.network().connect(address, Plane.RAFT, this);
-      link.send(
+      if (equals(striped.get(peer))) {
+        long bundle = env.random().nextLong(1, Long.MAX_VALUE);
+        link = new StripedLink(this, (stripe, receiver) -> connect(receiver, bundle, stripe));
+      } else {
+        link = connect(this, 0, 0);
+      }
+      deadline = now + CONNECT_NANOS;
+    }
+
+    private Link connect(Link.Receiver receiver, long bundle, int stripe) {
+      Link opened = env.network().connect(address, Plane.RAFT, receiver);
+      opened.send(
           FieldWriter.toBytes(
               FORMAT,
-              out -> out.string(1, settings.self()).strings(2, founders()).string(3, peer)));
-      deadline = now + CONNECT_NANOS;
+              out -> out.string(1, settings.self()).strings(2, founders()).string(3, peer).uint(4, bundle).uint(5, stripe)));
+      return opened;
+    }
+
+    boolean isUp() {
+      return link != null && answered;
     }
 
     void drop() {
@@ -295,6 +335,12 @@ final class Links {
   private final class Incoming implements Link.Receiver {
     private final Link link;
     private @Nullable String from;
+
+    /** What the stripes of one link have in common, and which of them this is. */
+    private long bundle;
+
+    private StripedLink.@Nullable Assembler assembler;
+    private int stripe;
     private long heardAt = env.clock().nanos();
 
     Incoming(Link link) {
@@ -309,10 +355,12 @@ final class Links {
       if (from == null) {
         greet(new Decoder(frame).format("Raft message", FORMAT).fields());
       } else if (frame.length > 0) {
-        // Raft itself tells guests from members, by the log id in each message.
-        Envelope envelope = Envelope.decode(frame);
-        if (envelope != null) {
-          inbox.receive(from, envelope);
+        for (byte[] whole : assembler == null ? List.of(frame) : assembler.add(stripe, frame)) {
+          // Raft itself tells guests from members, by the log id in each message.
+          Envelope envelope = Envelope.decode(whole);
+          if (envelope != null) {
+            inbox.receive(from, envelope);
+          }
         }
       }
     }
@@ -331,6 +379,16 @@ final class Links {
         link.send(new Encoder().string(refusal).toBytes());
         drop();
         return;
+      }
+      bundle = in.uint(4);
+      stripe = in.upTo(5, StripedLink.STRIPES - 1);
+      if (bundle != 0) {
+        assembler =
+            incoming.stream()
+                .filter(other -> other.bundle == bundle && name.equals(other.from))
+                .findAny()
+                .map(other -> other.assembler)
+                .orElseGet(StripedLink.Assembler::new);
       }
       from = name;
       link.send(PING);

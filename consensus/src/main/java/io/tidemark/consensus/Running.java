@@ -141,7 +141,7 @@ final class Running implements Output {
     long now = env.clock().nanos();
     links.excuse(Math.max(0, now - tickedAt - 2 * Raft.TICK.toNanos()));
     tickedAt = now;
-    links.tick(now);
+    links.tick(now, raft::distance);
     raft.tick(now);
     if (now >= spareAt && !preparing && raft.isStarted() && !journal.hasSpare()) {
       // At most so often: under a heavy load, zeros would double what is written.

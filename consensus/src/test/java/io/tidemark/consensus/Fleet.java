@@ -1,5 +1,6 @@
 package io.tidemark.consensus;
 
+import java.util.function.BiPredicate;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Members;
@@ -48,6 +49,7 @@ final class Fleet {
   byte[] lastProposed;
 
   private final Deque<Long> unsaved = new ArrayDeque<>();
+  private Duration formsWithin = Duration.ofSeconds(2);
   private long saved;
   private long sent;
   private long sentInTerm;
@@ -60,10 +62,23 @@ final class Fleet {
     names.forEach(name -> origins.add(new Origin(name)));
   }
 
+  /** Puts them in three regions, in turn, between which one packet in a thousand is lost. */
+  Fleet spread(Duration roundTrip) {
+    BiPredicate<SimHost, SimHost> far = (a, b) -> region(a) != region(b);
+    sim.network().delay((a, b) -> far.test(a, b) ? roundTrip.dividedBy(2) : Duration.ofMillis(1), Duration.ofNanos(200_000));
+    sim.network().longPaths(far, 0.001);
+    formsWithin = formsWithin.plus(roundTrip.multipliedBy(30));
+    return this;
+  }
+
+  int region(SimHost host) {
+    return names.indexOf(host.name()) % 3;
+  }
+
   /** Starts all, writes from then on, and waits out the patience that new processes are given. */
   Fleet settle() {
     origins.forEach(Origin::start);
-    sim.runUntil(() -> leader() != null, Duration.ofSeconds(2));
+    sim.runUntil(() -> leader() != null, formsWithin);
     sim.runFor(Duration.ofSeconds(25));
     sim.every(BEAT, this::write);
     worstMillisOver(Duration.ofMillis(200));

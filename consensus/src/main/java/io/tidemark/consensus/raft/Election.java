@@ -79,7 +79,7 @@ final class Election {
   /** A majority has told that candidate to stand, so even one who refuses it gives it a moment. */
   void onNewCandidate(boolean deposed) {
     // A leader that is being voted out has the longest log, and would win the next term.
-    restUntil = time.now() + (deposed ? SICK_HANDICAP : HEAD_START);
+    restUntil = time.now() + (deposed ? SICK_HANDICAP : HEAD_START) + health.allowance();
     // If the candidate then fails, a longer log is needed, however sick its member.
     trustedAt = Time.LONG_AGO;
   }
@@ -236,7 +236,7 @@ final class Election {
   private void rest() {
     long least =
         (TERM_TIME << Math.max(0, vainTerms - 1)) + Math.min(2 * health.sharedLateness(), SECOND);
-    restUntil = time.now() + least + self.random.nextLong(least);
+    restUntil = time.now() + health.allowance() + least + self.random.nextLong(least);
     grants.clear();
   }
 }

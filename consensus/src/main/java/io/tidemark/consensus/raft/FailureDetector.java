@@ -327,9 +327,26 @@ final class FailureDetector {
   long tolerance(String peer) {
     PeerWatch watch = chart(peer).watch;
     if (time.since(chart(peer).blamedAt) < BLAME_LASTS) {
-      return BLAMED_TOLERANCE;
+      return BLAMED_TOLERANCE + allowance(peer);
     }
-    return watch == null ? GONE : watch.tolerance();
+    return watch == null ? GONE : watch.tolerance() + watch.allowance();
+  }
+
+  /** See {@link PeerWatch#distance}. */
+  long distance(String peer) {
+    PeerWatch watch = chart(peer).watch;
+    return watch == null ? 0 : watch.distance();
+  }
+
+  /** See {@link PeerWatch#allowance}. */
+  long allowance(String peer) {
+    PeerWatch watch = chart(peer).watch;
+    return watch == null ? 0 : watch.allowance();
+  }
+
+  /** The same for the farthest peer that is heard. */
+  long allowance() {
+    return self.peers().stream().filter(this::isHeard).mapToLong(this::allowance).max().orElse(0);
   }
 
   /**

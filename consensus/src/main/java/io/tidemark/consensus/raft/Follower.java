@@ -20,6 +20,9 @@ final class Follower implements Role {
   /** Entries that come slower than 4 MB/s are late. */
   private static final long NANOS_A_BYTE = 250;
 
+  /** What TCP carries in a round trip of a long path that loses one packet in a thousand. */
+  private static final long BYTES_A_ROUND_TRIP = 64 << 10;
+
   /** The leader's loop copies what it sends several times: the largest entry gets half a second. */
   private static final long BUSY_NANOS_A_BYTE = 30;
 
@@ -130,7 +133,8 @@ final class Follower implements Role {
     if (matched >= awaited || self.isCrowded()) {
       awaited = beat.sent();
       awaitedBytes = beat.flightBytes();
-      awaitedBy = time.now() + beat.flightBytes() * NANOS_A_BYTE;
+      long roundTrips = 2 + beat.flightBytes() / BYTES_A_ROUND_TRIP;
+      awaitedBy = time.now() + beat.flightBytes() * NANOS_A_BYTE + roundTrips * health.distance(leader);
     }
   }
 

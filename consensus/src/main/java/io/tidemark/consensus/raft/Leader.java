@@ -152,11 +152,11 @@ final class Leader implements Role {
       health.onPoorlyLed();
     }
     long sinceHandOver = self.time.since(handOverAt);
-    if (heir != null && sinceHandOver > HAND_OVER_WITHIN) {
+    if (heir != null && sinceHandOver > HAND_OVER_WITHIN + 2 * health.allowance(heir.peer)) {
       self.note(Event.GAVE_UP_HANDING_OVER);
       health.onGaveUp();
       heir = null;
-    } else if (heir != null && sinceHandOver > HEIR_STANDS_WITHIN) {
+    } else if (heir != null && sinceHandOver > HEIR_STANDS_WITHIN + health.allowance(heir.peer)) {
       tryAnotherHeir(heir);
     } else if (heir == null
         && !self.members().counts(self.name)
@@ -203,7 +203,7 @@ final class Leader implements Role {
         .isMajority(member -> {
           Progress follower = followers.get(member);
           return follower == null
-              || follower.silence() < Math.max(MIN_QUORUM_WAIT, 2 * health.patience(member));
+              || follower.silence() < Math.max(MIN_QUORUM_WAIT, 2 * health.patience(member)) + health.allowance(member);
         });
   }
 

@@ -33,6 +33,21 @@ final class PeerWatch {
   /** Clocks drift apart by less than one part in this many. */
   private static final int DRIFT = 1000;
 
+  /** The round trip that the fixed times allow for. */
+  private static final long NEAR = 5 * MS;
+
+  /** No path on land is longer, so the rest is a queue. */
+  private static final long FARTHEST = 400 * MS;
+
+  /** By 3 ms a minute, so that a choked link is not soon taken for a long one. */
+  private static final int CREEP = 20_000;
+
+  /** The first round trips include the wait for a connection, and for code to be loaded. */
+  private static final int ECHOES = 10;
+
+  /** A packet that is lost twice holds its connection up for less than so many round trips. */
+  private static final int RESENDS = 3;
+
   final long life;
   private final Time time;
   private final long[] hiccups = new long[CHOKED - 1];
@@ -44,6 +59,10 @@ final class PeerWatch {
   /** This clock less the peer's stamp, for a pulse that met no queue. */
   private long baseline;
 
+  /** The least that was measured. It creeps up, to follow a route that changes. */
+  private long roundTrip = FARTHEST;
+
+  private long echoes;
   private long suspected;
   private long lateness;
   private int veryLate;
@@ -66,6 +85,12 @@ final class PeerWatch {
     }
     long offset = time.clock() - pulse.stamp();
     baseline += (time.clock() - heardClock) / DRIFT;
+    roundTrip = Math.min(roundTrip + (time.clock() - heardClock) / CREEP, FARTHEST);
+    // An echo may be of an earlier process's clock.
+    if (pulse.echo() != 0 && pulse.echo() <= time.clock()) {
+      roundTrip = Math.min(roundTrip, time.clock() - pulse.echo());
+      echoes++;
+    }
     if (pulse.echo() != 0) {
       // One way takes no longer than the round trip, even if a clock has jumped.
       baseline = Math.max(baseline, offset - (time.clock() - pulse.echo()));
@@ -75,7 +100,7 @@ final class PeerWatch {
     // Whether the sender did, between stamping and sending it, is known only from the next one.
     boolean stalled = pulse.stamp() - pulse.unbroken() > last.stamp();
     blame(stalled ? 0 : suspected);
-    suspected = Math.min(offset - baseline, time.unbroken());
+    suspected = Math.clamp(offset - baseline - RESENDS * distance(), 0, time.unbroken());
     patience = learn(patience, silence());
     tolerance = learn(tolerance, stalled ? pulse.stamp() - last.stamp() : 0);
     last = pulse;
@@ -104,6 +129,16 @@ final class PeerWatch {
     return Math.clamp(Math.max(faded, earned), MIN_PATIENCE, MAX_PATIENCE);
   }
 
+  /** By how much its round trip is longer than one within a region; 0 until that is known. */
+  long distance() {
+    return echoes < ECHOES ? 0 : Math.max(0, roundTrip - NEAR);
+  }
+
+  /** What the distance adds to the wait for an answer, or for a lost packet to be sent again. */
+  long allowance() {
+    return (long) (MARGIN * distance());
+  }
+
   /** How late it may be as leader. Its own stalls raise this, and a poor link does not. */
   long tolerance() {
     return (long) tolerance;
@@ -113,7 +148,7 @@ final class PeerWatch {
    * How long a silence to bear from it as leader: longer, if it has lately paused and come back.
    */
   long patience() {
-    return (long) patience;
+    return Math.max((long) patience, MIN_PATIENCE + allowance());
   }
 
   long silence() {

@@ -317,6 +317,11 @@ public final class Raft {
     return self.contacts.addresses();
   }
 
+  /** By how many nanoseconds the round trip to a peer is longer than one within a region. */
+  public long distance(String peer) {
+    return health.distance(peer);
+  }
+
   /** Begins to pass the lead to one of these peers, if any is fit. */
   public void handOver(Predicate<String> heirs) {
     if (role instanceof Leader leader) {

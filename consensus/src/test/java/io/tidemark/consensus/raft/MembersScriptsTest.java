@@ -106,6 +106,23 @@ class MembersScriptsTest {
     assertThat(s.c.synced.holds(saved)).isTrue();
   }
 
+  /** The two may have held an election that it has forgotten, and that the learner never saw. */
+  @Test
+  void anOldDiskThatIsToldItIsTheOnlyVoterWaitsForTheLastToLeave() {
+    var s = Script.withSpares(3);
+    s.d.start();
+    change(s, members -> members.with("d", "d"));
+    s.saveEverywhere();
+    Map<String, byte[]> old = s.a.backUp();
+    remove(s, s.c, s.b);
+    s.await("both stop", () -> !s.b.isUp() && !s.c.isUp());
+    s.saveEverywhere();
+    s.a.swapDisk(old);
+    s.a.start();
+    s.pass(3000);
+    assertThat(s.a.raft.status().waitingFor()).contains("b (");
+  }
+
   @Test
   void aDiskFromWhenItWasAloneCatchesUpIfItIsReached() {
     var s = Script.withSpares(1);

@@ -38,6 +38,9 @@ final class Puller {
   private long movedAt;
   private long peerGaveAt;
 
+  /** When a source in another region first joined, or one in this region last gave a block. */
+  private long nearAwaitedSince = -1;
+
   Puller(SwarmHost site, Holdings holdings) {
     this.site = site;
     this.holdings = holdings;
@@ -48,6 +51,9 @@ final class Puller {
       holders = new short[holdings.size()];
     }
     sources.add(source);
+    if (source.isWide() && nearAwaitedSince < 0) {
+      nearAwaitedSince = site.awakeNanos();
+    }
   }
 
   void remove(Neighbour source) {
@@ -79,6 +85,7 @@ final class Puller {
     int chunk = block.id().chunk();
     if (source.supply.chunks().get(chunk)) {
       movedAt = site.awakeNanos();
+      nearAwaitedSince = source.isWide() ? nearAwaitedSince : movedAt;
       peerGaveAt = source.kind == Neighbour.Kind.PEER && !isSlow(source) ? now : peerGaveAt;
       site.intake.delivered(source.isWide() ? 0 : block.length());
     }
@@ -102,7 +109,19 @@ final class Puller {
 
   private boolean fits(Neighbour source, Chunks.Fetch urgency, boolean hasWindow, long now) {
     return (hasWindow || (source.isWide() && site.intake.isTurnOf(urgency)))
-        && source.supply.hasRoom(now);
+        && source.supply.hasRoom(now)
+        && !(source.isWide() && leavesCrossingToAnother());
+  }
+
+  /** The first of a region's origins by name fetches for the rest, for as long as it delivers. */
+  private boolean leavesCrossingToAnother() {
+    return site.self.role() == Role.ORIGIN
+        && site.awakeNanos() - nearAwaitedSince < Crossing.PATIENCE.toNanos()
+        && site.tree().stream()
+            .anyMatch(node ->
+                node.role() == Role.ORIGIN
+                    && node.sameRegion(site.self)
+                    && node.name().compareTo(site.self.name()) < 0);
   }
 
   /**

@@ -265,6 +265,29 @@ class RegionsTest {
 
   @ParameterizedTest
   @MethodSource("givenLosses")
+  void twoOriginsInTheRegionDrawOneCopy(long seed) {
+    startHome(seed);
+    List<Member> pair = far(Role.ORIGIN, 2, 2);
+    Table table = fleet.table(100, 330_000);
+    origins.forEach(origin -> origin.write(table));
+    fleet.announce(table);
+
+    assertThat(fleet.finish(fleet.load(pair, table))).isLessThan(START_SECONDS + 4);
+    assertThat(copiesAcross(table)).isLessThan(1.2);
+  }
+
+  @Test
+  void theSecondOriginInTheRegionFetchesIfTheFirstDoesNot() {
+    Member second = far(Role.ORIGIN, 2, 2).getLast();
+    Table table = fleet.table(60, 330_000);
+    origins.forEach(origin -> origin.write(table));
+    fleet.announce(table);
+
+    assertThat(fleet.finish(second.load(table))).isLessThan(15);
+  }
+
+  @ParameterizedTest
+  @MethodSource("givenLosses")
   void anOriginInTheRegionSoonHasTheTable(long seed) {
     startHome(seed);
 

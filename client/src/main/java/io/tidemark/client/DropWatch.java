@@ -53,6 +53,11 @@ final class DropWatch implements Directory {
     return checked(origins.lookup(log), log);
   }
 
+  @Override
+  public void remember(Catalog catalog) {
+    origins.remember(catalog);
+  }
+
   private CompletableFuture<Catalog> checked(
       CompletableFuture<Catalog> lookup, @Nullable UUID log) {
     if (!droppable || log == null) {

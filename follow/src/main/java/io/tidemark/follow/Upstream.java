@@ -92,7 +92,7 @@ public final class Upstream {
 
   /** Asks each origin at most once, starting with the last that answered. */
   Look look() {
-    List<URI> urls = origins.urls();
+    List<URI> urls = origins.known();
     int first = preferred;
     for (int tried = 1; ; tried++) {
       int index = (first + tried - 1) % urls.size();
@@ -110,8 +110,12 @@ public final class Upstream {
 
   private Look lookAt(URI origin) {
     // The list of sources goes through the log, so the status after it is not behind.
+    long moves = origins.moves();
     JsonNode listed = get(origin, "/v1/sources").path("sources");
     JsonNode status = status(origin);
+    if (origins.moves() != moves) {
+      return lookAt(origin);
+    }
     var sources = new ArrayList<Source>();
     for (JsonNode source : listed) {
       sources.add(

@@ -1,5 +1,7 @@
 package io.tidemark.net;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,7 +33,12 @@ public record Address(String host, int port) {
 
   /** Looks the host up, which may block. */
   public InetSocketAddress resolve() throws UnknownHostException {
-    return new InetSocketAddress(InetAddress.getAllByName(host)[0], port);
+    return resolveAll().getFirst();
+  }
+
+  /** The same for every address of the name. */
+  public List<InetSocketAddress> resolveAll() throws UnknownHostException {
+    return Stream.of(InetAddress.getAllByName(host)).map(found -> new InetSocketAddress(found, port)).toList();
   }
 
   public boolean isLoopback() throws UnknownHostException {

@@ -11,6 +11,9 @@ import java.util.List;
  */
 public record OriginUrls(long version, List<String> urls) {
   /** The members have never changed. */
+  /** Names them in an origin's answers over HTTP, with commas between. */
+  public static final String HEADER = "Tidemark-Origins";
+
   public static final OriginUrls NONE = new OriginUrls(0, List.of());
 
   void write(FieldWriter out) {

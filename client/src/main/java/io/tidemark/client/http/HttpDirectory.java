@@ -1,5 +1,8 @@
 package io.tidemark.client.http;
 
+import io.tidemark.core.Role;
+import java.util.stream.Stream;
+import io.tidemark.core.Node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -39,6 +42,7 @@ public final class HttpDirectory implements Directory {
   private final List<String> relays;
   private final @Nullable Credentials credentials;
   private final TableName table;
+  private volatile @Nullable Catalog remembered;
   private volatile boolean warned;
 
   /** Throws {@link IllegalArgumentException} if a URL cannot be called. */
@@ -71,7 +75,34 @@ public final class HttpDirectory implements Directory {
     CatalogPoll poll = poll(origins, null);
     return poll.result()
         .exceptionallyCompose(
-            failure -> poll.wasAnswered() ? failedFuture(failure) : askRelays(null, failure));
+            failure -> poll.wasAnswered() ? failedFuture(failure) : askRemembered().exceptionallyCompose(_ -> askRelays(null, failure)));
+  }
+
+  @Override
+  public void remember(Catalog held) {
+    remembered = held;
+  }
+
+  /** The origins that the node has learned of since it was given its own. */
+  private List<String> successors() {
+    return Stream.ofNullable(remembered)
+        .flatMap(held -> held.nodes(Role.ORIGIN).stream())
+        .map(Node::http)
+        .filter(url -> !url.isEmpty() && !origins.contains(url))
+        .toList();
+  }
+
+  /**
+   * Not for {@link #lookup(UUID)}, where it would hide that the given addresses are of no use, or
+   * of another cluster that is down.
+   */
+  private CompletableFuture<Catalog> askRemembered() {
+    Catalog held = remembered;
+    return ask(successors())
+        .thenCompose(found ->
+            held != null && found.logId().equals(held.logId())
+                ? completedFuture(found)
+                : failedFuture(new IOException("it belongs to another cluster")));
   }
 
   /** One answer is enough if it is of the log that is held, as nearly all are. */
@@ -88,6 +119,7 @@ public final class HttpDirectory implements Directory {
     Call call =
         Call.get(DROPPED_PATH + logId).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
     return send(origins, call)
+        .exceptionallyCompose(_ -> send(successors(), call))
         .thenApply(answer -> new String(answer, UTF_8).strip().equals("true"));
   }
 

@@ -1,5 +1,9 @@
 package io.tidemark.client.http;
 
+import java.util.stream.Stream;
+import io.tidemark.api.write.OriginUrls;
+import java.util.HashMap;
+import java.util.ArrayDeque;
 import io.netty.channel.EventLoop;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Calls whichever origin answers, starting with the last that did. No answer, 408, 421, 429 and 5xx
  * move on to the next. Any other error is a {@link RefusedException}, and running out of time, or
  * of origins with which certificates are trusted, is an {@link UnavailableException}. Calls block,
- * and any number of threads may make them.
+ * and any number of threads may make them. Once the origins have changed, each answer names the present ones, which are then tried too.
  */
 public final class Origins implements AutoCloseable {
 
@@ -109,14 +113,25 @@ public final class Origins implements AutoCloseable {
     return urls;
   }
 
+  /** Those that were given, and then those that it has learned of. */
+  public List<URI> known() {
+    return Stream.concat(urls.stream(), learned.stream()).toList();
+  }
+
+  /** See {@link HttpCaller#moves}. */
+  public long moves() {
+    return caller.moves();
+  }
+
   /**
    * From now on also tries these origins, which the cluster has named. Returns those that were not
    * given.
    */
   public List<URI> learn(List<String> named) {
-    learned =
+    List<URI> others =
         parse(named, credentials != null).stream().filter(url -> !urls.contains(url)).toList();
-    return learned;
+    learned = others;
+    return others;
   }
 
   /** The body of a successful answer. */
@@ -175,7 +190,9 @@ public final class Origins implements AutoCloseable {
       long askedMillis = 0;
       boolean hopeless = true;
       long edition = credentials == null ? 0 : credentials.edition();
-      for (URI server : only != null ? List.of(only) : order()) {
+      var untried = new ArrayDeque<>(only != null ? List.of(only) : order());
+      var tries = new HashMap<URI, Integer>();
+      for (URI server; (server = untried.poll()) != null; ) {
         if (caller.isClosed() || Thread.currentThread().isInterrupted()) {
           throw new UnavailableException("stopped before an answer came", last);
         }
@@ -190,15 +207,22 @@ public final class Origins implements AutoCloseable {
                   caller,
                   server,
                   call.at(table).headers(logHeader),
-                  only == null && urls.size() + learned.size() > 1);
+                  only == null && urls.size() + learned.size() + caller.addressCount(server) > 2);
           if (reply.status() < 300) {
             preferred = only == null ? server : preferred;
+            Optional.ofNullable(reply.header(OriginUrls.HEADER)).map(List::of).ifPresent(this::learn);
             return reader.read(reply);
           }
           askedMillis = Math.max(askedMillis, retryAfterMillis(reply));
           last = passingError(reply);
         } catch (IOException e) {
           last = e;
+        }
+        if (only == null || last instanceof IOException) {
+          caller.moveOn(server);
+          if (tries.merge(server, 1, Integer::sum) < caller.addressCount(server)) {
+            untried.add(server);
+          }
         }
         hopeless &= SocketFailures.isDistrust(last);
         problems.put(server, server + ": " + last.getMessage());
@@ -218,8 +242,7 @@ public final class Origins implements AutoCloseable {
 
   private List<URI> order() {
     URI first = preferred;
-    var order = new ArrayList<>(urls);
-    order.addAll(learned);
+    var order = new ArrayList<>(known());
     if (order.contains(first)) {
       Collections.rotate(order, -order.indexOf(first));
     } else {

@@ -60,7 +60,7 @@ public final class WriteSender implements Carrier {
   private final List<PendingCall> errands = new ArrayList<>();
   private long usualNanos = FIRST_USUAL.toNanos();
   private @Nullable Future<?> idleLook;
-  private long originsVersion;
+  private OriginUrls namedOrigins = OriginUrls.NONE;
   private boolean looking;
   private long lookedNanos;
   private @Nullable Throwable shaken;
@@ -167,10 +167,11 @@ public final class WriteSender implements Carrier {
   /** Keeps a line to each origin that the cluster names, beside those to the addresses given. */
   private void learnOrigins() {
     OriginUrls newest = route.newestOrigins();
-    if (newest.version() <= originsVersion) {
+    // The number can fall, when all origins go back to old copies.
+    if (newest.urls().isEmpty() || newest.equals(namedOrigins)) {
       return;
     }
-    originsVersion = newest.version();
+    namedOrigins = newest;
     List<URI> learned = origins.learn(newest.urls());
     List<OriginConnection> extra = lines.subList(origins.urls().size(), lines.size());
     List<OriginConnection> gone =

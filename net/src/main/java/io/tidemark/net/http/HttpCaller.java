@@ -1,5 +1,9 @@
 package io.tidemark.net.http;
 
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.net.InetSocketAddress;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -39,8 +43,10 @@ public final class HttpCaller implements AutoCloseable {
 
   private final EventLoopGroup loops = Sockets.loops("caller", 1);
   private final Map<URI, ArrayDeque<Idle>> idle = new HashMap<>();
+  private final Map<URI, SequencedSet<InetSocketAddress>> addresses = new HashMap<>();
   private final @Nullable Credentials credentials;
   private final Set<Grant> serverRoles;
+  private long moves;
 
   /** With credentials, only servers that prove one of these roles are spoken to. */
   public HttpCaller(@Nullable Credentials credentials, Set<Grant> serverRoles) {
@@ -75,12 +81,8 @@ public final class HttpCaller implements AutoCloseable {
 
   /** Whether the server takes a connection briskly. The next {@link #connect} uses it. */
   public boolean acceptsAtOnce(URI server) {
-    // This clock starts with the first packet, so a JVM that is still loading TLS does not count.
-    var brisk =
-        Sockets.connector(loops, this::prepare)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, BRISK_MILLIS);
     try {
-      release(server, connect(server, Duration.ofSeconds(3), brisk));
+      release(server, connect(server, Duration.ofSeconds(3), brisk()));
       return true;
     } catch (IOException e) {
       return false;
@@ -93,7 +95,70 @@ public final class HttpCaller implements AutoCloseable {
     if (reused != null) {
       return reused;
     }
-    var remote = Address.parse(server.getRawAuthority()).resolve();
+    List<InetSocketAddress> remotes = addressesOf(server);
+    for (InetSocketAddress remote : remotes.subList(0, remotes.size() - 1)) {
+      try {
+        return connect(remote, patience, brisk());
+      } catch (ConnectException _) {
+        passOver(server, remote);
+      }
+    }
+    try {
+      return connect(remotes.getLast(), patience, connector);
+    } catch (ConnectException e) {
+      // Another one is waited for next time, in case all are slow.
+      passOver(server, remotes.getLast());
+      passOver(server, remotes.getFirst());
+      throw e;
+    }
+  }
+
+  /** Looks the name up. The address in use stays first, however the answer is ordered. */
+  private List<InetSocketAddress> addressesOf(URI server) throws IOException {
+    List<InetSocketAddress> found = Address.parse(server.getRawAuthority()).resolveAll();
+    synchronized (this) {
+      var known = addresses.computeIfAbsent(server, _ -> new LinkedHashSet<>());
+      moves += known.retainAll(found) ? 1 : 0;
+      known.addAll(found);
+      return List.copyOf(known);
+    }
+  }
+
+  private synchronized void passOver(URI server, InetSocketAddress remote) {
+    var known = addresses.get(server);
+    if (known != null && known.size() > 1) {
+      known.addLast(remote);
+      moves++;
+    }
+  }
+
+  /** How many addresses the server's name had when it was last looked up; at least one. */
+  public synchronized int addressCount(URI server) {
+    var known = addresses.get(server);
+    return known == null ? 1 : known.size();
+  }
+
+  /** Makes later calls go to the next address of the server's name, if it has several. */
+  public synchronized void moveOn(URI server) {
+    var known = addresses.get(server);
+    if (known != null) {
+      passOver(server, known.getFirst());
+    }
+  }
+
+  /** Rises whenever a name comes to stand for another machine. */
+  public synchronized long moves() {
+    return moves;
+  }
+
+  /** This clock starts with the first packet, so a JVM that is still loading TLS does not count. */
+  private Bootstrap brisk() {
+    return Sockets.connector(loops, this::prepare)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, BRISK_MILLIS);
+  }
+
+  private HttpConnection connect(InetSocketAddress remote, Duration patience, Bootstrap connector)
+      throws ConnectException {
     var connecting = connector.connect(remote);
     Channel channel = connecting.channel();
     if (!connecting.awaitUninterruptibly(TimeUnit.MILLISECONDS.convert(patience))) {
@@ -134,12 +199,18 @@ public final class HttpCaller implements AutoCloseable {
       ServerWatch watch = next.connection().channel().pipeline().get(ServerWatch.class);
       if (System.nanoTime() - next.sinceNanos() < IDLE_NANOS
           && !next.connection().hasInput()
+          && isInUse(server, next.connection())
           && (watch == null || !watch.lapsed())) {
         return next.connection();
       }
       next.connection().close();
     }
     return null;
+  }
+
+  private boolean isInUse(URI server, HttpConnection connection) {
+    var known = addresses.get(server);
+    return known == null || known.size() < 2 || known.getFirst().equals(connection.channel().remoteAddress());
   }
 
   /** The one loop of all its connections. */

@@ -1,5 +1,6 @@
 package io.tidemark.node.http;
 
+import java.util.function.UnaryOperator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -48,6 +49,7 @@ public final class HttpServer implements AutoCloseable {
   private final Address address;
   private volatile boolean started;
   private volatile Consumer<Request> precondition = _ -> {};
+  private volatile UnaryOperator<Response> decoration = UnaryOperator.identity();
   private volatile Consumer<TableName> onUnknownTable = _ -> {};
   private final Map<TableName, HttpServer> tables = new ConcurrentHashMap<>();
   private final List<OpenLines> openLines = new CopyOnWriteArrayList<>();
@@ -150,6 +152,11 @@ public final class HttpServer implements AutoCloseable {
     precondition = check;
   }
 
+  /** Passes over every handler's answer, except on the routes that are open to anyone. */
+  public void decorate(UnaryOperator<Response> how) {
+    decoration = how;
+  }
+
   public void start() {
     started = true;
   }
@@ -217,7 +224,7 @@ public final class HttpServer implements AutoCloseable {
       if (route.permission() == Permission.READ && response.stream() == null) {
         request.requireAdmitted();
       }
-      return response;
+      return route.permission() == Permission.OPEN ? response : decoration.apply(response);
     }
 
     private void admit(Request request, Permission permission, @Nullable TableName table) {

@@ -363,6 +363,7 @@ final class Lineage {
 
   private void announce(Catalog catalog) {
     live.catalog(catalog);
+    directory.remember(catalog);
     catalogNanos = env.clock().nanos();
     if (hint != null && isOfThisLog(hint)) {
       hint = null;

@@ -18,6 +18,7 @@ from .members import Members
 from .move_model import IN_PLACE, KAFKA
 from .outages import NoOrigins, NoRelays, StandIns
 from .record import load
+from .regions import CalmRegions, LostRegion, Regions
 from .scenarios import SCENARIOS, Run
 from .stories import STORIES
 
@@ -27,6 +28,7 @@ NAMES = [*SCENARIOS, *WITH_KAFKA]
 RUNS: dict[str, type[Run]] = {rerun.NAME: rerun.Rerun, **STORIES}
 RUNS |= {name: Members for name in SCENARIOS if SCENARIOS[name].traits.spares}
 RUNS |= {"no-relays": NoRelays, "stand-ins": StandIns, "no-origins": NoOrigins}
+RUNS |= {"regions": LostRegion, "regions-calm": CalmRegions, "regions-mixed": Regions}
 UPGRADES = [*(name for name in SCENARIOS if SCENARIOS[name].upgrade), IN_PLACE, *move.NAMES]
 
 

@@ -1,14 +1,16 @@
-"""Checks of the runs in `members.py` and `outages.py`, and the faults that are planted to prove them."""
+"""Checks of the runs in `members.py`, `outages.py` and `regions.py`, and the faults that are planted to prove them."""
 
 import math
 from typing import Iterator
 
 from .check_data import in_order, saved_once, whole_states
 from .check_stories import Check
-from .check_time import honest_staleness, recovers
+from .check_time import FRESH_S, honest_staleness, recovers
 from .history import History, brief
 from .model import TOTAL
 from .record import Event, Events
+
+REGION_S = 2
 
 
 def agreed_members(history: History) -> Iterator[str]:
@@ -50,7 +52,35 @@ def line_formed(history: History) -> Iterator[str]:
         yield f"nobody waited in line in any of {len(lines)} rounds"
 
 
+def keeps_its_leader(history: History) -> Iterator[str]:
+    for calm in history.events["calm"]:
+        if calm["elections"]:
+            yield f"the leader changed with no fault: {brief(calm)}"
+
+
+def crosses_once(history: History) -> Iterator[str]:
+    for crossing in history.events["crossed"]:
+        if crossing["copies"] > 1.5:
+            yield f"the first table entered a region more than about once: {brief(crossing)}"
+
+
+def outlives_a_region(history: History) -> Iterator[str]:
+    """The other regions are current again in 2 s. One that is cut off goes on answering, and does not say `live`."""
+    for loss in history.events["region_lost"]:
+        reads = [read for read in history.events["read"] if loss["t0"] < read["t0"] < loss["t1"]]
+        for node in loss["others"]:
+            known = [r for r in reads if r["node"] == node and r.get("log_staleness_ms") is not None]
+            current = [r["t1"] for r in known if r["t0"] - r["log_staleness_ms"] / 1000 > loss["t0"]]
+            if (took := min(current, default=math.inf) - loss["t0"]) > REGION_S:
+                yield f"{node} was current only after {took:.2f} s: {brief(loss)}"
+        for node in loss["cut_off"]:
+            late = [read for read in reads if read["node"] == node and read["t0"] > loss["t0"] + FRESH_S]
+            if not any("rows" in read for read in late) or any(read.get("state") == "live" for read in late):
+                yield f"{node} did not serve as a host that is cut off: {brief(loss)}"
+
+
 CHECKS: list[Check] = [line_formed, agreed_members, starts_without_origins, starts_on_sound_version]
+CHECKS += [keeps_its_leader, crosses_once, outlives_a_region]
 
 
 def plants(events: Events) -> Iterator[tuple[str, Check, Events]]:

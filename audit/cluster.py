@@ -36,6 +36,7 @@ class Node:
     dir: Path
     checkout: Path
     disk: Disk | None = None
+    region: str = ""
     suffix: str = ""  # Of the name that the fleet knows it by.
     process: "subprocess.Popen[str] | None" = None
     life: int = 0  # Rises as a process is started and as it is stopped, so that it tells who answered.
@@ -53,9 +54,11 @@ class Traits:
     """How a cluster and its load differ from the plain ones."""
 
     origins: int = ROLES["origin"]
+    relays: int = ROLES["relay"]
     spares: int = 0  # Machines for origins that are added later.
     crowds: int = 0  # Processes with 40 subscribers each.
     names_relays: bool = False  # Nodes are given `--relay`.
+    regions: tuple[str, ...] = ()  # Each role is spread over them. Applications and the recorder are in the first.
     real_disks: bool = False
     paced_origins: bool = False
     erasures: bool = False
@@ -72,10 +75,12 @@ class Cluster:
         self.nodes: list[Node] = []
         self.erased: list[str] = []
         sh("mount -t tmpfs tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
-        for role, count in (ROLES | {"origin": traits.origins + traits.spares, "crowd": traits.crowds}).items():
+        counts = {"origin": traits.origins + traits.spares, "relay": traits.relays, "crowd": traits.crowds}
+        for role, count in (ROLES | counts).items():
             for number in range(1, count + 1):
                 name, net = f"{role}-{number}", f"10.0.{len(self.nodes)}"
                 node = Node(name, role, f"z{number % 2}", f"{net}.2", Path("/run/disks", name), checkout)
+                node.region = traits.regions[(number - 1) % len(traits.regions)] if traits.regions else ""
                 self.nodes.append(node)
                 if traits.real_disks:
                     node.disk = Disk(node.dir, paced=traits.paced_origins and role == "origin")
@@ -141,6 +146,9 @@ class Cluster:
         }
         by_role["spare"] = by_role["origin"]
         common = f"--name {name} --zone {node.zone} --listen {node.host}:7400 --http {node.host}:{HTTP_PORT}"
+        if node.region:
+            common += f" --region {node.region}"
+            by_role["origin"] += " --preferred-leader" if node.region == self.traits.regions[0] else ""
         flags = f"{by_role[node.role]} {common} --dir {node.dir} --insecure".split()
         return [f"{node.checkout}/bin/tidemark", *flags, *extra]
 

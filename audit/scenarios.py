@@ -21,6 +21,7 @@ from .writers import NAMED, SOURCES, Writer
 
 RECOVERY_S = 60
 ALL = PROCESS + DISK + NETWORK
+THREE_REGIONS = Traits(origins=5, relays=3, regions=("default", "east", "west"))
 
 
 @dataclass(frozen=True)
@@ -66,6 +67,9 @@ SCENARIOS = {
         traits=Traits(spares=3, erasures=True),
     ),
     "members-calm": Scenario([], step=Pipeline.gentle_step, seconds=60, outages=(2,), traits=Traits(spares=3)),
+    "regions": Scenario([], step=Pipeline.gentle_step, seconds=100, rows=40_000, traits=THREE_REGIONS),
+    "regions-calm": Scenario([], step=Pipeline.gentle_step, seconds=900, traits=THREE_REGIONS),
+    "regions-mixed": Scenario(PROCESS + CUTS + ["wipe", "old_disk"], traits=THREE_REGIONS),
     "no-relays": Scenario(PROCESS + NETWORK + ["wipe", "old_disk"], step=Pipeline.step_with_vetoes),
     "stand-ins": Scenario(
         ["kill", "freeze", "stutter", "wipe", *CUTS],

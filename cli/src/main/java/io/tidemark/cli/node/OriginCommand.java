@@ -101,6 +101,15 @@ public final class OriginCommand extends NodeCommand {
       description = "While the cluster is empty, take no writes until `tidemark restore` is done.")
   boolean awaitRestore;
 
+  /**
+   * Saves each write a round trip between regions. Off by default, as it costs a hand-over and
+   * gains nothing within one region: see journal/three-regions.md.
+   */
+  @Option(
+      names = "--preferred-leader",
+      description = "Lead whenever this origin is healthy. Give it to those nearest the writers.")
+  boolean preferredLeader;
+
   @Mixin BulkOptions bulk;
 
   private List<String> joinUrls() {
@@ -144,6 +153,7 @@ public final class OriginCommand extends NodeCommand {
             logRetention,
             waveInterval,
             bulk.settings(),
-            awaitRestore));
+            awaitRestore,
+            preferredLeader));
   }
 }

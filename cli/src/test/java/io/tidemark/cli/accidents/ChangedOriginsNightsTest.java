@@ -1,5 +1,8 @@
 package io.tidemark.cli.accidents;
 
+import io.tidemark.api.write.OriginUrls;
+import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.core.Role;
 import static io.tidemark.cli.accidents.NodeProcess.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The steps of docs/origins.md. */
 @EnabledIfSystemProperty(named = "long", matches = "true")
 class ChangedOriginsNightsTest {
+  private static final String READ = "{\"keys\": [\"user-1\"]}";
+
   private static NodeProcess add(ProcessCluster cluster, String name) throws Exception {
     NodeProcess origin = cluster.join(name);
     assertThat(cluster.run("origins", "add", name + "=127.0.0.1:" + origin.port).out())
@@ -70,6 +75,47 @@ class ChangedOriginsNightsTest {
       reader.start().awaitReady();
       cluster.publish(10, "second");
       soon().until(() -> reader.get("/v1/status").get("version").asLong() == 2);
+    }
+  }
+
+  @Test
+  void aFollowerAndADirectoryOutliveTheOnlyOriginThatTheyWereToldOf(@TempDir Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir.resolve("first"), 1).start();
+        var standby = new ProcessCluster(dir.resolve("standby"), 1).start();
+        var follower = new NodeProcess("follow", "follow", dir.resolve("follow"), 0)) {
+      String told = cluster.origins.getFirst().url();
+      NodeProcess copy = standby.origins.getFirst();
+      cluster.publish(10, "first");
+      follower.args.clear();
+      follower.args.addAll(List.of("follow", "--from", told, "--origin", copy.url()));
+      follower.start();
+      soon().until(() -> copy.get("/v1/status").path("version").asLong(0) == 1);
+
+      NodeProcess heir = add(cluster, "origin-2");
+      var directory = new HttpDirectory(List.of(told), List.of(), null);
+      directory.remember(soon().until(() -> directory.lookup().join(), found -> found.nodes(Role.ORIGIN).size() == 2));
+      soon().until(() -> cluster.origins.getFirst().post("/v1/read", READ).headers().firstValue(OriginUrls.HEADER).orElse("").contains(heir.url()));
+      soon().until(() -> cluster.write("w", 1, "user-1", "before") == 200);
+      soon().until(() -> copy.post("/v1/read", READ).body().contains("before"));
+      removeFirst(cluster, "origin-1");
+
+      soon().until(() -> cluster.write("w", 2, "user-1", "after") == 200);
+      soon().until(() -> copy.post("/v1/read", READ).body().contains("\"after\""));
+      assertThat(directory.lookup().join().live()).isOne();
+    }
+  }
+
+  @Test
+  void aPreferredOriginTakesTheLead(@TempDir Path dir) throws Exception {
+    try (var cluster = new ProcessCluster(dir, 1).start()) {
+      cluster.publish(10, "first");
+      NodeProcess preferred = cluster.join("origin-2");
+      preferred.close();
+      preferred.args.add("--preferred-leader");
+      preferred.start();
+      cluster.run("origins", "add", "origin-2=127.0.0.1:" + preferred.port);
+      ProcessCluster.leaderAmong(List.of(preferred));
+      soon().until(() -> cluster.write("w", 1, "user-1", "after") == 200);
     }
   }
 

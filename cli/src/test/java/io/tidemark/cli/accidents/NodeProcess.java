@@ -50,7 +50,8 @@ final class NodeProcess implements AutoCloseable {
   }
 
   NodeProcess start() throws IOException {
-    var command = new ArrayList<>(Jvm.command(List.of(args.getFirst(), "brief"), jvmFlags, main));
+    String kind = args.getFirst().equals("follow") ? "transfer" : args.getFirst();
+    var command = new ArrayList<>(Jvm.command(List.of(kind, "brief"), jvmFlags, main));
     if (classesFirst != null) {
       int path = command.indexOf("-cp") + 1;
       command.set(path, classesFirst + ":" + command.get(path));

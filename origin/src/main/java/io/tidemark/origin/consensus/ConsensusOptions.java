@@ -14,6 +14,7 @@ import java.util.TreeMap;
  *     They count only until the members change
  * @param joins whether it waits to be added to a cluster, and forms none
  * @param startWithout peers that the operator has declared lost, so that the start does not wait
+ * @param preferredLeader whether it asks for the lead whenever it is fit for it
  * @param reserveBytes writes are refused unless a majority of members has this much free
  * @param snapshotBytes how many bytes of entries are applied between Raft snapshots
  */
@@ -24,7 +25,8 @@ public record ConsensusOptions(
     Set<String> startWithout,
     int maxWriters,
     long reserveBytes,
-    long snapshotBytes) {
+    long snapshotBytes,
+    boolean preferredLeader) {
   public static final int DEFAULT_MAX_WRITERS = 10_000;
 
   /** Room for the writes in flight, for a Raft snapshot and for ticks. */
@@ -52,6 +54,11 @@ public record ConsensusOptions(
     }
   }
 
+  /** For a member that is not preferred as the leader. */
+  public ConsensusOptions(Node self, Map<String, String> peers, boolean joins, Set<String> startWithout, int maxWriters, long reserveBytes, long snapshotBytes) {
+    this(self, peers, joins, startWithout, maxWriters, reserveBytes, snapshotBytes, false);
+  }
+
   /** Shrinks the defaults on a volume so small that they would leave no room for writes. */
   public ConsensusOptions fittedTo(long volumeBytes) {
     long reserve =
@@ -59,7 +66,7 @@ public record ConsensusOptions(
             ? Math.min(reserveBytes, volumeBytes / 4)
             : reserveBytes;
     long snapshot = Math.min(snapshotBytes, Math.max(1 << 20, volumeBytes / 16));
-    return new ConsensusOptions(self, peers, joins, startWithout, maxWriters, reserve, snapshot);
+    return new ConsensusOptions(self, peers, joins, startWithout, maxWriters, reserve, snapshot, preferredLeader);
   }
 
   public Settings raft() {

@@ -72,6 +72,7 @@ public final class RaftGroup {
   // On Raft's loop.
   private final Map<Long, List<StateDigest>> stated = new HashMap<>();
   private @Nullable String knownLeader;
+  private final LeadClaim claim = new LeadClaim();
   private long ticks;
   private @Nullable CompletableFuture<Void> awaitedTick;
 
@@ -213,6 +214,12 @@ public final class RaftGroup {
         boolean begun = membership.begin(change.next());
         yield CompletableFuture.completedFuture(out -> out.bool(1, begun));
       }
+      case PeerRequest.HandOver asked -> {
+        if (!options.preferredLeader()) {
+          replication.raft().handOver(isReady.and(asked.heir()::equals));
+        }
+        yield CompletableFuture.completedFuture(_ -> {});
+      }
       case PeerRequest.Forward forward -> forwarded(forward).thenApply(outcome -> outcome::write);
     };
   }
@@ -237,6 +244,9 @@ public final class RaftGroup {
     review();
     if (status().started() && !replication.raft().failed().isDone()) {
       tables.values().forEach(Consensus::yieldIfUnfit);
+      if (options.preferredLeader()) {
+        claimLead();
+      }
       if (directory().tables().isEmpty() && !replication.isInsideEntry()) {
         // It then shares an entry, and so a sync, with the table's writes.
         defaultTable().submit(beat(defaultTable().digests()), TICK_DEADLINE);
@@ -250,6 +260,17 @@ public final class RaftGroup {
       long lastTick = defaultTable().applier().lastTickNanos(self());
       String unfit = healthGate.review(status().sick(), lastTick, env.clock().nanos());
       tables.values().forEach(table -> table.holdBack(unfit));
+    }
+  }
+
+  private void claimLead() {
+    String leader = status().leader();
+    boolean fit =
+        leader != null
+            && !status().sick().containsKey(self())
+            && tables.values().stream().allMatch(table -> table.isAsFitAs(leader));
+    if (claim.isDue(self().equals(leader), fit) && leader != null) {
+      links.call(leader, new PeerRequest.HandOver(self()), answer -> answer);
     }
   }
 

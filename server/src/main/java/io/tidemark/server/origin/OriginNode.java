@@ -1,5 +1,7 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.api.write.OriginUrls;
+import java.util.List;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.consensus.journal.OtherMembersException;
 import io.tidemark.consensus.raft.RemovedException;
@@ -122,7 +124,8 @@ public final class OriginNode implements RunningNode {
             options.startWithout(),
             options.maxWriters(),
             options.diskReserveBytes(),
-            ConsensusOptions.DEFAULT_SNAPSHOT_BYTES)
+            ConsensusOptions.DEFAULT_SNAPSHOT_BYTES,
+            options.preferredLeader())
         .fittedTo(Files.getFileStore(node.dir()).getTotalSpace());
   }
 
@@ -133,6 +136,10 @@ public final class OriginNode implements RunningNode {
     opened.push(first::close);
     var named = new NamedTables(origin, host.disk(), new TableHost(node, options));
     opened.push(() -> named.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
+    http.decorate(response -> {
+      List<String> urls = consensus.membership().urls().urls();
+      return urls.isEmpty() ? response : response.withHeader(OriginUrls.HEADER, String.join(",", urls));
+    });
     Dashboard.register(http.wholeNode());
     new OriginRoutes(origin.memberChanges(), origin.proposer()).register(http.wholeNode());
     new TableRoutes(origin, named).register(http);

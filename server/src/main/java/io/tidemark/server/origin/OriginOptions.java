@@ -14,6 +14,7 @@ import java.util.Set;
  * @param startWithout members that are known to be dead, and are not waited for at start-up
  * @param diskReserveBytes writes are refused unless a majority of origins has this much free
  * @param awaitRestore whether an empty cluster takes no writes until it has been seeded
+ * @param preferredLeader whether it asks for the lead whenever it is fit for it
  */
 public record OriginOptions(
     Map<String, String> peers,
@@ -23,7 +24,8 @@ public record OriginOptions(
     Duration logRetention,
     Duration waveInterval,
     BulkSettings bulk,
-    boolean awaitRestore) {
+    boolean awaitRestore,
+    boolean preferredLeader) {
   public static final Duration DEFAULT_LOG_RETENTION = Duration.ofDays(2);
   public static final Duration DEFAULT_WAVE_INTERVAL = Duration.ofSeconds(30);
 
@@ -36,11 +38,12 @@ public record OriginOptions(
         DEFAULT_LOG_RETENTION,
         DEFAULT_WAVE_INTERVAL,
         BulkSettings.defaults(),
+        false,
         false);
   }
 
   public OriginOptions withTimes(Duration retention, Duration interval) {
     return new OriginOptions(
-        peers, startWithout, maxWriters, diskReserveBytes, retention, interval, bulk, awaitRestore);
+        peers, startWithout, maxWriters, diskReserveBytes, retention, interval, bulk, awaitRestore, preferredLeader);
   }
 }

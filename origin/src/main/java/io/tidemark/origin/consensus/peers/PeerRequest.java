@@ -18,6 +18,9 @@ public sealed interface PeerRequest {
   /** Answered with whether the leader has begun it. */
   record Change(Members next) implements PeerRequest {}
 
+  /** From a member that is preferred as the leader. The answer is empty. */
+  record HandOver(String heir) implements PeerRequest {}
+
   default void write(FieldWriter out) {
     switch (this) {
       case Forward request ->
@@ -28,6 +31,7 @@ public sealed interface PeerRequest {
                       .message(2, request.applied::write)
                       .uint(3, request.table));
       case Change request -> out.message(3, to -> to.message(1, request.next, Members::write));
+      case HandOver request -> out.message(4, to -> to.string(1, request.heir));
       case AskTime _ -> out.message(2, _ -> {});
     }
   }
@@ -39,6 +43,7 @@ public sealed interface PeerRequest {
           new Forward(in.uint(3), in.message(1, Proposal::read), in.message(2, EntryId::read));
       case 2 -> new AskTime();
       case 3 -> new Change(in.message(1, Members::read));
+      case 4 -> new HandOver(in.string(1));
       default -> null;
     };
   }

@@ -18,7 +18,7 @@ from .members import Members
 from .move_model import IN_PLACE, KAFKA
 from .outages import NoOrigins, NoRelays, StandIns
 from .record import load
-from .regions import CalmRegions, LostRegion, Regions
+from .regions import CalmRegions, FarMembers, LostRegion, Regions
 from .scenarios import SCENARIOS, Run
 from .stories import STORIES
 
@@ -29,6 +29,7 @@ RUNS: dict[str, type[Run]] = {rerun.NAME: rerun.Rerun, **STORIES}
 RUNS |= {name: Members for name in SCENARIOS if SCENARIOS[name].traits.spares}
 RUNS |= {"no-relays": NoRelays, "stand-ins": StandIns, "no-origins": NoOrigins}
 RUNS |= {"regions": LostRegion, "regions-calm": CalmRegions, "regions-mixed": Regions}
+RUNS |= {"regions-members": FarMembers}
 UPGRADES = [*(name for name in SCENARIOS if SCENARIOS[name].upgrade), IN_PLACE, *move.NAMES]
 
 

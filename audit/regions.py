@@ -7,6 +7,7 @@ import time
 
 from .cluster import sh
 from .distance import DEVICE
+from .members import Members
 from .record import now
 from .stories import Story
 from .wire import HTTP_PORT, request
@@ -34,6 +35,16 @@ class Regions(Story):
 
     def await_preferred_leader(self) -> None:
         self.wait(lambda: self.leader().region != self.cluster.traits.regions[0] and "a preferred leader", 180)
+
+
+class FarMembers(Regions, Members):
+    """With no faults, no command may run out of time."""
+
+    def run(self, line: str) -> "subprocess.CompletedProcess[str]":
+        result = super().run(line)
+        if "ran out of time" in result.stderr:
+            raise TimeoutError(line)
+        return result
 
 
 class CalmRegions(Regions):

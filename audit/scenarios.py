@@ -4,7 +4,7 @@ import signal
 import threading
 import time
 import traceback
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Callable
 
@@ -70,6 +70,7 @@ SCENARIOS = {
     "regions": Scenario([], step=Pipeline.gentle_step, seconds=100, rows=40_000, traits=THREE_REGIONS),
     "regions-calm": Scenario([], step=Pipeline.gentle_step, seconds=900, traits=THREE_REGIONS),
     "regions-mixed": Scenario(PROCESS + CUTS + ["wipe", "old_disk"], traits=THREE_REGIONS),
+    "regions-members": Scenario([], step=Pipeline.gentle_step, traits=replace(THREE_REGIONS, origins=3, spares=3)),
     "no-relays": Scenario(PROCESS + NETWORK + ["wipe", "old_disk"], step=Pipeline.step_with_vetoes),
     "stand-ins": Scenario(
         ["kill", "freeze", "stutter", "wipe", *CUTS],

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  */
 public record OriginRoutes(MemberChanges changes, CommandSender proposer) {
   private static final Duration BETWEEN_STEPS = Duration.ofMillis(50);
-  private static final int STEPS = 20;
+  private static final Duration ANSWER_AFTER = Duration.ofSeconds(1);
 
   public void register(HttpServer http) {
     http.get(OriginList.PATH, Permission.OBSERVE, _ -> Response.json(list()));
@@ -88,7 +88,8 @@ public record OriginRoutes(MemberChanges changes, CommandSender proposer) {
   private Response advance(
       Request request, String name, Supplier<CompletableFuture<Optional<String>>> step) {
     CommandSender sender = proposer.under(TicketRoutes.of(request));
-    for (int left = STEPS; ; left--) {
+    long start = System.nanoTime();
+    while (true) {
       ControlAnswers.await(sender.sync());
       Optional<String> awaited;
       try {
@@ -99,7 +100,7 @@ public record OriginRoutes(MemberChanges changes, CommandSender proposer) {
       if (awaited.isEmpty()) {
         return Response.json(list());
       }
-      if (left == 0) {
+      if (System.nanoTime() - start > ANSWER_AFTER.toNanos()) {
         boolean silent = Status.SILENT.equals(changes.plan().troubles().get(name));
         return Response.json(Map.of("waiting_for", awaited.get(), "silent", silent))
             .withStatus(202);

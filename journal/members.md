@@ -71,12 +71,22 @@ Ten changes replaced all three origins that the writer was told of, through five
 
 Another run went from one origin to five and back to another one. It included a publish, a dead origin's removal and return, a move, an emptied disk, and a restart of all with one emptied. It lost and doubled nothing in 169,240 increments.
 
-`bin/rig sim --members` passed seeds 1 to 150. The 1,000 that we want have not been run.
+`bin/rig sim --members` passed seeds 1 to 1,000, and `consensus/model/check all` ran to its end, in 50 minutes on a busy machine. `MembersScriptsTest` now has the wait for the last to leave, which only the model showed.
+
+A third run had TLS. `write --follow` and a subscriber knew only the first origin, which was removed, as were the other two. All 184,200 increments counted once, also after the subscriber restarted.
+All origins then went back to copies from an earlier set, whose voters had since been removed. They came up as that set. The subscriber kept its rows until `adopt`, and then matched them.
+
+## Who learns the new origins
+
+| Option | Judgement |
+|---|---|
+| Long-running commands poll `/v1/origins` | An origin can be added and the last known one removed between two polls |
+| **Each answer names them in a header** | Every caller learns with no request of its own, and plain HTTP clients can too |
+| A subscriber always falls back on the origins that it remembers | It would hide that its flag was pointed at another cluster, which is down |
+| **It does so only to reload, or to learn that its table was dropped** | `check` goes on warning of the flag |
 
 ## Still to do
 
-- `follow --from` and a writer that has not yet written do not learn new origins. A writer keeps only the highest set's number, so after all origins go back it may not learn a new set.
-- A relay or subscriber still looks the catalog up only at its `--origin`. Falling back on the origins that it remembers would hide that the flag was pointed at another cluster.
 - The check that the new majority has every table is made before the change, so a publish that commits in between can be on fewer disks for the moment that the rest take to fetch it.
-- No simulator mixes changes of members with all origins going back, or moves an origin. `rig faults` and the audit change no members, and nothing was run with TLS.
-- Origins in three regions are untouched.
+- No simulator mixes changes of members with all origins going back, or moves an origin.
+- A writer now takes a set with a lower number, as after all origins go back. No test shows that.

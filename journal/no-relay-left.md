@@ -58,7 +58,7 @@ What failed on the way, all in the simulator:
   two of them took up to 1.5 s. An origin now backs off at the first delay. That errs the other way, as the figures below show.
 
 One more failed on real processes. On cores that other work had overloaded many times over, an origin with 60 subscribers found its loop late and shed to 16. The stand-ins were as starved, and 46 hosts
-passed 5 s, the worst by 7. Sixty children cannot have been the cause, so lateness now counts only from 200 on. That run proves little else, as 58 hosts had passed 5 s while the relays lived. The rule has not been tried under such load.
+passed 5 s, the worst by 7. Sixty children cannot have been the cause, so lateness now counts only from 200 on. That run proves little else, as 58 hosts had passed 5 s while the relays lived. `BusyOriginTest` stalls simulated origins to show the rule; it has not been tried under such load on real ones.
 
 ## Stand-ins
 
@@ -92,6 +92,8 @@ Every check of the record passed in the three new runs, and nobody reloaded.
 
 Stand-ins on real sockets, once, on full cores and also before those rules: 32 subscribers, one origin, 1,000 changes/s and `cap-origins:10+kill-all-relays+wait:25s`.
 The origin shed five times, to 20 or 18. The worst second was 1,632 ms and the median one 691. Saving took up to 139 ms, against 49 before. Every check passed.
+
+Frozen and cut-off relays were tried with three real subscribers in three regions, at 2,000 changes/s. Their stated staleness stayed under 1.2 s, against 0.85 s with the relays up, and none reloaded.
 
 `bin/rig sim-tree`, one seed each:
 

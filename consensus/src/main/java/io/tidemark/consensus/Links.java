@@ -1,6 +1,5 @@
 package io.tidemark.consensus;
 
-import java.util.function.ToLongFunction;
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Message;
@@ -24,6 +23,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +148,8 @@ final class Links {
   }
 
   void tick(long now, ToLongFunction<String> distanceNanos) {
-    addresses.forEach((peer, address) -> stripeIfFar(peer, address, distanceNanos.applyAsLong(peer)));
+    addresses.forEach(
+        (peer, address) -> stripeIfFar(peer, address, distanceNanos.applyAsLong(peer)));
     outgoing.forEach(link -> link.review(now));
     if (now >= pingAt) {
       pingAt = now + PING_NANOS;
@@ -277,7 +278,12 @@ final class Links {
       opened.send(
           FieldWriter.toBytes(
               FORMAT,
-              out -> out.string(1, settings.self()).strings(2, founders()).string(3, peer).uint(4, bundle).uint(5, stripe)));
+              out ->
+                  out.string(1, settings.self())
+                      .strings(2, founders())
+                      .string(3, peer)
+                      .uint(4, bundle)
+                      .uint(5, stripe)));
       return opened;
     }
 

@@ -1,6 +1,5 @@
 package io.tidemark.consensus;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Link;
 import java.io.ByteArrayOutputStream;
@@ -17,7 +16,8 @@ import java.util.stream.Stream;
  * starts with ten packets a round trip, and rare losses keep it to about fifty.
  *
  * <p>Frames are cut into pieces, which go to the connections in turn. A piece's last byte says
- * whether it ends its frame. The link fails as a whole, and answers a ping once all connections have.
+ * whether it ends its frame. The link fails as a whole, and answers a ping once all connections
+ * have.
  */
 final class StripedLink implements Link {
   static final int STRIPES = 16;

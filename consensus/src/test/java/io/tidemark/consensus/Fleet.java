@@ -1,6 +1,5 @@
 package io.tidemark.consensus;
 
-import java.util.function.BiPredicate;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Members;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 
@@ -65,7 +65,10 @@ final class Fleet {
   /** Puts them in three regions, in turn, between which one packet in a thousand is lost. */
   Fleet spread(Duration roundTrip) {
     BiPredicate<SimHost, SimHost> far = (a, b) -> region(a) != region(b);
-    sim.network().delay((a, b) -> far.test(a, b) ? roundTrip.dividedBy(2) : Duration.ofMillis(1), Duration.ofNanos(200_000));
+    sim.network()
+        .delay(
+            (a, b) -> far.test(a, b) ? roundTrip.dividedBy(2) : Duration.ofMillis(1),
+            Duration.ofNanos(200_000));
     sim.network().longPaths(far, 0.001);
     formsWithin = formsWithin.plus(roundTrip.multipliedBy(30));
     return this;

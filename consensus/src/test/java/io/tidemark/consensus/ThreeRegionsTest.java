@@ -32,7 +32,9 @@ class ThreeRegionsTest {
     Fleet fleet = spread(seed, size, roundTripMillis);
     long term = fleet.term();
     long worst = fleet.worstMillisOver(ofMinutes(SOAK ? 60 : 1));
-    System.out.printf("%d at %d ms: worst write %d ms, %d elections%n", size, roundTripMillis, worst, fleet.term() - term);
+    System.out.printf(
+        "%d at %d ms: worst write %d ms, %d elections%n",
+        size, roundTripMillis, worst, fleet.term() - term);
     assertThat(fleet.term()).isEqualTo(term);
     assertThat(worst).isLessThan(20 + 4L * roundTripMillis);
     assertThat(fleet.leader().status().sick()).isEmpty();
@@ -60,7 +62,8 @@ class ThreeRegionsTest {
       Fleet fleet = spread(seed + run, size, 200);
       fleet.sim.runFor(ofSeconds(3));
       int home = fleet.region(fleet.leader().host);
-      List<SimHost> lost = fleet.sim.hosts().stream().filter(host -> fleet.region(host) == home).toList();
+      List<SimHost> lost =
+          fleet.sim.hosts().stream().filter(host -> fleet.region(host) == home).toList();
       if (killed) {
         lost.forEach(SimHost::kill);
       } else {
@@ -69,7 +72,9 @@ class ThreeRegionsTest {
       waits.add(fleet.worstMillisOver(ofSeconds(6)));
     }
     waits.sort(null);
-    System.out.printf("%d, killed %b: median %d ms, worst %d ms%n", size, killed, waits.get(waits.size() / 2), waits.getLast());
+    System.out.printf(
+        "%d, killed %b: median %d ms, worst %d ms%n",
+        size, killed, waits.get(waits.size() / 2), waits.getLast());
     assertThat(waits.getLast()).isLessThan(1900);
   }
 

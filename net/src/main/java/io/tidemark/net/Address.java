@@ -1,13 +1,13 @@
 package io.tidemark.net;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A host and a port, written {@code HOST:PORT}, with an IPv6 address in brackets. */
@@ -38,7 +38,9 @@ public record Address(String host, int port) {
 
   /** The same for every address of the name. */
   public List<InetSocketAddress> resolveAll() throws UnknownHostException {
-    return Stream.of(InetAddress.getAllByName(host)).map(found -> new InetSocketAddress(found, port)).toList();
+    return Stream.of(InetAddress.getAllByName(host))
+        .map(found -> new InetSocketAddress(found, port))
+        .toList();
   }
 
   public boolean isLoopback() throws UnknownHostException {

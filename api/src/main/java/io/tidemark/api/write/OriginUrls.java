@@ -10,10 +10,10 @@ import java.util.List;
  * @param version counts the changes of members, so that an older list never replaces a newer one
  */
 public record OriginUrls(long version, List<String> urls) {
-  /** The members have never changed. */
   /** Names them in an origin's answers over HTTP, with commas between. */
   public static final String HEADER = "Tidemark-Origins";
 
+  /** The members have never changed. */
   public static final OriginUrls NONE = new OriginUrls(0, List.of());
 
   void write(FieldWriter out) {

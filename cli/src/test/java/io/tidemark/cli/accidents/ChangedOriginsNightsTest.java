@@ -1,13 +1,13 @@
 package io.tidemark.cli.accidents;
 
-import io.tidemark.api.write.OriginUrls;
-import io.tidemark.client.http.HttpDirectory;
-import io.tidemark.core.Role;
 import static io.tidemark.cli.accidents.NodeProcess.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.write.OriginUrls;
 import io.tidemark.client.Writer;
+import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Change;
+import io.tidemark.core.Role;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -79,7 +79,8 @@ class ChangedOriginsNightsTest {
   }
 
   @Test
-  void aFollowerAndADirectoryOutliveTheOnlyOriginThatTheyWereToldOf(@TempDir Path dir) throws Exception {
+  void aFollowerAndADirectoryOutliveTheOnlyOriginThatTheyWereToldOf(@TempDir Path dir)
+      throws Exception {
     try (var cluster = new ProcessCluster(dir.resolve("first"), 1).start();
         var standby = new ProcessCluster(dir.resolve("standby"), 1).start();
         var follower = new NodeProcess("follow", "follow", dir.resolve("follow"), 0)) {
@@ -93,8 +94,20 @@ class ChangedOriginsNightsTest {
 
       NodeProcess heir = add(cluster, "origin-2");
       var directory = new HttpDirectory(List.of(told), List.of(), null);
-      directory.remember(soon().until(() -> directory.lookup().join(), found -> found.nodes(Role.ORIGIN).size() == 2));
-      soon().until(() -> cluster.origins.getFirst().post("/v1/read", READ).headers().firstValue(OriginUrls.HEADER).orElse("").contains(heir.url()));
+      directory.remember(
+          soon()
+              .until(
+                  () -> directory.lookup().join(), found -> found.nodes(Role.ORIGIN).size() == 2));
+      soon()
+          .until(() ->
+              cluster
+                  .origins
+                  .getFirst()
+                  .post("/v1/read", READ)
+                  .headers()
+                  .firstValue(OriginUrls.HEADER)
+                  .orElse("")
+                  .contains(heir.url()));
       soon().until(() -> cluster.write("w", 1, "user-1", "before") == 200);
       soon().until(() -> copy.post("/v1/read", READ).body().contains("before"));
       removeFirst(cluster, "origin-1");

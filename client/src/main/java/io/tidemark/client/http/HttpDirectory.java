@@ -1,14 +1,13 @@
 package io.tidemark.client.http;
 
-import io.tidemark.core.Role;
-import java.util.stream.Stream;
-import io.tidemark.core.Node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
@@ -21,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,8 +74,10 @@ public final class HttpDirectory implements Directory {
   public CompletableFuture<Catalog> lookup() {
     CatalogPoll poll = poll(origins, null);
     return poll.result()
-        .exceptionallyCompose(
-            failure -> poll.wasAnswered() ? failedFuture(failure) : askRemembered().exceptionallyCompose(_ -> askRelays(null, failure)));
+        .exceptionallyCompose(failure ->
+            poll.wasAnswered()
+                ? failedFuture(failure)
+                : askRemembered().exceptionallyCompose(_ -> askRelays(null, failure)));
   }
 
   @Override

@@ -1,10 +1,7 @@
 package io.tidemark.client.http;
 
-import java.util.stream.Stream;
-import io.tidemark.api.write.OriginUrls;
-import java.util.HashMap;
-import java.util.ArrayDeque;
 import io.netty.channel.EventLoop;
+import io.tidemark.api.write.OriginUrls;
 import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
@@ -15,9 +12,11 @@ import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +27,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Calls whichever origin answers, starting with the last that did. No answer, 408, 421, 429 and 5xx
  * move on to the next. Any other error is a {@link RefusedException}, and running out of time, or
  * of origins with which certificates are trusted, is an {@link UnavailableException}. Calls block,
- * and any number of threads may make them. Once the origins have changed, each answer names the present ones, which are then tried too.
+ * and any number of threads may make them. Once the origins have changed, each answer names the
+ * present ones, which are then tried too.
  */
 public final class Origins implements AutoCloseable {
 
@@ -210,7 +211,9 @@ public final class Origins implements AutoCloseable {
                   only == null && urls.size() + learned.size() + caller.addressCount(server) > 2);
           if (reply.status() < 300) {
             preferred = only == null ? server : preferred;
-            Optional.ofNullable(reply.header(OriginUrls.HEADER)).map(List::of).ifPresent(this::learn);
+            Optional.ofNullable(reply.header(OriginUrls.HEADER))
+                .map(List::of)
+                .ifPresent(this::learn);
             return reader.read(reply);
           }
           askedMillis = Math.max(askedMillis, retryAfterMillis(reply));

@@ -134,7 +134,8 @@ final class Follower implements Role {
       awaited = beat.sent();
       awaitedBytes = beat.flightBytes();
       long roundTrips = 2 + beat.flightBytes() / BYTES_A_ROUND_TRIP;
-      awaitedBy = time.now() + beat.flightBytes() * NANOS_A_BYTE + roundTrips * health.distance(leader);
+      awaitedBy =
+          time.now() + beat.flightBytes() * NANOS_A_BYTE + roundTrips * health.distance(leader);
     }
   }
 

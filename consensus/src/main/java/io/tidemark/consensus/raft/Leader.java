@@ -203,7 +203,9 @@ final class Leader implements Role {
         .isMajority(member -> {
           Progress follower = followers.get(member);
           return follower == null
-              || follower.silence() < Math.max(MIN_QUORUM_WAIT, 2 * health.patience(member)) + health.allowance(member);
+              || follower.silence()
+                  < Math.max(MIN_QUORUM_WAIT, 2 * health.patience(member))
+                      + health.allowance(member);
         });
   }
 

@@ -1,9 +1,5 @@
 package io.tidemark.net.http;
 
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.net.InetSocketAddress;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -19,11 +15,15 @@ import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -210,7 +210,9 @@ public final class HttpCaller implements AutoCloseable {
 
   private boolean isInUse(URI server, HttpConnection connection) {
     var known = addresses.get(server);
-    return known == null || known.size() < 2 || known.getFirst().equals(connection.channel().remoteAddress());
+    return known == null
+        || known.size() < 2
+        || known.getFirst().equals(connection.channel().remoteAddress());
   }
 
   /** The one loop of all its connections. */

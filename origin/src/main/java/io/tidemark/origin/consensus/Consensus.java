@@ -220,7 +220,9 @@ public final class Consensus {
 
   /** Whether this member would have no reason to hand the lead back. */
   boolean isAsFitAs(String leader) {
-    return caughtUp() && !room.isLow() && (applier.hasTable(group.options.self().name()) || !applier.hasTable(leader));
+    return caughtUp()
+        && !room.isLow()
+        && (applier.hasTable(group.options.self().name()) || !applier.hasTable(leader));
   }
 
   /** Its tables' digests at the recent marks. */

@@ -55,7 +55,14 @@ public record ConsensusOptions(
   }
 
   /** For a member that is not preferred as the leader. */
-  public ConsensusOptions(Node self, Map<String, String> peers, boolean joins, Set<String> startWithout, int maxWriters, long reserveBytes, long snapshotBytes) {
+  public ConsensusOptions(
+      Node self,
+      Map<String, String> peers,
+      boolean joins,
+      Set<String> startWithout,
+      int maxWriters,
+      long reserveBytes,
+      long snapshotBytes) {
     this(self, peers, joins, startWithout, maxWriters, reserveBytes, snapshotBytes, false);
   }
 
@@ -66,7 +73,8 @@ public record ConsensusOptions(
             ? Math.min(reserveBytes, volumeBytes / 4)
             : reserveBytes;
     long snapshot = Math.min(snapshotBytes, Math.max(1 << 20, volumeBytes / 16));
-    return new ConsensusOptions(self, peers, joins, startWithout, maxWriters, reserve, snapshot, preferredLeader);
+    return new ConsensusOptions(
+        self, peers, joins, startWithout, maxWriters, reserve, snapshot, preferredLeader);
   }
 
   public Settings raft() {

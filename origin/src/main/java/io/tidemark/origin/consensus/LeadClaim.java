@@ -15,7 +15,10 @@ final class LeadClaim {
   /** Called at each tick. */
   boolean isDue(boolean leads, boolean fit) {
     if (!leads && ledTicks > 0) {
-      waitTicks = ledTicks < LONGEST_WAIT_TICKS ? Math.min(2 * waitTicks, LONGEST_WAIT_TICKS) : FIRST_WAIT_TICKS;
+      waitTicks =
+          ledTicks < LONGEST_WAIT_TICKS
+              ? Math.min(2 * waitTicks, LONGEST_WAIT_TICKS)
+              : FIRST_WAIT_TICKS;
     }
     ledTicks = leads ? ledTicks + 1 : 0;
     fitTicks = fit && !leads ? fitTicks + 1 : 0;

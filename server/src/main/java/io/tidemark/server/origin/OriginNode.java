@@ -1,7 +1,6 @@
 package io.tidemark.server.origin;
 
 import io.tidemark.api.write.OriginUrls;
-import java.util.List;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.consensus.journal.OtherMembersException;
 import io.tidemark.consensus.raft.RemovedException;
@@ -39,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -138,7 +138,9 @@ public final class OriginNode implements RunningNode {
     opened.push(() -> named.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     http.decorate(response -> {
       List<String> urls = consensus.membership().urls().urls();
-      return urls.isEmpty() ? response : response.withHeader(OriginUrls.HEADER, String.join(",", urls));
+      return urls.isEmpty()
+          ? response
+          : response.withHeader(OriginUrls.HEADER, String.join(",", urls));
     });
     Dashboard.register(http.wholeNode());
     new OriginRoutes(origin.memberChanges(), origin.proposer()).register(http.wholeNode());

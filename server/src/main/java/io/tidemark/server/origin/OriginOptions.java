@@ -44,6 +44,14 @@ public record OriginOptions(
 
   public OriginOptions withTimes(Duration retention, Duration interval) {
     return new OriginOptions(
-        peers, startWithout, maxWriters, diskReserveBytes, retention, interval, bulk, awaitRestore, preferredLeader);
+        peers,
+        startWithout,
+        maxWriters,
+        diskReserveBytes,
+        retention,
+        interval,
+        bulk,
+        awaitRestore,
+        preferredLeader);
   }
 }

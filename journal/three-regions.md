@@ -1,0 +1,63 @@
+# Origins in three regions
+
+## The problem
+
+A standby in another region lost recent writes, and every host reloaded. Five origins 140 ms apart lost nothing, but held four needless elections in a minute, and a write took up to 1.9 s.
+
+## The floor
+
+With a round trip of 200 ms and 0.1% of packets lost:
+
+| | |
+|---|---|
+| A write | One round trip; two if a packet is lost |
+| A lost pulse | Holds its connection up for over 200 ms, every 20 s on each link. The patience for a leader was 100 ms |
+| One CUBIC connection | 0.4 MB/s, and a new leader's starts at 14 KB a round trip. 20,000 changes/s are 2 MB/s |
+| A lost leader | 100 ms for its last pulse, 400 of patience, and a round trip each for the pre-vote, the vote, the first entry and the write: 1.3 s |
+
+## What each change gave
+
+`ThreeRegionsTest`, in simulated time: five members, 200 ms, 2,000 changes/s. A blank was not recorded.
+
+| | Before | Timeouts follow the distance | And 16 connections for the log |
+|---|---|---|---|
+| Elections in a minute | 9 | 0 | 0 |
+| Worst write in it, ms | 2,740 | 852, for three or five | 314 |
+| The leader's region lost: worst write of 12 runs, three or five, ms | 5,424 | 2,705 | 1,503 |
+| A hand-over, ms | 4,512 | 1,225 | Under 1,200 |
+| 30 s of 20,000 changes/s, ms | 11,860 | 14,864 | 539 |
+| Behind a write of 8 MiB after that, ms | 23,508 | | 2,415 |
+
+With `-Dsoak=true`, an hour each at 12, 30, 70 and 200 ms had no election, and no write over 401 ms. In 400 lost regions the median was 1,300 ms, which is the floor, and the worst 1,772. That simulator has Raft alone, and no publishes.
+
+## Options
+
+| | Judgement |
+|---|---|
+| A flag for the timeouts | Nobody would get it right, and members differ: two share a region |
+| A smoothed round trip, as TCP has | A choked leader would earn patience by being choked |
+| **The least round trip, creeping up** | Chosen. It first crept by 60 ms a minute, as the clocks' baseline does. Three choked members then seemed far apart within the minute, and the lead went round again. It now creeps by 3 ms, so a route that gets 100 ms longer takes half an hour to learn |
+| Pulses on two connections | Not built. It would save 300 ms of patience, but not help the log |
+| BBR | A host need not have it |
+| **Striping** | The bulk plane [turned it down](regions.md), as its blocks need no order. The log does, and waits for a lost packet on one connection too |
+| `--leader-region` on every origin | Flags that disagree would pass the lead round for ever |
+| **A preferred origin asks, and a preferred leader says no** | Chosen |
+
+The price of the longer timeouts is that loss on a long link is never blamed. Only a queue is.
+
+## On real processes
+
+The audit delays packets in a TUN device. The machine had a load average of 100 to 200 on 32 cores, so these times are upper bounds, and no benchmark.
+
+| Run | Result |
+|---|---|
+| `regions`, twice, under BBR | Six lost regions. The two other hosts were current after 1.36 to 1.81 s in 11 cases of 12, and after **2.13 s** in one, which failed its run. We did not find whether that was a lost packet or the load. Nothing was lost, and nobody reloaded |
+| The same | The region with two origins drew 2.08 copies of the table, as each fetched its own. Now one fetches for both |
+| `regions-mixed` | Passed, with 11 faults |
+| 2,000 changes/s under Reno, from a `Writer` 200 ms from the leader | The worst age elsewhere was 1.74 s when the leader's region was killed, and **2.45 s** when it was cut off. All 268,690 increments counted once. While healthy, that writer's changes were up to 2.2 s late, though staleness stayed under 0.9 s: it has one connection |
+| The runbook's steps, in that run | `origins add` ran out of time. An origin answered after twenty commits, which took longer than the command waits. It now answers after a second |
+
+## Limits
+
+- A writer's connection, and the one that forwards writes to the leader, are not striped. A writer far from the leader gets what one connection carries.
+- A named table's forwarding link is dialled only after an election, which adds about three round trips for a plain HTTP writer.

@@ -42,3 +42,5 @@ bin/test --long                                             # out/tests/results.
 - `-Dlong=true` meant two things, so it could not go to every JVM. The larger numbers of seeds are now `-Dsoak=true`.
 - `BadNightsTest` once counted two subscribers that were not its own. One of its stories closes its subscribers after their cluster, and another JVM can take the freed ports at once. A test's JVM now keeps its clusters' ports until it ends.
 - The first failure that came and went was no race, but [a rare seed](changed-tests/row-hash-order.md).
+
+**Tried, and taken back:** running simulations at a low priority, so that tests on the real clock would have more. On a loaded machine they got 20 to 40% of a core, and held half the lanes for up to eight minutes.

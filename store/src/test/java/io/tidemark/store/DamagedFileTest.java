@@ -8,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +54,31 @@ class DamagedFileTest {
       }
     }
     assertThat(refusals).isPositive();
+  }
+
+  @Test
+  void theReaderInCIsRightOrRefuses(@TempDir Path folder) throws IOException {
+    Path path = folder.resolve("default.table");
+    int[][] parts = write(path);
+    byte[] sound = Files.readAllBytes(path);
+    int[] keys = IntStream.range(0, Timeline.KEYS.size()).toArray();
+    var statuses = new HashSet<String>();
+    try (var reader = new ReaderProcess(ReaderProcess.Language.C, folder, folder)) {
+      for (int round = 0; round < Integer.getInteger("rounds", 80); round++) {
+        Files.delete(path);
+        Files.write(path, damage(sound.clone(), parts[round % parts.length]));
+        reader.ask("names", "at").ok();
+        var attached = reader.ask("attach", "default");
+        var view = attached.status().equals("ok") ? reader.ask("open") : attached;
+        statuses.add(view.status());
+        if (view.status().equals("ok")) {
+          for (String read : List.of("get", "batch", "match", "scan")) {
+            statuses.add(Timeline.check(reader, view, read, keys));
+          }
+        }
+      }
+    }
+    assertThat(statuses).contains("diverged").isSubsetOf("ok", "diverged", "expired", "incompatible");
   }
 
   /** Returns the offset and size of each part of the file that deserves damage of its own. */

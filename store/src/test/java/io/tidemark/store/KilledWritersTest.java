@@ -10,10 +10,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,15 +78,27 @@ class KilledWritersTest {
   @Test
   void noReadFailsOrIsWrongAndEachSuccessorGoesOnFromTheLastState(@TempDir Path folder)
       throws Exception {
+    killWritersUnder(folder, this::read);
+  }
+
+  @Test
+  void norIsAnyReadFromC(@TempDir Path folder) throws Exception {
+    try (var reader = new ReaderProcess(ReaderProcess.Language.C, folder, folder)) {
+      killWritersUnder(folder, (_, random) -> readFrom(reader, random));
+    }
+    assertThat(rightViews.get()).isPositive();
+  }
+
+  private void killWritersUnder(Path folder, BiConsumer<AttachedTable, SplittableRandom> reading) throws Exception {
     var random = new SplittableRandom(Seed.fresh());
-    Path path = folder.resolve("table");
+    Path path = folder.resolve("default.table");
     try (Table first = SharedTables.open(path, -1, SETTINGS, CLOCK, _ -> {})) {
       Timeline.refreshBySnapshot(first);
     }
     try (var attached = new AttachedTable(path, CLOCK)) {
       SplittableRandom own = random.split();
       var reader =
-          CompletableFuture.runAsync(() -> read(attached, own), task -> new Thread(task).start());
+          CompletableFuture.runAsync(() -> reading.accept(attached, own), task -> new Thread(task).start());
       try {
         for (int kill = 0; kill < Integer.getInteger("kills", 12) && !reader.isDone(); kill++) {
           runAndKill(path, kill % 3 == 2, random);
@@ -126,6 +141,24 @@ class KilledWritersTest {
       writer.destroyForcibly();
     }
     assertThat(writer.waitFor()).as(Files.readString(errors)).isEqualTo(KILLED);
+  }
+
+  private void readFrom(ReaderProcess reader, SplittableRandom random) {
+    reader.ask("attach", "default").ok();
+    reader.ask("names", "at").ok();
+    var view = reader.ask("open");
+    while (!over) {
+      var before = view;
+      view = reader.ask("open");
+      for (int part = 0; part < view.ok().size(); part++) {
+        assertThat(view.number(part)).isGreaterThanOrEqualTo(before.number(part));
+      }
+      String status = random.nextInt(50) == 0
+          ? Timeline.check(reader, view, "scan", IntStream.range(0, Timeline.KEYS.size()).toArray())
+          : Timeline.check(reader, view, List.of("get", "batch", "match").get(random.nextInt(3)), random.ints(40, 0, Timeline.KEYS.size()).toArray());
+      assertThat(status).isIn("ok", "expired");
+      (status.equals("ok") ? rightViews : expiredViews).incrementAndGet();
+    }
   }
 
   private void read(AttachedTable attached, SplittableRandom random) {

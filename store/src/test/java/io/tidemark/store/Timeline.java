@@ -11,6 +11,7 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.store.ExpiryModel.Tag;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +160,51 @@ final class Timeline {
     }
   }
 
+  private static Map<String, Tag> visible(int key, long version, long position, long time) {
+    var model = new ExpiryModel();
+    Map<String, Tag> stored = row(key, version, position);
+    if (stored != null) {
+      model.rows.put("", stored);
+    }
+    return model.at(time).rows.get("");
+  }
+
+  /**
+   * Checks a read by another process, unless that refuses it, and returns its status.
+   *
+   * @param view its answer to {@code open}
+   * @param read {@code get}, {@code batch}, {@code match} for the name "at", or {@code scan} with all keys
+   */
+  static String check(ReaderProcess reader, ReaderProcess.Answer view, String read, int[] keys) {
+    var answer = reader.ask(read, Arrays.stream(keys).mapToObj(KEYS::get).toArray(String[]::new));
+    if (!answer.status().equals("ok")) {
+      return answer.status();
+    }
+    boolean scan = read.equals("scan");
+    long version = view.number(0);
+    long position = view.number(1);
+    long time = view.number(2);
+    var expected = new ArrayList<String>();
+    for (int key : keys) {
+      Map<String, Tag> row = visible(key, version, position, time);
+      String prefix = scan ? ReaderProcess.HEX.formatHex(bytes(KEYS.get(key))) + ":" : "";
+      if (row != null && read.equals("match")) {
+        row = row.containsKey("at") ? Map.of("at", row.get("at")) : Map.of();
+        prefix = row.isEmpty() ? "" : "0#";
+      }
+      if (row != null || !scan) {
+        expected.add(prefix + ReaderProcess.show(row == null ? null : ExpiryModel.tags(row)));
+      }
+    }
+    var actual = new ArrayList<>(answer.words());
+    if (scan) {
+      actual.sort(null);
+      expected.sort(null);
+    }
+    assertThat(actual).as("%s in %s", read, view).isEqualTo(expected);
+    return answer.status();
+  }
+
   /** Reads a row whole, and by its names. */
   static void check(TableView view, int key) {
     byte[] name = bytes(KEYS.get(key));
@@ -166,13 +212,8 @@ final class Timeline {
   }
 
   private static void check(TableView view, int key, Row row) {
-    var model = new ExpiryModel();
-    Map<String, Tag> stored = row(key, view.version(), view.position());
-    if (stored != null) {
-      model.rows.put("", stored);
-    }
     assertThat(view.position() == 0 || view.time() >= START_SECONDS + view.position()).isTrue();
-    Map<String, Tag> expected = model.at(view.time()).rows.get("");
+    Map<String, Tag> expected = visible(key, view.version(), view.position(), view.time());
 
     assertThat(row == null ? null : ExpiryModel.of(row.tags()))
         .as("%s at %d of version %d", KEYS.get(key), view.position(), view.version())

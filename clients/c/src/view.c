@@ -1,0 +1,243 @@
+// Tables and their views: which file, which state, and what time.
+#include <errno.h>
+#include <inttypes.h>
+#include <stdio.h>
+#include <time.h>
+
+#include "internal.h"
+
+static const int64_t MILLION = 1000000, BILLION = 1000000000;
+// How long the views of a file last after another has taken its place.
+static const int64_t LINGER_NANOS = 10000000000;
+static const int64_t LEAST_PAUSE_MS = 1000, LONGEST_PAUSE_MS = INT64_C(365) * 24 * 3600 * 1000;
+
+const char *tidemark_message(tidemark_status status) {
+  switch (status) {
+    case TIDEMARK_OK:
+      return "no error";
+    case TIDEMARK_NOT_READY:
+      return "no agent has shared this table in this folder";
+    case TIDEMARK_NOT_HELD:
+      return "the key is outside the slice that this host holds";
+    case TIDEMARK_EXPIRED:
+      return "the view is closed, or was held too long";
+    case TIDEMARK_DIVERGED:
+      return "the table's memory is damaged; it awaits repair";
+    case TIDEMARK_INCOMPATIBLE:
+      return "the file is not a shared table of layout 1 from this boot";
+    case TIDEMARK_INVALID:
+      return "a malformed table name, a repeated tag name, a shard out of range or a row that does not exist";
+    case TIDEMARK_SYSTEM:
+      return "a system call failed";
+  }
+  return "an unknown status";
+}
+
+static int64_t nanos(clockid_t clock) {
+  struct timespec now;
+  clock_gettime(clock, &now);
+  return now.tv_sec * BILLION + now.tv_nsec;
+}
+
+static int64_t boot_nanos(const tidemark_table *table) { return nanos(CLOCK_BOOTTIME) - table->boot_offset_nanos; }
+
+static tidemark_status read_boot_offset(int64_t *offset) {
+  FILE *in = fopen("/proc/self/timens_offsets", "re");
+  if (!in) return errno == ENOENT ? TIDEMARK_OK : TIDEMARK_SYSTEM;
+  char clock[16];
+  int64_t seconds, rest;
+  while (fscanf(in, "%15s %" SCNd64 " %" SCNd64, clock, &seconds, &rest) == 3) {
+    if (!strcmp(clock, "boottime")) *offset = seconds * BILLION + rest;
+  }
+  fclose(in);
+  return TIDEMARK_OK;
+}
+
+static void let_go(mapping **file) {
+  if (*file) tdm_close(*file);
+  tdm_release(*file);
+  *file = NULL;
+}
+
+static bool may_be_superseded(const mapping *file) { return !file || u8(file->base + AT_SUPERSEDED) || file->closed; }
+
+// Moves the table to the file that is at its path now. Needs its lock.
+static tidemark_status follow(tidemark_table *table) {
+  if (table->detached) return TIDEMARK_NOT_READY;
+  if (!may_be_superseded(table->current)) return TIDEMARK_OK;
+  if (table->current && tdm_is_at(table->current, table->path)) return TIDEMARK_OK;
+  mapping *next = NULL;
+  tidemark_status status = tdm_map(table->path, &next);
+  if (status && status != TIDEMARK_NOT_READY) return status;
+  // A writer removes a file when it needs the memory.
+  if (!next) let_go(&table->current);
+  let_go(&table->former);
+  table->former = table->current;
+  table->former_until_nanos = table->former ? boot_nanos(table) + LINGER_NANOS : 0;
+  table->current = next;
+  return status;
+}
+
+static bool former_is_due(const tidemark_table *table) {
+  int64_t until = table->former_until_nanos;
+  return until && boot_nanos(table) > until;
+}
+
+static void release_table(tidemark_table *table) {
+  if (--table->holders) return;
+  free(table->path);
+  free(table);
+}
+
+static bool is_table_name(const char *name) {
+  size_t size = strspn(name, "abcdefghijklmnopqrstuvwxyz0123456789_-");
+  return name[0] >= 'a' && !name[size] && size <= 63;
+}
+
+tidemark_status tidemark_attach(const char *folder, const char *name, tidemark_table **out) {
+  *out = NULL;
+  if (!folder || !name || !is_table_name(name)) return TIDEMARK_INVALID;
+  tidemark_table *table = malloc(sizeof *table);
+  char *path;
+  if (!table || asprintf(&path, "%s/%s.table", folder, name) < 0) {
+    free(table);
+    return TIDEMARK_SYSTEM;
+  }
+  *table = (tidemark_table){.path = path, .holders = 1, .lock = PTHREAD_MUTEX_INITIALIZER};
+  tidemark_status status = read_boot_offset(&table->boot_offset_nanos);
+  if (!status) status = follow(table);
+  if (status && status != TIDEMARK_NOT_READY) {
+    release_table(table);
+    return status;
+  }
+  *out = table;
+  return TIDEMARK_OK;
+}
+
+void tidemark_detach(tidemark_table *table) {
+  if (!table) return;
+  pthread_mutex_lock(&table->lock);
+  table->detached = true;
+  let_go(&table->current);
+  let_go(&table->former);
+  pthread_mutex_unlock(&table->lock);
+  release_table(table);
+}
+
+tidemark_view *tidemark_view_new(tidemark_table *table) {
+  static _Atomic uint64_t views;
+  tidemark_view *view = calloc(1, sizeof *view);
+  if (!view) return NULL;
+  view->table = table;
+  // Far from every other view's, so that none takes another's row for its own.
+  view->opening = ++views * K;
+  table->holders++;
+  return view;
+}
+
+void tidemark_view_free(tidemark_view *view) {
+  if (!view) return;
+  tdm_release(view->file);
+  release_table(view->table);
+  free(view->tags.data);
+  free(view->text.data);
+  free(view->entries.data);
+  free(view->keys.data);
+  free(view);
+}
+
+static tidemark_status take_current_file(tidemark_view *view) {
+  tidemark_table *table = view->table;
+  pthread_mutex_lock(&table->lock);
+  if (former_is_due(table)) {
+    let_go(&table->former);
+    table->former_until_nanos = 0;
+  }
+  tidemark_status status = follow(table);
+  if (!status) {
+    table->current->holders++;
+    tdm_release(view->file);
+    view->file = table->current;
+  }
+  pthread_mutex_unlock(&table->lock);
+  return status;
+}
+
+static bool copy_newest_state(tidemark_view *view) {
+  const char *base = view->file->base;
+  uint64_t step = unscramble(acquire64(base + AT_STEP)), tried;
+  do {
+    uint64_t check = STATE_WORDS - 1;
+    for (size_t i = 0; i < STATE_WORDS; i++) view->state[i] = u64(base + AT_STATES + step % 64 * 128 + 8 * i);
+    for (size_t i = 0; i < STATE_WORDS - 1; i++) check = mix(check, view->state[i]);
+    atomic_thread_fence(memory_order_acquire);
+    if (view->state[STEP] == step && view->state[STATE_WORDS - 1] == check) return true;
+    tried = step;
+    step = unscramble(acquire64(base + AT_STEP));
+  } while (step != tried);
+  return false;
+}
+
+tidemark_status tidemark_view_open(tidemark_view *view) {
+  view->open = false;
+  view->opening++;
+  view->time = -1;
+  do {
+    if (may_be_superseded(view->file) || former_is_due(view->table)) {
+      tidemark_status status = take_current_file(view);
+      if (status) return status;
+    }
+    view->open = copy_newest_state(view);
+  } while (view->file->closed && !view->open);
+  return view->open ? TIDEMARK_OK : TIDEMARK_DIVERGED;
+}
+
+tidemark_status tdm_verdict(tidemark_view *view, bool sound) {
+  if (view->out_of_memory) {
+    view->out_of_memory = false;
+    errno = ENOMEM;
+    return TIDEMARK_SYSTEM;
+  }
+  atomic_thread_fence(memory_order_acquire);
+  if (view->state[STEP] < unscramble(acquire64(view->file->base + AT_FLOOR)) || view->file->closed) {
+    return TIDEMARK_EXPIRED;
+  }
+  return sound ? TIDEMARK_OK : TIDEMARK_DIVERGED;
+}
+
+bool tdm_enlarge(tidemark_view *view, buffer *to, size_t size) {
+  size_t capacity = 2 * (to->size + size) + 256;
+  char *data = realloc(to->data, capacity);
+  if (data) {
+    *to = (buffer){data, to->size, capacity};
+  } else {
+    view->out_of_memory = true;
+  }
+  return data;
+}
+
+int64_t tidemark_version(const tidemark_view *view) { return view->open ? (int64_t)view->state[VERSION] : -1; }
+
+int64_t tidemark_position(const tidemark_view *view) { return view->open ? (int64_t)view->state[POSITION] : -1; }
+
+int64_t tidemark_time(tidemark_view *view) {
+  if (!view->open) return -1;
+  if (view->time >= 0) return view->time;
+  int64_t lead = view->state[LOG_LEAD], least = view->state[LEAST_TIME];
+  int64_t now = lead == INT64_MIN ? 0 : (boot_nanos(view->table) / MILLION + lead) / 1000;
+  if (now < least) now = least;
+  int64_t latest = view->table->latest_time;
+  while (latest < now && !atomic_compare_exchange_weak(&view->table->latest_time, &latest, now)) continue;
+  return view->time = latest < now ? now : latest;
+}
+
+int64_t tidemark_staleness_ms(const tidemark_view *view) {
+  int64_t fresh = view->state[FRESH_NANOS];
+  if (!view->open || fresh == INT64_MIN) return TIDEMARK_UNKNOWN;
+  int64_t now = boot_nanos(view->table);
+  int64_t staleness = now > fresh ? (now - fresh + MILLION - 1) / MILLION : 0;
+  // Only the wall clock sees the time for which a virtual machine was paused.
+  int64_t pause = nanos(CLOCK_REALTIME) / MILLION - now / MILLION - (int64_t)view->state[WALL_LEAD];
+  if (pause < LEAST_PAUSE_MS) return staleness;
+  return staleness + (pause < LONGEST_PAUSE_MS ? pause + LEAST_PAUSE_MS : LONGEST_PAUSE_MS);
+}

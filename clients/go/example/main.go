@@ -1,0 +1,41 @@
+// Prints a row: go run ./example /dev/shm/tidemark user-17
+package main
+
+import (
+	"fmt"
+	"log"
+	"os"
+	"time"
+
+	"tidemark"
+)
+
+func main() {
+	if len(os.Args) != 3 {
+		log.Fatal("usage: example FOLDER KEY")
+	}
+	table, err := tidemark.Attach(os.Args[1], "default")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer table.Close()
+	view, err := table.View()
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer view.Close()
+	row, err := view.Get(os.Args[2], nil)
+	if err != nil {
+		log.Fatal(err)
+	}
+
+	if view.Staleness() > 5*time.Second {
+		fmt.Println("may be stale")
+	}
+	if row == nil {
+		fmt.Println("no row")
+	}
+	for _, tag := range row {
+		fmt.Printf("%s=%s\n", tag.Name, tag.Value)
+	}
+}

@@ -1,0 +1,299 @@
+// Package tidemark reads, in place, the tables that `tidemark subscriber --share DIR` keeps.
+// It needs cgo, and the library that make builds in clients/c. See docs/attaching.md.
+package tidemark
+
+/*
+#cgo CFLAGS: -I${SRCDIR}/../c
+#cgo LDFLAGS: -L${SRCDIR}/../c -l:libtidemark.a
+#include <stdlib.h>
+#include "tidemark.h"
+*/
+import "C"
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"time"
+	"unsafe"
+)
+
+const (
+	// Shards is how many shards a table has.
+	Shards = C.TIDEMARK_SHARDS
+	// Never is the deadline of a tag that has none.
+	Never int64 = math.MaxInt64
+	// Unknown is staleness that is not known. It exceeds every limit.
+	Unknown time.Duration = math.MaxInt64
+)
+
+// A read that fails has no answer. None of these means that there is no row.
+var (
+	ErrNotReady     error = status(C.TIDEMARK_NOT_READY)
+	ErrNotHeld      error = status(C.TIDEMARK_NOT_HELD)
+	ErrExpired      error = status(C.TIDEMARK_EXPIRED)
+	ErrDiverged     error = status(C.TIDEMARK_DIVERGED)
+	ErrIncompatible error = status(C.TIDEMARK_INCOMPATIBLE)
+	ErrInvalid      error = status(C.TIDEMARK_INVALID)
+)
+
+type status C.tidemark_status
+
+func (s status) Error() string {
+	return "tidemark: " + C.GoString(C.tidemark_message(C.tidemark_status(s)))
+}
+
+func check(result C.tidemark_status, errno error) error {
+	switch result {
+	case C.TIDEMARK_OK:
+		return nil
+	case C.TIDEMARK_SYSTEM:
+		return fmt.Errorf("tidemark: %w", errno)
+	}
+	return status(result)
+}
+
+// copyToC puts strings in one block, which the caller frees. C may not be given Go memory that holds pointers.
+func copyToC(items []string) *C.tidemark_bytes {
+	at := len(items) * C.sizeof_tidemark_bytes
+	size := at + C.sizeof_tidemark_bytes // So that an empty list or string points into the block too.
+	for _, item := range items {
+		size += len(item)
+	}
+	block := C.malloc(C.size_t(size))
+	list, text := unsafe.Slice((*C.tidemark_bytes)(block), len(items)), unsafe.Slice((*byte)(block), size)
+	// The collector looks at a pointer's old value when it is overwritten.
+	for i := range text[:at] {
+		text[i] = 0
+	}
+	for i, item := range items {
+		list[i] = C.tidemark_bytes{data: (*C.char)(unsafe.Add(block, at)), size: C.size_t(len(item))}
+		at += copy(text[at:], item)
+	}
+	return (*C.tidemark_bytes)(block)
+}
+
+func copyToGo(bytes C.tidemark_bytes) string { return C.GoStringN(bytes.data, C.int(bytes.size)) }
+
+// A Tag is a name and a value, which may be any bytes.
+type Tag struct {
+	Name, Value string
+	Deadline    int64 // The Unix second from which it is gone, or Never.
+	Index       int   // After a match, the place of its name among the matcher's.
+}
+
+// A Row is a copy of tags, in the order of their names. It is nil only if the key has no row.
+type Row []Tag
+
+// An Entry is a row that a scan has found.
+type Entry struct {
+	Key string
+	Row Row
+}
+
+// A Matcher has names to look for. It belongs to one goroutine at a time. Keep it for many rows.
+type Matcher struct{ handle *C.tidemark_matcher }
+
+// NewMatcher prepares to look for names, which must differ.
+func NewMatcher(names ...string) (*Matcher, error) {
+	list := copyToC(names)
+	defer C.free(unsafe.Pointer(list))
+	var handle *C.tidemark_matcher
+	result, errno := C.tidemark_matcher_new(list, C.size_t(len(names)), &handle)
+	if err := check(result, errno); err != nil {
+		return nil, err
+	}
+	return &Matcher{handle}, nil
+}
+
+// Close frees the matcher. The collector does not.
+func (m *Matcher) Close() {
+	C.tidemark_matcher_free(m.handle)
+	m.handle = nil
+}
+
+// A Table is one that an agent shares. It is safe on any goroutine.
+type Table struct {
+	lock   sync.RWMutex
+	handle *C.tidemark_table
+}
+
+// Attach attaches to a table, such as "default". It need not be there yet: each view looks again.
+func Attach(folder, name string) (*Table, error) {
+	if strings.ContainsRune(folder+name, 0) {
+		return nil, ErrInvalid
+	}
+	cFolder, cName := C.CString(folder), C.CString(name)
+	defer C.free(unsafe.Pointer(cFolder))
+	defer C.free(unsafe.Pointer(cName))
+	var handle *C.tidemark_table
+	result, errno := C.tidemark_attach(cFolder, cName, &handle)
+	if err := check(result, errno); err != nil {
+		return nil, err
+	}
+	return &Table{handle: handle}, nil
+}
+
+// Close lets go of the table's memory. Its views expire.
+func (t *Table) Close() {
+	t.lock.Lock()
+	defer t.lock.Unlock()
+	C.tidemark_detach(t.handle)
+	t.handle = nil
+}
+
+// View opens a view of the newest state.
+func (t *Table) View() (*View, error) {
+	t.lock.RLock()
+	defer t.lock.RUnlock()
+	if t.handle == nil {
+		return nil, ErrNotReady
+	}
+	handle, errno := C.tidemark_view_new(t.handle)
+	if handle == nil {
+		return nil, check(C.TIDEMARK_SYSTEM, errno)
+	}
+	result, errno := C.tidemark_view_open(handle)
+	if err := check(result, errno); err != nil {
+		C.tidemark_view_free(handle)
+		return nil, err
+	}
+	return &View{int64(C.tidemark_version(handle)), int64(C.tidemark_position(handle)), handle}, nil
+}
+
+// Scan visits every row that this host holds, until visit fails. Each shard comes from a view of its own.
+func (t *Table) Scan(matcher *Matcher, visit func(Entry) error) error {
+	for shard := 0; shard < Shards; shard++ {
+		view, err := t.View()
+		if err != nil {
+			return err
+		}
+		entries, err := view.Scan(shard, matcher)
+		view.Close()
+		if err != nil && err != ErrNotHeld {
+			return err
+		}
+		for _, entry := range entries {
+			if err := visit(entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// A View is one whole state of a table, for about 10 seconds and one goroutine at a time.
+// Its reads give all of a row's tags if the matcher is nil, and otherwise only those that match.
+type View struct {
+	Version, Position int64
+	handle            *C.tidemark_view
+}
+
+// Close frees the view. The collector does not.
+func (v *View) Close() {
+	C.tidemark_view_free(v.handle)
+	v.handle = nil
+}
+
+// Staleness is how far behind the view may be by now, or Unknown.
+func (v *View) Staleness() time.Duration {
+	if v.handle != nil {
+		if millis := C.tidemark_staleness_ms(v.handle); millis != C.TIDEMARK_UNKNOWN {
+			return time.Duration(millis) * time.Millisecond
+		}
+	}
+	return Unknown
+}
+
+// Time is the Unix second by which the view hides expired tags and rows, or -1 once it is closed.
+func (v *View) Time() int64 {
+	if v.handle == nil {
+		return -1
+	}
+	return int64(C.tidemark_time(v.handle))
+}
+
+// Get returns the key's row, or nil.
+func (v *View) Get(key string, matcher *Matcher) (Row, error) {
+	if v.handle == nil {
+		return nil, ErrExpired
+	}
+	var found C.tidemark_row
+	bytes := append([]byte(key), 0) // So that an empty key has an address.
+	result, errno := C.tidemark_get(v.handle, unsafe.Pointer(&bytes[0]), C.size_t(len(key)), &found)
+	if err := check(result, errno); err != nil {
+		return nil, err
+	}
+	return v.read(&found, matcher)
+}
+
+// GetAll is Get for many keys, with their cache misses overlapping. If one fails, all do.
+func (v *View) GetAll(keys []string, matcher *Matcher) ([]Row, error) {
+	if v.handle == nil {
+		return nil, ErrExpired
+	}
+	list := copyToC(keys)
+	defer C.free(unsafe.Pointer(list))
+	found := make([]C.tidemark_row, len(keys)+1)
+	result, errno := C.tidemark_get_all(v.handle, list, C.size_t(len(keys)), &found[0])
+	err := check(result, errno)
+	rows := make([]Row, len(keys))
+	for i := 0; i < len(rows) && err == nil; i++ {
+		rows[i], err = v.read(&found[i], matcher)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return rows, nil
+}
+
+// Scan returns the rows of one shard.
+func (v *View) Scan(shard int, matcher *Matcher) ([]Entry, error) {
+	if v.handle == nil {
+		return nil, ErrExpired
+	}
+	if shard < 0 || shard >= Shards {
+		return nil, ErrInvalid
+	}
+	var found C.tidemark_entries
+	result, errno := C.tidemark_scan(v.handle, C.uint32_t(shard), &found)
+	if err := check(result, errno); err != nil {
+		return nil, err
+	}
+	items := unsafe.Slice(found.items, found.count)
+	entries := make([]Entry, len(items))
+	for i := range items {
+		row, err := v.read(&items[i].row, matcher)
+		if err != nil {
+			return nil, err
+		}
+		entries[i] = Entry{copyToGo(items[i].key), row}
+	}
+	return entries, nil
+}
+
+func (v *View) read(found *C.tidemark_row, matcher *Matcher) (Row, error) {
+	var tags C.tidemark_tags
+	var result C.tidemark_status
+	var errno error
+	switch {
+	case !bool(found.exists):
+		return nil, nil
+	case matcher == nil:
+		result, errno = C.tidemark_read(v.handle, found, &tags)
+	case matcher.handle == nil:
+		return nil, errors.New("tidemark: the matcher is closed")
+	default:
+		result, errno = C.tidemark_match(v.handle, found, matcher.handle, &tags)
+	}
+	if err := check(result, errno); err != nil {
+		return nil, err
+	}
+	row := make(Row, tags.count)
+	for i, tag := range unsafe.Slice(tags.items, tags.count) {
+		row[i] = Tag{copyToGo(tag.name), copyToGo(tag.value), int64(tag.deadline), int(tag.index)}
+	}
+	return row, nil
+}

@@ -81,6 +81,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | Entry | Today |
 |---|---|
 | [The store](store.md) | Mutable rows outside the heap. Mapped files under an overlay are an experiment |
+| [Attached readers in C, Go and Python](readers-in-c.md) | One C library hands out checked copies. The others bind to it |
 | [Compact rows](compact-rows.md) | Names as ids, numbers as bits, and a digest that is worked out from both. Whole rows as text and a restart miss their targets |
 | [Deadlines in rows](deadlines-in-rows.md) | A deadline is part of the canonical tag, and is packed as a number. Only changes that can empty a row drop the expired tags that they do not name |
 | [Lookups](lookups.md) | Two cache misses bound a lookup, so it is not twice as fast as a hash map. Measured before compact rows |

@@ -25,6 +25,9 @@ $(OUT)/example: example.c $(OUT)/libtidemark.a
 $(OUT)/driver: test/driver.c $(SOURCES) $(HEADERS)
 	$(CC) $(FLAGS) -O1 -fsanitize=address,undefined -fno-sanitize-recover=all -no-pie $< $(SOURCES) -o $@
 
+$(OUT)/versus-lmdb: bench/versus_lmdb.c $(OUT)/libtidemark.a
+	$(CC) $(FLAGS) $(LDFLAGS) $^ -llmdb -o $@
+
 install: all
 	install -D -m 644 -t $(DESTDIR)$(PREFIX)/include tidemark.h
 	install -D -m 644 -t $(DESTDIR)$(PREFIX)/lib $(OUT)/libtidemark.a $(OUT)/libtidemark.so

@@ -15,7 +15,8 @@ import java.lang.invoke.MethodHandle;
 final class BootClock implements Clock {
   private static final int CLOCK_BOOTTIME = 7;
   private static final MethodHandle GET_TIME =
-      Linker.nativeLinker().downcallHandle(
+      Linker.nativeLinker()
+          .downcallHandle(
               Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
               FunctionDescriptor.ofVoid(JAVA_INT, ADDRESS));
 
@@ -27,7 +28,9 @@ final class BootClock implements Clock {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment time = arena.allocate(JAVA_LONG, 2);
       GET_TIME.invokeExact(CLOCK_BOOTTIME, time);
-      return time.getAtIndex(JAVA_LONG, 0) * 1_000_000_000 + time.getAtIndex(JAVA_LONG, 1) + aheadNanos;
+      return time.getAtIndex(JAVA_LONG, 0) * 1_000_000_000
+          + time.getAtIndex(JAVA_LONG, 1)
+          + aheadNanos;
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }

@@ -78,7 +78,9 @@ class DamagedFileTest {
         }
       }
     }
-    assertThat(statuses).contains("diverged").isSubsetOf("ok", "diverged", "expired", "incompatible");
+    assertThat(statuses)
+        .contains("diverged")
+        .isSubsetOf("ok", "diverged", "expired", "incompatible");
   }
 
   /** Returns the offset and size of each part of the file that deserves damage of its own. */

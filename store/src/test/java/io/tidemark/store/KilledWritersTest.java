@@ -89,7 +89,8 @@ class KilledWritersTest {
     assertThat(rightViews.get()).isPositive();
   }
 
-  private void killWritersUnder(Path folder, BiConsumer<AttachedTable, SplittableRandom> reading) throws Exception {
+  private void killWritersUnder(Path folder, BiConsumer<AttachedTable, SplittableRandom> reading)
+      throws Exception {
     var random = new SplittableRandom(Seed.fresh());
     Path path = folder.resolve("default.table");
     try (Table first = SharedTables.open(path, -1, SETTINGS, CLOCK, _ -> {})) {
@@ -98,7 +99,8 @@ class KilledWritersTest {
     try (var attached = new AttachedTable(path, CLOCK)) {
       SplittableRandom own = random.split();
       var reader =
-          CompletableFuture.runAsync(() -> reading.accept(attached, own), task -> new Thread(task).start());
+          CompletableFuture.runAsync(
+              () -> reading.accept(attached, own), task -> new Thread(task).start());
       try {
         for (int kill = 0; kill < Integer.getInteger("kills", 12) && !reader.isDone(); kill++) {
           runAndKill(path, kill % 3 == 2, random);
@@ -153,9 +155,15 @@ class KilledWritersTest {
       for (int part = 0; part < view.ok().size(); part++) {
         assertThat(view.number(part)).isGreaterThanOrEqualTo(before.number(part));
       }
-      String status = random.nextInt(50) == 0
-          ? Timeline.check(reader, view, "scan", IntStream.range(0, Timeline.KEYS.size()).toArray())
-          : Timeline.check(reader, view, List.of("get", "batch", "match").get(random.nextInt(3)), random.ints(40, 0, Timeline.KEYS.size()).toArray());
+      String status =
+          random.nextInt(50) == 0
+              ? Timeline.check(
+                  reader, view, "scan", IntStream.range(0, Timeline.KEYS.size()).toArray())
+              : Timeline.check(
+                  reader,
+                  view,
+                  List.of("get", "batch", "match").get(random.nextInt(3)),
+                  random.ints(40, 0, Timeline.KEYS.size()).toArray());
       assertThat(status).isIn("ok", "expired");
       (status.equals("ok") ? rightViews : expiredViews).incrementAndGet();
     }

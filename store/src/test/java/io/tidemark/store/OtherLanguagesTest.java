@@ -80,7 +80,8 @@ class OtherLanguagesTest {
 
   private TableView openBoth() {
     TableView view = attached.open(null);
-    assertThat(reader.ask("open").ok()).containsExactly("" + view.version(), "" + view.position(), "" + view.time());
+    assertThat(reader.ask("open").ok())
+        .containsExactly("" + view.version(), "" + view.position(), "" + view.time());
     return view;
   }
 
@@ -100,12 +101,15 @@ class OtherLanguagesTest {
     compare(reader.ask("get", keys), whole);
     compare(reader.ask("batch", keys), whole);
     var matcher = TagMatcher.of(names.stream().map(TagName::of).toList());
-    compare(reader.ask("match", keys), rows.stream().map(row -> row == null ? "none" : matches(row, matcher)).toList());
+    compare(
+        reader.ask("match", keys),
+        rows.stream().map(row -> row == null ? "none" : matches(row, matcher)).toList());
   }
 
   private String matches(Row row, TagMatcher matcher) {
     var text = new StringBuilder();
-    IntStream.range(0, row.match(matcher)).mapToObj(matcher::found)
+    IntStream.range(0, row.match(matcher))
+        .mapToObj(matcher::found)
         .sorted(Comparator.comparing(names::get, Arrays::compareUnsigned))
         .forEachOrdered(index -> {
           byte[] name = names.get(index);
@@ -115,11 +119,14 @@ class OtherLanguagesTest {
   }
 
   private void compareScan(TableView view, List<byte[]> keys) {
-    compare(reader.ask("scan"), keys.stream()
-        .filter(key -> view.get(key) != null)
-        .sorted(Comparator.<byte[]>comparingInt(Shards::of).thenComparing(Arrays::compareUnsigned))
-        .map(key -> HEX.formatHex(key) + ":" + show(view.get(key).tags()))
-        .toList());
+    compare(
+        reader.ask("scan"),
+        keys.stream()
+            .filter(key -> view.get(key) != null)
+            .sorted(
+                Comparator.<byte[]>comparingInt(Shards::of).thenComparing(Arrays::compareUnsigned))
+            .map(key -> HEX.formatHex(key) + ":" + show(view.get(key).tags()))
+            .toList());
   }
 
   private static void compare(Answer answer, List<String> expected) {
@@ -131,7 +138,8 @@ class OtherLanguagesTest {
 
   @Test
   void oldAndNewViewsAgreeThroughChangesRefreshesRenewalsAndATakeover() throws IOException {
-    lookFor(IntStream.range(0, 400).mapToObj(i -> bytes("topic." + i % 40 + "." + i / 40)).toList());
+    lookFor(
+        IntStream.range(0, 400).mapToObj(i -> bytes("topic." + i % 40 + "." + i / 40)).toList());
     int roundsSinceRenewal = -1;
     for (int round = 1; roundsSinceRenewal < 2; round++) {
       assertThat(round).as("rounds until the dictionary is renewed").isLessThan(30);
@@ -230,6 +238,9 @@ class OtherLanguagesTest {
 
   @Test
   void withNoWriterStalenessGrowsAndTagsExpire() throws IOException {
+    reader.ask("open").ok();
+    assertThat(reader.ask("staleness").number(0)).isEqualTo(-1);
+
     // A writer that last spoke 5 seconds ago, after which the machine was paused for a day.
     for (long pausedMillis : new long[] {0, 86_400_000}) {
       var past = new BootClock();
@@ -237,14 +248,15 @@ class OtherLanguagesTest {
       past.wallAheadMillis = -5000 - pausedMillis;
       table.close();
       table = SharedTables.open(path, -1, SETTINGS, past, _ -> {});
-      reader.ask("open").ok();
-      assertThat(reader.ask("staleness").number(0)).isEqualTo(-1);
 
       long then = past.nanos();
       long second = 1_799_000_000 + pausedMillis;
       Tags tags = Tags.of(Map.of("n", "1"));
       table.setTime(second * 1000, then);
-      apply(table, Change.put(bytes("gone"), tags.withDeadline(second + 4)), Change.put(bytes("kept"), tags.withDeadline(second + 3600)));
+      apply(
+          table,
+          Change.put(bytes("gone"), tags.withDeadline(second + 4)),
+          Change.put(bytes("kept"), tags.withDeadline(second + 3600)));
       table.freshAsOf(then);
       table.close();
 
@@ -252,7 +264,8 @@ class OtherLanguagesTest {
       long staleness = reader.ask("staleness").number(0) - pausedMillis;
       long most = 5002 + 2 * (past.nanos() - then) / 1_000_000 + (pausedMillis > 0 ? 1002 : 0);
       assertThat(staleness).isBetween(5000L, most);
-      assertThat(reader.ask("get", "gone", "kept").ok()).containsExactly("none", show(tags.withDeadline(second + 3600)));
+      assertThat(reader.ask("get", "gone", "kept").ok())
+          .containsExactly("none", show(tags.withDeadline(second + 3600)));
     }
   }
 

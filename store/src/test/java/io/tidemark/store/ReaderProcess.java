@@ -36,17 +36,27 @@ final class ReaderProcess implements AutoCloseable {
     ProcessBuilder build(Path built, String program) throws IOException {
       require("make");
       require("cc");
-      String target = switch (this) {
-        case C -> program;
-        case PYTHON -> "libtidemark.so";
-        case GO -> "libtidemark.a";
-      };
-      run(new ProcessBuilder("make", "-j4", "-C", CLIENTS + "/c", "OUT=" + built, built + "/" + target));
+      String target =
+          switch (this) {
+            case C -> program;
+            case PYTHON -> "libtidemark.so";
+            case GO -> "libtidemark.a";
+          };
+      run(
+          new ProcessBuilder(
+              "make", "-j4", "-C", CLIENTS + "/c", "OUT=" + built, built + "/" + target));
       return switch (this) {
         case C -> new ProcessBuilder(built + "/" + program);
         case PYTHON -> {
           require("python3");
-          var python = new ProcessBuilder("python3", "-B", CLIENTS + (program.equals("driver") ? "/python/test/driver.py" : "/python/example.py"));
+          var python =
+              new ProcessBuilder(
+                  "python3",
+                  "-B",
+                  CLIENTS
+                      + (program.equals("driver")
+                          ? "/python/test/driver.py"
+                          : "/python/example.py"));
           python.environment().put("PYTHONPATH", CLIENTS + "/python");
           python.environment().put("TIDEMARK_LIBRARY", built + "/" + target);
           yield python;
@@ -54,7 +64,14 @@ final class ReaderProcess implements AutoCloseable {
         case GO -> {
           require("go");
           String binary = built + "/go-" + program;
-          var go = new ProcessBuilder("go", "build", "-buildvcs=false", "-o", binary, program.equals("driver") ? "./internal/driver" : "./example");
+          var go =
+              new ProcessBuilder(
+                  "go",
+                  "build",
+                  "-buildvcs=false",
+                  "-o",
+                  binary,
+                  program.equals("driver") ? "./internal/driver" : "./example");
           go.environment().put("CGO_LDFLAGS", "-L" + built);
           go.environment().put("GOCACHE", built + "/go-cache");
           if (!Files.exists(Path.of(binary))) {
@@ -103,7 +120,12 @@ final class ReaderProcess implements AutoCloseable {
   }
 
   static String show(byte[] name, byte[] value, long deadline) {
-    return HEX.formatHex(name) + "=" + HEX.formatHex(value) + "@" + (deadline == Deadlines.NEVER ? -1 : deadline) + ",";
+    return HEX.formatHex(name)
+        + "="
+        + HEX.formatHex(value)
+        + "@"
+        + (deadline == Deadlines.NEVER ? -1 : deadline)
+        + ",";
   }
 
   record Answer(String status, List<String> words) {

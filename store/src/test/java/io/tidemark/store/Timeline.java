@@ -173,7 +173,8 @@ final class Timeline {
    * Checks a read by another process, unless that refuses it, and returns its status.
    *
    * @param view its answer to {@code open}
-   * @param read {@code get}, {@code batch}, {@code match} for the name "at", or {@code scan} with all keys
+   * @param read {@code get}, {@code batch}, {@code match} for the name "at", or {@code scan} with
+   *     all keys
    */
   static String check(ReaderProcess reader, ReaderProcess.Answer view, String read, int[] keys) {
     var answer = reader.ask(read, Arrays.stream(keys).mapToObj(KEYS::get).toArray(String[]::new));

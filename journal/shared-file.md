@@ -45,3 +45,14 @@ A host that starts from disk, though, refuses a halted version and goes back to 
 | **Judge it as a host that serves this version** | Chosen. It is the same function, with the evidence that is true. A host that is left on a rolled-back version has unknown staleness |
 
 A new table is different: it may pass through any version before the agent is ready, so its file gets its name only then.
+
+## What was run
+
+| Trial | Result |
+|---|---|
+| 5,000 damaged files | Every read was right or refused, and a load mended each |
+| 100 kills of a real agent, during changes, refreshes and rollbacks | No read failed, was wrong or understated its age |
+| The torture test without the floor's check; without the undo | A wrong row within seconds; a successor that fails its own check |
+| A tmpfs of 16 MiB that another file had filled | 20 steps refused whole, and every read right |
+| A reader in Python, written from the manual | Agreed with Java on 1,800 rows of every kind |
+| An agent with 2 million rows of 1 KB and 2,000 changes a second, on a very busy machine | 0.29 of the text, all on huge pages. The same size after three kills. Current 3.6 to 5.3 s after each start, against a target of 3 |

@@ -44,7 +44,12 @@ final class Block {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
-  /** Keeps zeroed memory from passing for a header. */
+  // An access is many calls deep inside the JDK, and the compiler inlines only 15. Past that each
+// load makes real calls, so the hot ones use these handles with no method in between.
+private static final VarHandle LONGS = JAVA_LONG_UNALIGNED.varHandle();
+private static final VarHandle BYTES = JAVA_BYTE.varHandle();
+
+/** Keeps zeroed memory from passing for a header. */
   private static final int CHECK_SEED = 0x7D3A;
 
   private Block() {}
@@ -74,24 +79,22 @@ final class Block {
     return (half ^ half >>> 16) & 0xFFFF;
   }
 
-  /** Whether the address has a header that passes its check. */
-  private static boolean intact(long block) {
-    long shape = word(block + 16);
-    return fold(word(block) ^ kind(block) ^ shape) == CHECK_SEED && shape >= 0;
+  /** Whether the words of a header pass its check. */
+private static boolean intact(long born, long previous, long shape) { return fold(born ^ previous ^ shape) == CHECK_SEED && shape >= 0;
   }
 
   /** Whether there is a header of this shard's at the address, with a body that can be read. */
   static boolean sound(long block, int shard) {
-    return intact(block) && shard(block) == shard;
+    return intact(word(block), kind(block), word(block + 16)) && shard(block) == shard;
   }
 
   /** Whether a slot leads to a sound header that was written for the slot's hash. */
   static boolean soundImage(long slot, int shard) {
-    long block = Slot.block(slot);
-    return sound(block, shard)
-        && isImage(block)
-        && Slot.hash(kind(block) ^ slot) == 0
-        && !Slot.inline(slot);
+    // Each access takes much of what the compiler will inline into one method, so none is repeated.
+long block = Slot.block(slot);
+long previous = near(block, 8);
+long shape = near(block, 16);
+return intact(near(block, 0), previous, shape) && (int) shape >>> 16 == shard && Slot.hash(previous ^ slot) == 0 && !Slot.inline(previous) && !Slot.inline(slot);
   }
 
   static boolean isImage(long block) {
@@ -111,12 +114,12 @@ final class Block {
   }
 
   static long word(long address) {
-    return MEMORY.get(JAVA_LONG_UNALIGNED, address);
+    return (long) LONGS.get(MEMORY, address);
   }
 
   /** The word at an offset of under 1 MiB. The masks show the compiler that it is in bounds. */
   static long near(long address, int offset) {
-    return word((address & (Space.BYTES - 1)) + (offset & 0xFFFFF));
+    return (long) LONGS.get(MEMORY, (address & (Space.BYTES - 1)) + (offset & 0xFFFFF));
   }
 
   /** Loads the cache lines of a usual row all at once. The caller keeps the result. */
@@ -130,7 +133,7 @@ final class Block {
   }
 
   static int u8(long address) {
-    return MEMORY.get(JAVA_BYTE, address) & 0xFF;
+    return (byte) BYTES.get(MEMORY, address) & 0xFF;
   }
 
   /** The length of a key or a name, which takes at most two bytes. */
@@ -163,7 +166,7 @@ final class Block {
 
   /** The step that made it. For an inline image that is unknown, and later than any step. */
   static long born(long block) {
-    return block < 0 ? Long.MAX_VALUE - 1 : word(block);
+    return block < 0 ? Long.MAX_VALUE - 1 : (long) LONGS.get(MEMORY, block);
   }
 
   /** The slot that an image replaced. It has no address if the index had none for the key. */
@@ -181,7 +184,7 @@ final class Block {
   }
 
   static int length(long block) {
-    return block < 0 ? u8(block & Long.MAX_VALUE) : (int) (word(block + 16) >>> 32);
+    return block < 0 ? u8(block & Long.MAX_VALUE) : (int) ((long) LONGS.get(MEMORY, block + 16) >>> 32);
   }
 
   static long body(long block) {
@@ -218,7 +221,7 @@ final class Block {
   }
 
   private static long difference(long address, byte[] bytes, int offset, int at) {
-    return word(address + at) ^ (long) WORDS.get(bytes, offset + at);
+    return (long) LONGS.get(MEMORY, address + at) ^ (long) WORDS.get(bytes, offset + at);
   }
 
   private static boolean equalInLoop(long address, byte[] bytes, int offset, int length) {

@@ -1,0 +1,28 @@
+# Reads of many keys, and the checksum's cost
+
+The targets, over 86c4e4f4, were 1.3 times for finding a row and matching 20 tags, and 3 times in batches of 16. **Both are missed.**
+
+## What each change gained
+
+Each variant was loaded in one JVM beside 86c4e4f4, with 5 million of the rig's rows, even keys and no changes flowing. They took turns, and every answer was checked.
+The figures are rates over that release's single reads, in three runs on an otherwise idle virtual machine. It took 755 to 781 ns.
+
+| Variant | Find | Find and match | In batches of 16 |
+|---|---|---|---|
+| The new layout, with a seal of four lanes | 0.86, 0.87, 0.86 | 0.86, 0.82, 0.76 | 1.62, 1.22, 1.66 |
+| And passed slots checked only on a miss, and a row's lines loaded before its seal | 0.95, 0.92, 0.95 | 0.96, 0.77, 0.99 | 1.95, 1.44, 2.01 |
+| **And two later prefetches removed** | 0.96, 1.20, 1.20 | **0.95, 0.95, 1.07** | **2.06, 1.75, 2.05** |
+| That, with a sieve of ids that has no branch: dropped | 0.96, 1.21, 0.95 | 0.93, 0.90, 0.91 | 1.86, 1.85, 1.88 |
+| That, without loading the lines first: within the noise | 1.08, 1.09, 1.06 | 1.05, 0.82, 1.04 | 2.06, 1.49, 2.01 |
+
+Damage is found as surely as before. The seal has 64 bits, and a search that finds nothing still checks the header behind each slot that it passed. We declined a parity byte in the slot and CRC32C, which are faster and weaker.
+
+## The compiler's depth
+
+The same code found a row in the cache in about 85 ns in one run and 170 in the next, against a steady 110 to 150 for the old release. The compiler's log showed a likely cause. An access to a `MemorySegment` is many calls deep, the
+limit is 15, and past it each load makes real calls. Whether a load is that deep depends on the order of compilation, and the shared file had added a level.
+The hot loads now use their `VarHandle` directly. Such failures in the log fell from about 70 for each copy of the store to 14.
+
+## What is left
+
+With its row in the cache, a lookup and match takes 250 ns, of which 85 is the lookup. Three times the old rate is 255 ns in all. So the batch is bound by the match's instructions, and by about 120 ns of misses that do not overlap, as Java has no prefetch instruction.

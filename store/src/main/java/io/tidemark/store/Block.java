@@ -45,11 +45,11 @@ final class Block {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   // An access is many calls deep inside the JDK, and the compiler inlines only 15. Past that each
-// load makes real calls, so the hot ones use these handles with no method in between.
-private static final VarHandle LONGS = JAVA_LONG_UNALIGNED.varHandle();
-private static final VarHandle BYTES = JAVA_BYTE.varHandle();
+  // load makes real calls, so the hot ones use these handles with no method in between.
+  private static final VarHandle LONGS = JAVA_LONG_UNALIGNED.varHandle();
+  private static final VarHandle BYTES = JAVA_BYTE.varHandle();
 
-/** Keeps zeroed memory from passing for a header. */
+  /** Keeps zeroed memory from passing for a header. */
   private static final int CHECK_SEED = 0x7D3A;
 
   private Block() {}
@@ -80,7 +80,8 @@ private static final VarHandle BYTES = JAVA_BYTE.varHandle();
   }
 
   /** Whether the words of a header pass its check. */
-private static boolean intact(long born, long previous, long shape) { return fold(born ^ previous ^ shape) == CHECK_SEED && shape >= 0;
+  private static boolean intact(long born, long previous, long shape) {
+    return fold(born ^ previous ^ shape) == CHECK_SEED && shape >= 0;
   }
 
   /** Whether there is a header of this shard's at the address, with a body that can be read. */
@@ -91,10 +92,14 @@ private static boolean intact(long born, long previous, long shape) { return fol
   /** Whether a slot leads to a sound header that was written for the slot's hash. */
   static boolean soundImage(long slot, int shard) {
     // Each access takes much of what the compiler will inline into one method, so none is repeated.
-long block = Slot.block(slot);
-long previous = near(block, 8);
-long shape = near(block, 16);
-return intact(near(block, 0), previous, shape) && (int) shape >>> 16 == shard && Slot.hash(previous ^ slot) == 0 && !Slot.inline(previous) && !Slot.inline(slot);
+    long block = Slot.block(slot);
+    long previous = near(block, 8);
+    long shape = near(block, 16);
+    return intact(near(block, 0), previous, shape)
+        && (int) shape >>> 16 == shard
+        && Slot.hash(previous ^ slot) == 0
+        && !Slot.inline(previous)
+        && !Slot.inline(slot);
   }
 
   static boolean isImage(long block) {
@@ -184,7 +189,9 @@ return intact(near(block, 0), previous, shape) && (int) shape >>> 16 == shard &&
   }
 
   static int length(long block) {
-    return block < 0 ? u8(block & Long.MAX_VALUE) : (int) ((long) LONGS.get(MEMORY, block + 16) >>> 32);
+    return block < 0
+        ? u8(block & Long.MAX_VALUE)
+        : (int) ((long) LONGS.get(MEMORY, block + 16) >>> 32);
   }
 
   static long body(long block) {

@@ -34,13 +34,18 @@ final class Seal {
 
   static boolean holdsFor(long slot) {
     // Not by way of holds, which would put the loads past the depth that the compiler inlines.
-long block = Slot.block(slot);
-long kind = Slot.kind(slot);
-return Block.near(block, OFFSET) == (sum(Block.body(block), end(block, kind)) ^ kind); }
+    long block = Slot.block(slot);
+    long kind = Slot.kind(slot);
+    return Block.near(block, OFFSET) == (sum(Block.body(block), end(block, kind)) ^ kind);
+  }
 
-private static long of(long block, long kind) { return sum(Block.body(block), end(block, kind)) ^ kind; }
+  private static long of(long block, long kind) {
+    return sum(Block.body(block), end(block, kind)) ^ kind;
+  }
 
-private static long end(long block, long kind) { return kind == Slot.PAGED ? Block.tags(block) + 1 : Block.end(block); }
+  private static long end(long block, long kind) {
+    return kind == Slot.PAGED ? Block.tags(block) + 1 : Block.end(block);
+  }
 
   /** Four words at a time, in lanes that do not wait for each other. The last four may overlap. */
   static long sum(long from, long end) {

@@ -189,7 +189,7 @@ class SharedTableTest {
     table = SharedTables.open(path, 0xFF, SETTINGS, clock, unfit::add);
     assertThat(unfit).containsExactly("it holds another slice");
     assertThat(table.loaded()).isFalse();
-    assertThat(table.groups()).isEqualTo(0xFF);
+    assertThat(table.groups().bits()).isEqualTo(0xFF);
   }
 
   @Test

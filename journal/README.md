@@ -87,6 +87,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [The shared file](shared-file.md) | Blocks hold distances, the file has no holes, and a successor counts as already serving |
 | [Compact rows](compact-rows.md) | Names as ids, numbers as bits, and a digest that is worked out from both. Whole rows as text and a restart miss their targets |
 | [Deadlines in rows](deadlines-in-rows.md) | A deadline is part of the canonical tag, and is packed as a number. Only changes that can empty a row drop the expired tags that they do not name |
+| [Expiry in the log](expiry-in-the-log.md) | A sweep is a change with a position. No horizons are stored: a build takes each live row that reads the same |
 | [Lookups](lookups.md) | Two cache misses bound a lookup, so it is not twice as fast as a hash map. Measured before compact rows |
 | [One verdict on a version](version-verdict.md) | The catalog states each version's state, and one pure function says whether a host may serve it |
 | [One staging mechanism](replica.md) | First load, restart, refresh, reload and repair share one path, on origins too |

@@ -11,12 +11,14 @@ import io.tidemark.core.Shards;
 import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.core.Tags;
+import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
 import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.store.Scan;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,6 +56,7 @@ public final class FakeSubscriber extends StoreSubscriber {
 
   private final Table table = new Table(TableSettings.defaults(), STILL);
   private Duration staleness = Duration.ZERO;
+  private Instant time = Instant.ofEpochSecond(Instant.now().getEpochSecond());
   private volatile TableName name = TableName.DEFAULT;
   private volatile boolean closed;
   private volatile boolean dropped;
@@ -101,7 +104,9 @@ public final class FakeSubscriber extends StoreSubscriber {
 
   /** Shows these changes all at once, and returns the position of the last. */
   public synchronized long apply(Change... changes) {
-    table.apply(List.of(changes), table.position() + changes.length);
+    table.apply(
+        Write.of(List.of(changes)).savedAt(time.toEpochMilli()).changes(),
+        table.position() + changes.length);
     changed();
     return table.position();
   }
@@ -112,7 +117,19 @@ public final class FakeSubscriber extends StoreSubscriber {
     changed();
   }
 
+  /**
+   * Moves on the time by which tags expire. It starts at the present, and otherwise stands still.
+   */
+  public synchronized void advance(Duration passed) {
+    if (passed.isNegative()) {
+      throw new IllegalArgumentException("time does not go back");
+    }
+    time = time.plus(passed);
+    changed();
+  }
+
   private void changed() {
+    table.setTime(time.toEpochMilli(), STILL.nanos());
     table.freshAsOf(-staleness.toNanos());
     table.work(Integer.MAX_VALUE);
     status = describe();
@@ -183,7 +200,7 @@ public final class FakeSubscriber extends StoreSubscriber {
 
   @Override
   public synchronized Scan scan() {
-    return table.scan();
+    return table.scan().hideExpiredBy(time.getEpochSecond());
   }
 
   @Override

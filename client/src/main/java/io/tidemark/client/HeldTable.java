@@ -102,7 +102,15 @@ final class HeldTable extends StoreSubscriber {
 
   @Override
   public Scan scan() {
-    return pinned().scan();
+
+    Scan scan = pinned().scan();
+    // A view that is opened later has a time no earlier than the scan's last change.
+    try {
+      return scan.hideExpiredBy(time());
+    } catch (RuntimeException e) {
+      scan.close();
+      throw e;
+    }
   }
 
   @Override
@@ -114,6 +122,12 @@ final class HeldTable extends StoreSubscriber {
     Cursors cursors = state.cursors();
     boolean level = cursors != null && cursors.position() == state.scan().position();
     return new Capture(state.scan(), state.logId(), level ? cursors : null);
+  }
+
+  private long time() {
+    try (View view = view()) {
+      return view.time();
+    }
   }
 
   private ExactState pinned() {

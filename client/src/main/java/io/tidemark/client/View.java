@@ -81,7 +81,12 @@ public final class View implements AutoCloseable {
     return view.position();
   }
 
-  /** How many rows it has. */
+  /** The Unix second by which it hides expired tags. It is the same for all its reads. */
+  public long time() {
+    return view.time();
+  }
+
+  /** How many rows it has. One that has expired counts until it is swept, within an hour. */
   public long rows() {
     return view.rows();
   }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that one Raft entry saved: at least one change, at the positions after {@code after}.
@@ -24,8 +23,8 @@ public record Batch(
   private static final long MARK_MILLIS = 250;
 
   /**
-   * Begins the numbered fields that may follow the writes. Field 2 is reserved for the writes'
-   * time. Lower formats are those of {@link PositionalCursors}.
+   * Begins the numbered fields that may follow the writes. Field 2 has the writes' times. Lower
+   * formats are those of {@link PositionalCursors}.
    */
   private static final int TRAILER_FORMAT = 3;
 
@@ -49,13 +48,18 @@ public record Batch(
   }
 
   public static Batch of(long after, long chainBefore, long savedAtMillis, Contents contents) {
-    return of(
-        after,
-        chainBefore,
-        savedAtMillis,
-        contents,
-        (stated, out) ->
-            new FieldWriter(out.u8(TRAILER_FORMAT)).message(1, stated, Cursors::write));
+    var raw = new Encoder().list(contents.writes(), Write::encode);
+    List<Long> times = Write.timeSteps(contents.writes());
+    if (statesAny(contents) || !times.isEmpty()) {
+      new FieldWriter(raw.u8(TRAILER_FORMAT))
+          .message(1, statesAny(contents) ? contents.stated() : null, Cursors::write)
+          .uints(2, times);
+    }
+    return packed(after, chainBefore, savedAtMillis, contents.writes(), raw);
+  }
+
+  private static boolean statesAny(Contents contents) {
+    return contents.stated().count() > 0 || !contents.stated().epochs().isEmpty();
   }
 
   /** The same with the cursors in an earlier release's layout, for an entry that it wrote. */
@@ -67,9 +71,14 @@ public record Batch(
       BiConsumer<Cursors, Encoder> trailer) {
     List<Write> writes = contents.writes();
     var raw = new Encoder().list(writes, Write::encode);
-    if (contents.stated().count() > 0 || !contents.stated().epochs().isEmpty()) {
+    if (statesAny(contents)) {
       trailer.accept(contents.stated(), raw);
     }
+    return packed(after, chainBefore, savedAtMillis, writes, raw);
+  }
+
+  private static Batch packed(
+      long after, long chainBefore, long savedAtMillis, List<Write> writes, Encoder raw) {
     var packed = new Encoder();
     Compression.pack(raw.array(), raw.length(), packed);
     long chain = link(after, chainBefore, raw.array(), raw.length());
@@ -128,25 +137,24 @@ public record Batch(
 
   /** Unpacks it all, and throws as {@link #writes} does. */
   public Contents contents() {
-    Contents contents =
-        Decoder.whole(
-            unpack(),
-            in ->
-                new Contents(
-                    in.list(Write::decode),
-                    Objects.requireNonNullElseGet(stated(in), () -> Cursors.none(through()))));
+    Contents contents = Decoder.whole(unpack(), in -> contents(in.list(Write::decode), in));
     Decoder.require(count(contents.writes()) == count, "batch has the wrong count");
     return contents;
   }
 
-  private static @Nullable Cursors stated(Decoder trailer) {
+  private Contents contents(List<Write> writes, Decoder trailer) {
     if (!trailer.hasMore()) {
-      return null;
+      return new Contents(writes, Cursors.none(through()));
     }
     int format = trailer.format("batch", 1, TRAILER_FORMAT);
-    return format == TRAILER_FORMAT
-        ? Features.checked(trailer.fields()).optionalMessage(1, Cursors::read)
-        : PositionalCursors.decode(trailer, format);
+    if (format != TRAILER_FORMAT) {
+      return new Contents(writes, PositionalCursors.decode(trailer, format));
+    }
+    FieldReader fields = Features.checked(trailer.fields());
+    return new Contents(
+        Write.timed(writes, fields.uints(2)),
+        Objects.requireNonNullElseGet(
+            fields.optionalMessage(1, Cursors::read), () -> Cursors.none(through())));
   }
 
   /** Throws {@link MalformedException} unless the writes are those that the chain was made from. */

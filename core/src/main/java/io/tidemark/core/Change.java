@@ -1,5 +1,7 @@
 package io.tidemark.core;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tags the tags to put or set; for the other operations the names, with empty values. The
  *     deadline of an increment's tag applies only if it creates the tag
- * @param by what an increment adds, otherwise 0
+ * @param by what an increment adds; a sweep's shards; otherwise 0
  * @param time the Unix second of its write, or 0 while it has none. Tags that have expired by then
  *     count as absent. It belongs to the write, so a change's encoding and equality leave it out
+ * @param ttl the seconds that its tags are to last from when it is saved, or 0. The log holds none:
+ *     see {@link #countedFrom}
  */
-public record Change(Op op, byte[] key, Tags tags, long by, long time) {
+public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl) {
   /** What a change does. */
   public enum Op {
     PUT,
@@ -27,19 +31,30 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time) {
     REMOVE_TAGS,
     INCREMENT,
     ERASE,
-    UNERASE;
+    UNERASE,
+    /** Frees the expired tags of some shards. It has no key, and only the origins make one. */
+    SWEEP;
 
     /**
      * The operation that does the same to the row: an erasure deletes it, and ending one removes no
      * tags.
      */
     public Op effect() {
-      return this == ERASE ? DELETE : this == UNERASE ? REMOVE_TAGS : this;
+      return this == ERASE ? DELETE : this == UNERASE || this == SWEEP ? REMOVE_TAGS : this;
     }
 
     /** Whether nothing is left of the row as it was. */
     public boolean replaces() {
       return this == PUT || effect() == DELETE;
+    }
+
+    /** Whether it gives the tags that it names a value. */
+    public boolean setsTags() {
+      return this == PUT || this == SET_TAGS || this == INCREMENT;
+    }
+
+    private boolean hasNumber() {
+      return this == INCREMENT || this == SWEEP;
     }
 
     /** Whether it changes the list of erased keys. */
@@ -51,12 +66,19 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time) {
   private static final Op[] OPS = Op.values();
   private static final byte[] NO_VALUE = {};
 
+  /** Added to an encoded operation that a ttl follows. */
+  private static final int WITH_TTL = 64;
+
   public Change {
     Limits.check("a key", key.length, Limits.KEY_BYTES);
-    Limits.check("a row", tags.encoded().length, Limits.ROW_BYTES);
+    Limits.check("a row", savedBytes(tags, ttl), Limits.ROW_BYTES);
     if (op.isListed() && tags.encoded().length > 0) {
       throw new IllegalArgumentException("an erasure names no tags");
     }
+  }
+
+  public Change(Op op, byte[] key, Tags tags, long by, long time) {
+    this(op, key, tags, by, time, 0);
   }
 
   public Change(Op op, byte[] key, Tags tags, long by) {
@@ -65,7 +87,84 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time) {
 
   /** The same change, as part of a write that was saved at this Unix second. */
   public Change at(long writeTime) {
-    return writeTime == time ? this : new Change(op, key, tags, by, writeTime);
+    return writeTime == time ? this : new Change(op, key, tags, by, writeTime, ttl);
+  }
+
+  /**
+   * The same put, {@code setTags} or increment, whose tags last this long from when it is saved,
+   * rounded up to a second. An increment gives a deadline only to a tag that it creates.
+   *
+   * @throws IllegalArgumentException if it sets no tags or has deadlines, or the time is not
+   *     positive
+   */
+  public Change withTtl(Duration lifetime) {
+    long seconds =
+        Math.min(lifetime.getSeconds(), Deadlines.LATEST) + Integer.signum(lifetime.getNano());
+    String problem = ttlProblem(op, tags, seconds);
+    if (problem != null) {
+      throw new IllegalArgumentException(problem);
+    }
+    return new Change(op, key, tags, by, time, seconds);
+  }
+
+  private static @Nullable String ttlProblem(Op op, Tags tags, long seconds) {
+    if (!op.setsTags()) {
+      return "only put, set_tags and increment take a ttl";
+    } else if (seconds < 1) {
+      return "a ttl must be more than zero";
+    } else if (seconds > Deadlines.LONGEST_TTL) {
+      return "a ttl must be at most 50 years";
+    }
+    return tags.hasDeadlines() ? "give a change either ttl or expires, not both" : null;
+  }
+
+  /**
+   * The same put, {@code setTags} or increment, whose tags are gone from this time on, rounded up
+   * to a second.
+   *
+   * @throws IllegalArgumentException if it sets no tags, or the time is not from 1970 to 2106
+   */
+  public Change withDeadline(Instant deadline) {
+    if (!op.setsTags()) {
+      throw new IllegalArgumentException("only put, set_tags and increment take a deadline");
+    }
+    long seconds = deadline.getEpochSecond() + Integer.signum(deadline.getNano());
+    return new Change(op, key, tags.withDeadline(seconds), by, time);
+  }
+
+  /** The same with any ttl turned into deadlines. */
+  public Change countedFrom(long unixMillis) {
+    return ttl == 0
+        ? this
+        : withDeadline(
+            Instant.ofEpochSecond(
+                Math.clamp(Math.ceilDiv(unixMillis, 1000) + ttl, 1, Deadlines.LATEST)));
+  }
+
+  /** The size of tags once a ttl has become their deadlines. */
+  private static int savedBytes(Tags tags, long ttl) {
+    int bytes = tags.encoded().length;
+    if (ttl != 0) {
+      for (TagCursor tag = tags.cursor(); tag.next(); ) {
+        bytes += Deadlines.BYTES;
+      }
+    }
+    return bytes;
+  }
+
+  /** Does {@link #sweep} to every row of these shards, with its write's time as the horizon. */
+  public static Change sweepShards(int first, int end) {
+    return new Change(Op.SWEEP, NO_VALUE, Tags.EMPTY, (long) end << Shards.BITS | first);
+  }
+
+  /** Of a {@link Op#SWEEP}. */
+  public int firstShard() {
+    return (int) by & (Shards.COUNT - 1);
+  }
+
+  /** The shard after the last of a {@link Op#SWEEP}. */
+  public int endShard() {
+    return Math.clamp(by >> Shards.BITS, firstShard(), Shards.COUNT);
   }
 
   /** Drops a row's tags that have expired by the horizon, and the row if those were its last. */
@@ -162,27 +261,39 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time) {
 
   /** An upper bound on the encoded size. The limit on a write's bytes counts this. */
   public int size() {
-    return key.length + tags.encoded().length + (op == Op.INCREMENT ? 17 : 7);
+    return key.length + savedBytes(tags, ttl) + (op.hasNumber() ? 17 : 7) + (ttl == 0 ? 0 : 5);
   }
 
+  @SuppressWarnings("EnumOrdinal") // The order of the operations is part of the format.
   public void encode(Encoder out) {
-    out.constant(op).bytes(key).bytes(tags.encoded());
-    if (op == Op.INCREMENT) {
+    out.u8(op.ordinal() + (ttl == 0 ? 0 : WITH_TTL)).bytes(key).bytes(tags.encoded());
+    if (op.hasNumber()) {
       out.varint(by);
+    }
+    if (ttl != 0) {
+      out.varint(ttl);
     }
   }
 
   public static Change decode(Decoder in) {
-    Op op = in.constant(OPS);
+    int code = in.u8();
+    Decoder.require((code & ~WITH_TTL) < OPS.length, "an unknown operation");
+    Op op = OPS[code & ~WITH_TTL];
     byte[] key = in.raw(in.upTo(Limits.KEY_BYTES));
     Tags tags = Tags.fromEncoded(in.raw(in.upTo(Limits.ROW_BYTES)));
     Decoder.require(!op.isListed() || tags.encoded().length == 0, "an erasure names no tags");
-    if (op != Op.INCREMENT) {
-      return new Change(op, key, tags, 0);
+    Decoder.require(op.setsTags() || !tags.hasDeadlines(), "a deadline for a tag that is not set");
+    if (op == Op.INCREMENT) {
+      var names = tags.cursor();
+      Decoder.require(names.next() && !names.next(), "an increment names one tag");
     }
-    var names = tags.cursor();
-    Decoder.require(names.next() && !names.next(), "an increment names one tag");
-    return new Change(op, key, tags, in.varint());
+    long by = op.hasNumber() ? in.varint() : 0;
+    long ttl = code < WITH_TTL ? 0 : in.varint();
+    Decoder.require(
+        code < WITH_TTL
+            || (ttlProblem(op, tags, ttl) == null && savedBytes(tags, ttl) <= Limits.ROW_BYTES),
+        "a ttl that its change cannot have");
+    return new Change(op, key, tags, by, 0, ttl);
   }
 
   @Override
@@ -190,13 +301,14 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time) {
     return other instanceof Change change
         && op == change.op
         && by == change.by
+        && ttl == change.ttl
         && Arrays.equals(key, change.key)
         && tags.equals(change.tags);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(op, Arrays.hashCode(key), tags, by);
+    return Objects.hash(op, Arrays.hashCode(key), tags, by, ttl);
   }
 
   /** Gives only the operation, as row contents must stay out of logs. */

@@ -16,6 +16,7 @@ public final class CursorBook {
   private final Map<String, DeclaredFeed> feeds = new TreeMap<>();
   private final Map<String, Standing> standings = new TreeMap<>();
   private long position;
+  private long time;
   private @Nullable Long lastErasure;
   private List<Erasing> erasings;
   private List<Epoch> epochs;
@@ -29,6 +30,7 @@ public final class CursorBook {
     epochs = start.epochs();
     sourceless = start.sourceless();
     builtMillis = start.builtMillis();
+    time = start.time();
   }
 
   /** Moves past the batch that follows {@link #position}. */
@@ -39,13 +41,14 @@ public final class CursorBook {
   /** The same, for a batch that has been saved. */
   public void apply(Batch.Contents batch, @Nullable BatchId id) {
     for (Write write : batch.writes()) {
+      time = Math.max(time, write.time());
       if (!write.offsets().isEmpty()) {
         Cursors.Source known = sources.get(write.source());
         long last = write.offsets().getLast();
         sources.put(
             write.source(),
             known == null ? Cursors.Source.at(write.source(), "", last) : known.movedTo(last));
-      } else if (!write.onlyErasures()) {
+      } else if (write.hasData()) {
         sourceless = true;
       }
     }
@@ -103,6 +106,7 @@ public final class CursorBook {
         epochs,
         List.copyOf(feeds.values()),
         List.copyOf(standings.values()),
-        builtMillis);
+        builtMillis,
+        time);
   }
 }

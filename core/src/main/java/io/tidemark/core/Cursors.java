@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param standings what a standby takes over when its follower is retired
  * @param builtMillis when the table that these go with was built, on an origin's wall clock; null
  *     if that is unknown, and in all but a manifest's and a subscriber's
+ * @param time the Unix second of the last write; 0 if that is unknown, and in what a batch states
  */
 public record Cursors(
     long position,
@@ -37,13 +38,15 @@ public record Cursors(
     List<Epoch> epochs,
     List<DeclaredFeed> feeds,
     List<Standing> standings,
-    @Nullable Long builtMillis) {
+    @Nullable Long builtMillis,
+    Long time) {
 
   public Cursors {
     sources = List.copyOf(sources);
     writers = List.copyOf(writers);
     bookmarks = List.copyOf(bookmarks);
     // The JSON of release 0.2.0 has none of these.
+    time = Objects.requireNonNullElse(time, 0L);
     epochs = List.copyOf(Objects.requireNonNullElse(epochs, List.of()));
     erasings = List.copyOf(Objects.requireNonNullElse(erasings, List.of()));
     feeds = List.copyOf(Objects.requireNonNullElse(feeds, List.of()));
@@ -54,7 +57,7 @@ public record Cursors(
       long position, List<Source> sources, List<Writer> writers, List<Bookmark> bookmarks) {
     this(
         position, sources, writers, bookmarks, null, null, List.of(), List.of(), List.of(),
-        List.of(), null);
+        List.of(), null, 0L);
   }
 
   public Cursors(long position, List<Source> sources, List<Writer> writers) {
@@ -256,7 +259,8 @@ public record Cursors(
         epochs,
         feeds,
         standings,
-        builtMillis);
+        builtMillis,
+        time);
   }
 
   public Cursors withSourceless(@Nullable Boolean any) {
@@ -271,7 +275,8 @@ public record Cursors(
         epochs,
         feeds,
         standings,
-        builtMillis);
+        builtMillis,
+        time);
   }
 
   public Cursors withSources(List<Source> others) {
@@ -286,7 +291,8 @@ public record Cursors(
         epochs,
         feeds,
         standings,
-        builtMillis);
+        builtMillis,
+        time);
   }
 
   public Cursors withEpochs(List<Epoch> latest) {
@@ -301,7 +307,8 @@ public record Cursors(
         latest,
         feeds,
         standings,
-        builtMillis);
+        builtMillis,
+        time);
   }
 
   public Cursors withFeeds(List<DeclaredFeed> declared, List<Standing> followed) {
@@ -316,7 +323,8 @@ public record Cursors(
         epochs,
         declared,
         followed,
-        builtMillis);
+        builtMillis,
+        time);
   }
 
   public Cursors withBuilt(@Nullable Long millis) {
@@ -331,7 +339,24 @@ public record Cursors(
         epochs,
         feeds,
         standings,
-        millis);
+        millis,
+        time);
+  }
+
+  public Cursors withTime(long seconds) {
+    return new Cursors(
+        position,
+        sources,
+        writers,
+        bookmarks,
+        lastErasure,
+        sourceless,
+        erasings,
+        epochs,
+        feeds,
+        standings,
+        builtMillis,
+        seconds);
   }
 
   /** That of the last change. */
@@ -365,7 +390,8 @@ public record Cursors(
               from == 0 ? epochs : List.of(),
               slice(feeds, from, most),
               slice(standings, from, most),
-              null));
+              null,
+              time));
     }
     return parts;
   }
@@ -379,7 +405,7 @@ public record Cursors(
     out.messages(4, bookmarks, Bookmark::write).optionalUint(5, lastErasure);
     out.optionalBool(6, sourceless).messages(7, erasings, Erasing::write);
     out.messages(8, epochs, Epoch::write).messages(9, feeds, DeclaredFeed::write);
-    out.messages(10, standings, Standing::write).optionalUint(11, builtMillis);
+    out.messages(10, standings, Standing::write).optionalUint(11, builtMillis).uint(12, time);
   }
 
   public static Cursors read(FieldReader in) {
@@ -394,6 +420,7 @@ public record Cursors(
         in.messages(8, Epoch::read),
         in.messages(9, DeclaredFeed::read),
         in.messages(10, Standing::read),
-        in.optionalUint(11));
+        in.optionalUint(11),
+        in.uint(12));
   }
 }

@@ -17,6 +17,9 @@ public final class Deadlines {
   /** The latest deadline, in February 2106. The earliest is 1. */
   public static final long LATEST = 0xFFFF_FFFFL;
 
+  /** In seconds. */
+  public static final long LONGEST_TTL = 50 * 366 * 86_400L;
+
   public static final int MARK_BYTES = 2;
 
   /** What a deadline adds to a canonical tag. */

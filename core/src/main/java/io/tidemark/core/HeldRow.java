@@ -78,6 +78,11 @@ public final class HeldRow {
         keys, key, key + keyLength, other.keys, other.key, other.key + other.keyLength);
   }
 
+  /** False if no tag has a deadline, where that shows without spelling it out. */
+  public boolean mayExpire() {
+    return names == null || (RowLayout.word(tags, from) & RowLayout.TIMED) != 0;
+  }
+
   /** The size of the canonical tags. */
   public int tagsLength() {
     return tagsLength;

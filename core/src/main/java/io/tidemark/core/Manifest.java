@@ -74,7 +74,7 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
           logId, rollback, restored, position, chain, digest, rows, rowBytes, groups, held);
     }
 
-    /** Reserved: 9 for the table's name, 11 for its horizons. */
+    /** Reserved: 9 for the table's name. */
     void write(FieldWriter out) {
       out.uuid(1, logId).uint(2, version).uint(3, base).uint(4, position).fixed(5, chain);
       out.value(6, digest, Digest::encode).uint(7, rows).uint(8, rowBytes);

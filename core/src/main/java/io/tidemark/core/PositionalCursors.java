@@ -59,7 +59,8 @@ public final class PositionalCursors {
         plain ? List.of() : in.list(Epoch::decodeStart),
         plain ? List.of() : in.list(DeclaredFeed::decode),
         plain ? List.of() : in.list(Standing::decode),
-        plain ? null : in.optional(Decoder::i64));
+        plain ? null : in.optional(Decoder::i64),
+        0L);
   }
 
   private static void encodeSource(Source source, Encoder out, boolean plain) {

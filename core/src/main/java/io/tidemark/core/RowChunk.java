@@ -135,4 +135,22 @@ public record RowChunk(int firstShard, int endShard, byte[] entries, int length)
       return removedLength;
     }
   }
+
+  /** A snapshot's rows without what has expired by this Unix second. */
+  public RowChunk sweptTo(long time) {
+    if (time == 0) {
+      return this;
+    }
+    var kept = new Encoder(length());
+    var row = new Encoder();
+    for (Cursor entry = cursor(); entry.next(); ) {
+      row.length(0).raw(entries(), entry.rowOffset(), entry.rowLength());
+      int tags = entry.tagsOffset() - entry.rowOffset();
+      int end = Deadlines.sweep(row.array(), tags, row.length(), time);
+      if (end > tags || entry.tagsLength() == 0) {
+        addRow(kept, row.array(), 0, end);
+      }
+    }
+    return new RowChunk(firstShard(), endShard(), kept.toBytes());
+  }
 }

@@ -75,7 +75,7 @@ public final class RowDraft {
     switch (change.op()) {
       case PUT -> replace(change.tags().encoded());
       case DELETE, ERASE -> replace(NO_BYTES);
-      case SET_TAGS, REMOVE_TAGS, INCREMENT, UNERASE -> {
+      case SET_TAGS, REMOVE_TAGS, INCREMENT, UNERASE, SWEEP -> {
         for (TagCursor tag = change.tags().cursor(); tag.next(); ) {
           outcome = edit(change, tag, undo);
         }
@@ -84,7 +84,7 @@ public final class RowDraft {
     exists =
         switch (change.op()) {
           case DELETE, ERASE -> false;
-          case REMOVE_TAGS, UNERASE -> exists;
+          case REMOVE_TAGS, UNERASE, SWEEP -> exists;
           case PUT, SET_TAGS, INCREMENT -> true;
         };
     if (sweeps) {

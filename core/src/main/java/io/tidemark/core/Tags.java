@@ -71,6 +71,10 @@ public final class Tags {
     return map;
   }
 
+  public boolean hasDeadlines() {
+    return Deadlines.earliest(encoded, 0, encoded.length) != Deadlines.NEVER;
+  }
+
   /** The Unix second from which each tag is gone, for the tags that have a deadline. */
   public Map<String, Long> deadlines() {
     var map = new LinkedHashMap<String, Long>();

@@ -10,6 +10,7 @@ package io.tidemark.core;
  *     had this long before {@code atNanos}. Zero if there is no such feed; {@link #UNPROVED} if one
  *     has no proof. It is a span, and allows for drift, so it holds on every clock.
  * @param catalog the point of the catalog that was in force, without which the tick must not count
+ * @param unixMillis the log's time at {@code atNanos}; 0 if it is not stated
  */
 public record Tick(
     long position,
@@ -17,11 +18,12 @@ public record Tick(
     long atNanos,
     long feedLagNanos,
     Point catalog,
+    long unixMillis,
     UnknownFields unknown) {
   public static final long UNPROVED = Long.MAX_VALUE;
 
   public Tick(long position, long chain, long atNanos, long feedLagNanos, Point catalog) {
-    this(position, chain, atNanos, feedLagNanos, catalog, UnknownFields.NONE);
+    this(position, chain, atNanos, feedLagNanos, catalog, 0, UnknownFields.NONE);
   }
 
   /** A tick that names no catalog. */
@@ -36,7 +38,11 @@ public record Tick(
 
   /** The same tick, as another clock has it. */
   public Tick at(long otherNanos) {
-    return new Tick(position, chain, otherNanos, feedLagNanos, catalog, unknown);
+    return new Tick(position, chain, otherNanos, feedLagNanos, catalog, unixMillis, unknown);
+  }
+
+  public Tick withTime(long millis) {
+    return new Tick(position, chain, atNanos, feedLagNanos, catalog, millis, unknown);
   }
 
   public void write(FieldWriter out) {
@@ -44,7 +50,8 @@ public record Tick(
         .fixed(2, chain)
         .fixed(3, atNanos)
         .uint(4, feedLagNanos)
-        .message(5, catalog::write);
+        .message(5, catalog::write)
+        .uint(6, unixMillis);
     out.unknown(unknown);
   }
 
@@ -56,6 +63,7 @@ public record Tick(
             in.fixed(3),
             in.uint(4),
             in.message(5, Point::read),
+            in.uint(6),
             in.unknown());
     Decoder.require(tick.feedLagNanos >= 0, "a feed's lag is below zero");
     return tick;

@@ -2,6 +2,7 @@ package io.tidemark.core;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -42,6 +43,66 @@ public record Write(List<Change> changes, String source, List<Long> offsets, lon
       }
     }
     return true;
+  }
+
+  /** Whether it is a sweep, which is always a write of its own. */
+  public boolean isSweep() {
+    return changes.size() == 1 && changes.getFirst().op() == Change.Op.SWEEP;
+  }
+
+  /** Whether it has changes that a build can lack. Erasures and sweeps reach every build. */
+  public boolean hasData() {
+    return !onlyErasures() && !isSweep();
+  }
+
+  /**
+   * The Unix second at which it was saved; 0 until then, and if a release before 0.4.0 saved it.
+   */
+  public long time() {
+    return changes.isEmpty() ? 0 : changes.getFirst().time();
+  }
+
+  /** The same write with this time. */
+  public Write at(long time) {
+    return time == time() ? this : savedAt(1000 * time);
+  }
+
+  /** The same write as the log holds it, if it is saved at this time. */
+  public Write savedAt(long unixMillis) {
+    var saved = new ArrayList<Change>(changes.size());
+    for (Change change : changes) {
+      saved.add(change.countedFrom(unixMillis).at(unixMillis / 1000));
+    }
+    return new Write(saved, source, offsets, gap);
+  }
+
+  /**
+   * Their times, which are encoded beside them: each as the step from the one before, up to the
+   * last step that is not 0.
+   */
+  public static List<Long> timeSteps(List<Write> writes) {
+    var steps = new ArrayList<Long>();
+    long time = 0;
+    for (int i = 0; i < writes.size(); i++) {
+      if (writes.get(i).time() != time) {
+        steps.addAll(Collections.nCopies(i - steps.size(), 0L));
+        steps.add(writes.get(i).time() - time);
+        time = writes.get(i).time();
+      }
+    }
+    return steps;
+  }
+
+  /** Gives decoded writes their {@link #timeSteps}. */
+  public static List<Write> timed(List<Write> writes, List<Long> steps) {
+    var timed = new ArrayList<Write>(writes.size());
+    long time = 0;
+    for (int i = 0; i < writes.size(); i++) {
+      time += i < steps.size() ? steps.get(i) : 0;
+      Decoder.require(time >= 0 && time <= Long.MAX_VALUE / 1000, "a write's time is out of range");
+      timed.add(writes.get(i).at(time));
+    }
+    return timed;
   }
 
   /** How many changes they have between them. */

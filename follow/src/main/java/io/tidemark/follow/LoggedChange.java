@@ -45,12 +45,16 @@ record LoggedChange(
             visitor.accept(JsonStreams.whole(bytes, offset, length, LoggedChange::read)));
   }
 
+  boolean isSweep() {
+    return change.op() == Change.Op.SWEEP;
+  }
+
   private static LoggedChange read(JsonParser in) {
     var place = new HashMap<String, String>();
-    Change change = ChangeJson.read(in, field -> place.put(field, in.getString()));
+    Change change = ChangeJson.readLogged(in, field -> place.put(field, in.getString()));
     String moved = place.get("bookmarks");
     return new LoggedChange(
-        change,
+        change.at(Long.parseLong(place.getOrDefault("time", "0"))),
         Long.parseLong(place.getOrDefault("position", "")),
         place.getOrDefault("source", ""),
         Long.parseLong(place.getOrDefault("offset", "0")),

@@ -154,7 +154,7 @@ public final class Rewrites {
         logged -> {
           var key = Key.of(logged.change().key());
           List<Change> changes = pending.get(key);
-          if (changes != null) {
+          if (changes != null && !logged.isSweep()) {
             changes.add(logged.change());
             changed.add(key);
           }

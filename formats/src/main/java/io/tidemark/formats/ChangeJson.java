@@ -5,11 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.core.Change;
 import io.tidemark.core.Limits;
 import io.tidemark.core.TagCursor;
-import io.tidemark.core.Tags;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -43,21 +44,30 @@ public final class ChangeJson {
    * @param passedOver is told the name of each field that no operation has
    */
   public static Change read(JsonParser in, Consumer<String> passedOver) {
-    return readEntry(in, passedOver).change();
+    return readEntry(in, passedOver, new Fields(false)).change();
+  }
+
+  /** The same for a line of the log, which may be a sweep. */
+  public static Change readLogged(JsonParser in, Consumer<String> passedOver) {
+    return readEntry(in, passedOver, new Fields(true)).change();
   }
 
   /** Reads a change that may have an offset. */
   public static Entry readEntry(JsonParser in) {
-    return readEntry(in, null);
+    return readEntry(in, null, new Fields(false));
   }
 
-  private static Entry readEntry(JsonParser in, @Nullable Consumer<String> passedOver) {
+  private static Entry readEntry(
+      JsonParser in, @Nullable Consumer<String> passedOver, Fields fields) {
     JsonStreams.expect(in, JsonToken.START_OBJECT, "a change must be a JSON object");
-    var fields = new Fields();
+
     try {
       for (String field; (field = in.nextName()) != null; ) {
         in.nextToken();
-        if (passedOver != null && (field.equals("offset") || !Fields.NAMES.contains(field))) {
+        if (fields.logged && field.equals("shards")) {
+          fields.readShards(in);
+        } else if (passedOver != null
+            && (field.equals("offset") || !Fields.NAMES.contains(field))) {
           passedOver.accept(field);
           in.skipChildren();
         } else {
@@ -96,6 +106,9 @@ public final class ChangeJson {
     switch (change.op()) {
       case PUT, SET_TAGS -> RowJson.writeTags(out.writeName("tags"), change.tags());
       case DELETE, ERASE, UNERASE -> {}
+      case SWEEP ->
+          out.writeName("shards")
+              .writeArray(new int[] {change.firstShard(), change.endShard()}, 0, 2);
       case REMOVE_TAGS -> {
         out.writeName("names").writeStartArray();
         while (tag.next()) {
@@ -109,6 +122,10 @@ public final class ChangeJson {
         out.writeNumberProperty("by", change.by());
       }
     }
+    DeadlineJson.writeField(out, change.tags().encoded(), 0, change.tags().encoded().length);
+    if (change.ttl() > 0) {
+      out.writeStringProperty("ttl", change.ttl() + "s");
+    }
   }
 
   private static String name(Change.Op op) {
@@ -120,29 +137,68 @@ public final class ChangeJson {
       case INCREMENT -> "increment";
       case ERASE -> "erase";
       case UNERASE -> "unerase";
+      case SWEEP -> "sweep";
     };
   }
 
   /** A change's fields, which may come in any order. */
   private static final class Fields {
     private static final List<String> NAMES =
-        List.of("op", "key", "tags", "names", "name", "by", "offset");
+        List.of("op", "key", "tags", "names", "name", "by", "offset", "ttl", "expires");
     private static final int OP = 1;
     private static final int KEY = 2;
     private static final int TAGS = 4;
     private static final int NAME_LIST = 8;
     private static final int NAME_AND_BY = 16 | 32;
     private static final int OFFSET = 64;
+    private static final int LIFETIME = 128 | 256;
     private static final byte[] NONE = {};
 
+    private final boolean logged;
     private int given;
     private String op = "";
     private byte[] key = NONE;
-    private Tags tags = Tags.EMPTY;
+    private @Nullable RowBuilder tags;
+    private @Nullable Duration ttl;
+    private @Nullable Change sweep;
     private List<byte[]> names = List.of();
     private byte[] name = NONE;
     private long by;
     private OptionalLong offset = OptionalLong.empty();
+
+    Fields(boolean logged) {
+      this.logged = logged;
+    }
+
+    private RowBuilder tags() {
+      if (tags == null) {
+        tags = new RowBuilder();
+      }
+      return tags;
+    }
+
+    void readShards(JsonParser in) {
+      sweep = Change.sweepShards(in.nextIntValue(0), in.nextIntValue(0));
+      in.nextToken();
+    }
+
+    private static @Nullable Duration ttl(JsonParser in) {
+      if (in.currentToken() == JsonToken.VALUE_NULL) {
+        return null;
+      }
+      String text = in.getString();
+      if (text.startsWith("-")) {
+        throw new FormatException("a ttl cannot be negative");
+      }
+      try {
+        return Units.duration(text);
+      } catch (IllegalArgumentException e) {
+        throw new FormatException(
+            "a ttl must be a number with its unit, such as 90s, 10m, 24h or 30d, not "
+                + BytesJson.quote(text.getBytes(UTF_8)),
+            e);
+      }
+    }
 
     void read(String field, JsonParser in) {
       int index = NAMES.indexOf(field);
@@ -157,7 +213,9 @@ public final class ChangeJson {
           op = in.getString();
         }
         case "key" -> key = BytesJson.read(in, "a key");
-        case "tags" -> tags = RowJson.readTags(in);
+        case "tags" -> RowJson.readTags(in, tags());
+        case "expires" -> DeadlineJson.read(in, tags());
+        case "ttl" -> ttl = ttl(in);
         case "names" -> names = names(in);
         case "name" -> name = BytesJson.read(in, "a tag's name");
         case "by" -> by = readLong(in, "by");
@@ -176,15 +234,26 @@ public final class ChangeJson {
       return names;
     }
 
+    private Change increment() {
+      if (tags == null) {
+        return Change.increment(key, name, by);
+      }
+      tags.put(name, NONE);
+      return new Change(Change.Op.INCREMENT, key, tags.tags(), by);
+    }
+
     Change change() {
+      if (sweep != null) {
+        return sweep;
+      }
       return switch (op) {
-        case "put" -> checked(TAGS, Change.put(key, tags));
-        case "delete" -> checked(0, Change.delete(key));
-        case "set_tags" -> checked(TAGS, Change.setTags(key, tags));
-        case "remove_tags" -> checked(NAME_LIST, Change.removeTags(key, names));
-        case "increment" -> checked(NAME_AND_BY, Change.increment(key, name, by));
-        case "erase" -> checked(0, Change.erase(key));
-        case "unerase" -> checked(0, Change.unerase(key));
+        case "put" -> checked(TAGS, () -> Change.put(key, tags().tags()));
+        case "delete" -> checked(0, () -> Change.delete(key));
+        case "set_tags" -> checked(TAGS, () -> Change.setTags(key, tags().tags()));
+        case "remove_tags" -> checked(NAME_LIST, () -> Change.removeTags(key, names));
+        case "increment" -> checked(NAME_AND_BY, this::increment);
+        case "erase" -> checked(0, () -> Change.erase(key));
+        case "unerase" -> checked(0, () -> Change.unerase(key));
         default ->
             throw new FormatException(
                 ((given & OP) == 0 ? "no op" : "unknown op " + BytesJson.quote(op.getBytes(UTF_8)))
@@ -192,15 +261,19 @@ public final class ChangeJson {
       };
     }
 
-    private Change checked(int own, Change change) {
-      int wrong = (given & ~OFFSET) ^ (OP | KEY | own);
+    private Change checked(int own, Supplier<Change> maker) {
+      int wrong = (given & ~(OFFSET | LIFETIME)) ^ (OP | KEY | own);
       if (wrong != 0) {
         String verb = (given & Integer.lowestOneBit(wrong)) == 0 ? "needs the" : "takes no";
         throw new FormatException(
             "%s %s field \"%s\""
                 .formatted(op, verb, NAMES.get(Integer.numberOfTrailingZeros(wrong))));
       }
-      return change;
+      Change change = maker.get();
+      if (tags != null && tags.hasDeadlines() && !change.op().setsTags()) {
+        throw new FormatException("only put, set_tags and increment take a deadline");
+      }
+      return ttl == null ? change : change.withTtl(ttl);
     }
   }
 }

@@ -1,10 +1,16 @@
 package io.tidemark.formats;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.RowLayout;
+import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Collects one row's tags in any order and encodes them canonically. Unlike {@link Tags.Builder} it
@@ -29,6 +35,11 @@ public final class RowBuilder {
   private long[] order = new long[8];
 
   private final int mostBytes;
+
+  /** By name. They are put into the tags once those are sorted. */
+  private final Map<ByteBuffer, Long> deadlines = new HashMap<>();
+
+  private long commonDeadline = Deadlines.NEVER;
   private int marks;
   private boolean inOrder;
 
@@ -45,6 +56,8 @@ public final class RowBuilder {
     piece.length(0);
     marks = 0;
     inOrder = false;
+    deadlines.clear();
+    commonDeadline = Deadlines.NEVER;
     return this;
   }
 
@@ -107,6 +120,24 @@ public final class RowBuilder {
     add(value, 0, value.length);
   }
 
+  /** Gives a deadline to a tag, which the row must have by the time that it is written. */
+  public void expire(byte[] name, long deadline) {
+    if (deadlines.put(ByteBuffer.wrap(name), deadline) != null) {
+      throw new FormatException("the tag " + BytesJson.quote(name) + " is given two deadlines");
+    }
+    Limits.check("a tag name", name.length, Limits.TAG_NAME_BYTES);
+    Limits.check("a row", (long) deadlines.size() * Deadlines.BYTES, mostBytes);
+  }
+
+  /** Gives a deadline to every tag that has none of its own. */
+  public void expireAll(long deadline) {
+    commonDeadline = deadline;
+  }
+
+  boolean hasDeadlines() {
+    return !deadlines.isEmpty() || commonDeadline != Deadlines.NEVER;
+  }
+
   /** Spares the sort, on the caller's word that each name was greater than the one before. */
   public void cameInOrder() {
     inOrder = true;
@@ -125,6 +156,29 @@ public final class RowBuilder {
   }
 
   private void writeTags(Encoder out) {
+    int start = out.length();
+    writeSorted(out);
+    if (!hasDeadlines()) {
+      return;
+    }
+    byte[] plain = Arrays.copyOfRange(out.array(), start, out.length());
+    var unused = new HashMap<>(deadlines);
+    out.length(start);
+    for (var tag = new TagCursor().reset(plain, 0, plain.length); tag.next(); ) {
+      Long own = unused.remove(ByteBuffer.wrap(plain, tag.nameOffset(), tag.nameLength()));
+      out.bytes(plain, tag.nameOffset(), tag.nameLength());
+      Deadlines.append(out, own == null ? commonDeadline : own)
+          .bytes(plain, tag.valueOffset(), tag.valueLength());
+    }
+    if (!unused.isEmpty()) {
+      throw new FormatException(
+          "there is a deadline for the tag %s, which is not set here"
+              .formatted(BytesJson.quote(Collections.min(unused.keySet()).array())));
+    }
+    Limits.check("a row", out.length() - start, mostBytes);
+  }
+
+  private void writeSorted(Encoder out) {
     int count = marks / 2;
     Limits.check("a row", bounds[2 * count], mostBytes);
     if (inOrder) {

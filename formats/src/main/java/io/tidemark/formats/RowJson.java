@@ -39,6 +39,7 @@ public final class RowJson {
     JsonToken deleted = null;
     byte[] key = null;
     boolean tagged = false;
+    boolean timed = false;
     tags.clear();
     for (String field; (field = in.nextName()) != null; ) {
       in.nextToken();
@@ -49,6 +50,9 @@ public final class RowJson {
           readTags(in, tags);
         }
         tagged = true;
+      } else if (field.equals("expires") && !timed) {
+        DeadlineJson.read(in, tags);
+        timed = true;
       } else if (field.equals("deleted") && deletions && deleted == null) {
         deleted = in.currentToken();
         if (!deleted.isBoolean() && deleted != JsonToken.VALUE_NULL) {
@@ -73,7 +77,7 @@ public final class RowJson {
     return tags.tags();
   }
 
-  private static void readTags(JsonParser in, RowBuilder tags) {
+  static void readTags(JsonParser in, RowBuilder tags) {
     if (in.currentToken() == JsonToken.START_ARRAY) {
       while (in.nextToken() != JsonToken.END_ARRAY) {
         readPair(in, tags);
@@ -118,6 +122,7 @@ public final class RowJson {
     out.writeStartObject().writeName("key");
     BytesJson.write(out, row, in.skip(keyLength), keyLength);
     writeTags(out.writeName("tags"), row, in.offset(), offset + length - in.offset());
+    DeadlineJson.writeField(out, row, in.offset(), offset + length - in.offset());
     out.writeEndObject();
   }
 

@@ -253,7 +253,11 @@ final class Partition {
 
   private void take(ConsumerRecord<byte[], byte[]> record, Advance advance) {
     try {
-      advance.add(record, feed.reader().read(record.key(), record.value()));
+      advance.add(
+          record,
+          feed.reader()
+              .read(record.key(), record.value())
+              .countedFrom(record.timestamp(), System.currentTimeMillis()));
     } catch (IllegalArgumentException e) {
       String error = record.value() == null ? UnusableRecord.TOMBSTONE : "bad_change";
       setAside(

@@ -1,7 +1,9 @@
 package io.tidemark.node;
 
 import io.tidemark.core.Limits;
+import io.tidemark.core.Tags;
 import io.tidemark.formats.BytesJson;
+import io.tidemark.formats.DeadlineJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowJson;
 import io.tidemark.node.http.ApiException;
@@ -12,7 +14,9 @@ import io.tidemark.store.Row;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -35,24 +39,43 @@ public final class ReadJson {
   /** So many rows are still in the cache when their turn comes. */
   private static final int KEYS_AT_ONCE = 32;
 
+  /** What a request asks for. */
+  public record Query(List<byte[]> keys, boolean expires) {}
+
   private ReadJson() {}
 
-  public static List<byte[]> keys(Request request) throws IOException {
+  public static Query query(Request request) throws IOException {
     byte[] body = request.bytes(MAX_REQUEST_BYTES);
     try {
-      List<byte[]> keys = JsonStreams.whole(body, 0, body.length, ReadJson::keys);
-      request.hold(body.length + (long) keys.size() * KEY_OVERHEAD_BYTES);
-      return keys;
+      Query query = JsonStreams.whole(body, 0, body.length, ReadJson::query);
+      request.hold(body.length + (long) query.keys.size() * KEY_OVERHEAD_BYTES);
+      return query;
     } catch (IllegalArgumentException | JacksonException e) {
       throw ApiException.badRequest(JsonStreams.explain(e));
     }
   }
 
-  private static List<byte[]> keys(JsonParser in) {
+  private static Query query(JsonParser in) {
     JsonStreams.expect(in, JsonToken.START_OBJECT, SHAPE);
-    if (!"keys".equals(in.nextName()) || in.nextToken() != JsonToken.START_ARRAY) {
+    List<byte[]> keys = null;
+    boolean expires = false;
+    for (String field; (field = in.nextName()) != null; ) {
+      JsonToken token = in.nextToken();
+      if (field.equals("keys") && keys == null && token == JsonToken.START_ARRAY) {
+        keys = keys(in);
+      } else if (field.equals("expires") && token.isBoolean()) {
+        expires = token == JsonToken.VALUE_TRUE;
+      } else {
+        throw new IllegalArgumentException(SHAPE);
+      }
+    }
+    if (keys == null) {
       throw new IllegalArgumentException(SHAPE);
     }
+    return new Query(keys, expires);
+  }
+
+  private static List<byte[]> keys(JsonParser in) {
     var keys = new ArrayList<byte[]>();
     while (in.nextToken() != JsonToken.END_ARRAY) {
       if (keys.size() == MAX_KEYS) {
@@ -61,8 +84,7 @@ public final class ReadJson {
       keys.add(BytesJson.read(in, "a key"));
       Limits.check("a key", keys.getLast().length, Limits.KEY_BYTES);
     }
-    in.nextToken();
-    JsonStreams.expect(in, JsonToken.END_OBJECT, SHAPE);
+
     return keys;
   }
 
@@ -72,32 +94,54 @@ public final class ReadJson {
       long version,
       long position,
       @Nullable Long stalenessMillis,
-      List<byte[]> keys,
+      LongSupplier time,
+      Query query,
       Function<List<byte[]>, List<@Nullable Row>> rows) {
     var bytes = new HeldAnswer(request);
     try (JsonGenerator out = JsonStreams.generator(bytes)) {
       out.writeStartObject();
       out.writeNumberProperty("version", version).writeNumberProperty("position", position);
       out.writeName("staleness_ms").writeRawValue(String.valueOf(stalenessMillis));
+      if (query.expires) {
+        out.writeNumberProperty("time", time.getAsLong());
+      }
       out.writeArrayPropertyStart("rows");
-      List<@Nullable Row> found = List.of();
-      for (int i = 0; i < keys.size(); i++) {
-        if (i % KEYS_AT_ONCE == 0) {
-          found = rows.apply(keys.subList(i, Math.min(i + KEYS_AT_ONCE, keys.size())));
-        }
-        Row row = found.get(i % KEYS_AT_ONCE);
-        if (row == null) {
-          out.writeNull();
-        } else {
-          RowJson.writeTags(out, row.tags());
-        }
-        if (bytes.size() > MAX_ANSWER_BYTES) {
-          throw new ApiException(
-              413, "too_large", "these rows come to over 64 MiB; ask for fewer at a time");
-        }
+      writeRows(out, bytes, query.keys, rows, tags -> RowJson.writeTags(out, tags));
+      if (query.expires) {
+        out.writeEndArray().writeArrayPropertyStart("expires");
+        writeRows(
+            out,
+            bytes,
+            query.keys,
+            rows,
+            tags -> DeadlineJson.write(out, tags.encoded(), 0, tags.encoded().length));
       }
       out.writeEndArray().writeEndObject().writeRaw('\n');
     }
     return bytes.toResponse(Response.JSON);
+  }
+
+  private static void writeRows(
+      JsonGenerator out,
+      HeldAnswer bytes,
+      List<byte[]> keys,
+      Function<List<byte[]>, List<@Nullable Row>> rows,
+      Consumer<Tags> writer) {
+    List<@Nullable Row> found = List.of();
+    for (int i = 0; i < keys.size(); i++) {
+      if (i % KEYS_AT_ONCE == 0) {
+        found = rows.apply(keys.subList(i, Math.min(i + KEYS_AT_ONCE, keys.size())));
+      }
+      Row row = found.get(i % KEYS_AT_ONCE);
+      if (row == null) {
+        out.writeNull();
+      } else {
+        writer.accept(row.tags());
+      }
+      if (bytes.size() > MAX_ANSWER_BYTES) {
+        throw new ApiException(
+            413, "too_large", "these rows come to over 64 MiB; ask for fewer at a time");
+      }
+    }
   }
 }

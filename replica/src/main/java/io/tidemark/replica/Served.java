@@ -184,6 +184,7 @@ final class Served {
       env.loop().schedule(Duration.ZERO, wake);
     }
     forgetAbandonedTick();
+    keepTime();
     boolean backlog = feed.head() - table.position() > 2 * SLICE_CHANGES;
     backlogSinceNanos = backlog ? Math.min(backlogSinceNanos, env.clock().nanos()) : Long.MAX_VALUE;
     int sliceChanges = isLate() ? LATE_SLICE_CHANGES : SLICE_CHANGES;
@@ -303,6 +304,7 @@ final class Served {
     }
     appliedChanges += changes.size();
     noting = false;
+    changes.removeIf(change -> change.op() == Change.Op.SWEEP);
     applied.addAll(changes);
     return null;
   }
@@ -318,6 +320,14 @@ final class Served {
     block = why;
     reader.backOff();
     return false;
+  }
+
+  /** Any tick tells the time, whether or not the table has reached it. */
+  private void keepTime() {
+    Tick newest = feed.tickAt(Long.MAX_VALUE);
+    if (newest != null && newest.unixMillis() > 0) {
+      table.setTime(newest.unixMillis(), newest.atNanos());
+    }
   }
 
   private void acceptTick() {

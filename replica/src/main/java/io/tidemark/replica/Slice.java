@@ -11,6 +11,10 @@ import io.tidemark.core.MalformedException;
 final class Slice {
   private static final int RAW_BYTES = 2 << 20;
 
+  /** A sweep counts as one change, but costs as many. The log has at most two a second. */
+  private static final long SPAN_MILLIS = 4000;
+
+  private long firstMillis = Long.MAX_VALUE;
   private long changesLeft;
   private long bytesLeft = RAW_BYTES;
 
@@ -20,7 +24,9 @@ final class Slice {
 
   /** Is told of a batch before it is unpacked. */
   void add(Batch batch) {
-    changesLeft -= batch.count();
+    firstMillis = Math.min(firstMillis, batch.savedAtMillis());
+    changesLeft =
+        batch.savedAtMillis() - firstMillis > SPAN_MILLIS ? 0 : changesLeft - batch.count();
     try {
       bytesLeft -= batch.rawLength();
     } catch (MalformedException e) {

@@ -170,6 +170,7 @@ final class Staging implements StageBuilder.Owner {
     } else {
       target = Objects.requireNonNull(manifests.getLast().table());
       cursors = manifests.getLast().cursors();
+      table.timeIsAtLeast(cursors == null ? 0 : cursors.time());
       loadedAt = Objects.requireNonNull(manifests.getFirst().table()).position();
       verifiedPosition =
           step.whole() && target.digestOf(table.groups()) != null ? target.position() : Health.NONE;

@@ -5,6 +5,7 @@ import static io.tidemark.node.Figures.known;
 import io.tidemark.client.Capture;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Slice;
@@ -23,7 +24,6 @@ import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
 import io.tidemark.store.ViewExpiredException;
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
 
@@ -41,15 +41,15 @@ final class HttpReads {
   }
 
   private Response read(Request request) throws IOException {
-    List<byte[]> keys = ReadJson.keys(request);
-    return served(() -> answer(request, keys));
+    ReadJson.Query query = ReadJson.query(request);
+    return served(() -> answer(request, query));
   }
 
-  private Response answer(Request request, List<byte[]> keys) {
+  private Response answer(Request request, ReadJson.Query query) {
     try (View view = subscriber.view()) {
       Long staleness = known(view.staleness().millis());
       return ReadJson.answer(
-          request, view.version(), view.position(), staleness, keys, view::getAll);
+          request, view.version(), view.position(), staleness, view::time, query, view::getAll);
     }
   }
 
@@ -62,13 +62,14 @@ final class HttpReads {
     // The captured state is no older than a view that was opened before it.
     try (View before = served(subscriber::view)) {
       capture = withCursors ? served(subscriber::capture) : null;
-      scan = capture == null ? served(subscriber::scan) : capture.scan();
+      scan = capture == null ? served(subscriber::scan) : served(() -> asOfItsPosition(capture));
       staleness = known(before.staleness().millis());
     }
 
     var header =
         Json.object("version", scan.version(), "position", scan.position(), "rows", scan.rows());
     header.put("staleness_ms", staleness);
+    header.put("time", scan.time());
     Slice slice = subscriber.status().node().slice();
     if (!slice.isWhole()) {
       header.put("slice", slice.toString());
@@ -101,6 +102,12 @@ final class HttpReads {
             out.flush();
           }
         });
+  }
+
+  /** A backup goes by its position's time, so that later changes can be applied to it. */
+  private static Scan asOfItsPosition(Capture capture) {
+    Cursors cursors = capture.cursors();
+    return capture.scan().hideExpiredBy(cursors == null ? 0 : cursors.time());
   }
 
   static <T> T served(Supplier<T> read) {

@@ -12,6 +12,14 @@ public final class Replay implements AutoCloseable {
   private final Groups held;
   private int changes;
 
+  /**
+   * The picked changes, if a sweep is among them. Only the writer can tell which rows it alters.
+   */
+  List<Change> unprepared = List.of();
+
+  /** That of the last change. */
+  long time;
+
   Replay(Lookahead lookahead, Predicate<Change> concernsStage, Groups held) {
     this.held = held;
     this.lookahead = lookahead;
@@ -20,9 +28,17 @@ public final class Replay implements AutoCloseable {
 
   /** Picks out the changes that may concern the stage, and works out their rows. */
   public void prepare(List<Change> all) {
-    List<Change> picked = all.stream().filter(concernsStage).toList();
+    List<Change> picked =
+        all.stream()
+            .filter(change -> change.op() == Change.Op.SWEEP || concernsStage.test(change))
+            .toList();
     changes = picked.size();
-    lookahead.of(RowChanges.group(picked, held)).run();
+    time = all.isEmpty() ? 0 : all.getLast().time();
+    if (Sweep.anyIn(picked)) {
+      unprepared = picked;
+    } else {
+      lookahead.of(RowChanges.group(picked, held)).run();
+    }
   }
 
   /** How many changes were picked. */

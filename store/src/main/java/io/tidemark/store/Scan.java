@@ -4,6 +4,7 @@ import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldChunk;
 import io.tidemark.core.HeldRow;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import java.lang.invoke.VarHandle;
@@ -46,6 +47,8 @@ public final class Scan implements AutoCloseable {
   private final AtomicInteger furthest = new AtomicInteger();
   private volatile boolean closed;
   private int nextShard;
+  private long time;
+  private long expiredRows;
 
   Scan(Engine engine, State state, Totals totals) {
     this.engine = engine;
@@ -76,7 +79,41 @@ public final class Scan implements AutoCloseable {
   }
 
   public long rows() {
-    return totals.rows();
+    return totals.rows() - expiredRows;
+  }
+
+  /**
+   * Has {@link #next}, {@link #read} and {@link #rows} leave out what has expired by this Unix
+   * second. It is called before any of them, and walks all the rows.
+   */
+  public Scan hideExpiredBy(long seconds) {
+    time = seconds;
+    expiredRows = 0;
+    var finder = new TagFinder();
+    try {
+      for (int shard = 0; shard < Shards.COUNT && seconds > 0; shard++) {
+        requireOpen();
+        if (!refused.get(shard)) {
+          Sweep.forEachExpiring(
+              contents[shard],
+              seconds,
+              image ->
+                  expiredRows +=
+                      finder.anyLive(Block.tags(image), Block.end(image), seconds) ? 0 : 1);
+        }
+      }
+    } catch (DivergedException | MalformedException e) {
+      requireOpen();
+      close();
+      throw new DivergedException("a shard's memory is damaged; it awaits repair");
+    }
+    requireOpen();
+    return this;
+  }
+
+  /** See {@link #hideExpiredBy}; 0 if it hides nothing. */
+  public long time() {
+    return time;
   }
 
   public long rowBytes() {
@@ -122,7 +159,7 @@ public final class Scan implements AutoCloseable {
         firstShard,
         endShard,
         shard -> reader.read(contents[shard], digests[shard], _ -> true, out));
-    return new RowChunk(firstShard, endShard, out.toBytes());
+    return new RowChunk(firstShard, endShard, out.toBytes()).sweptTo(time);
   }
 
   /**

@@ -79,7 +79,7 @@ final class Sharing {
             engine.pauses.earliest(state.freshAsOfNanos()),
             wallLeadMillis,
             engine.viewClock.leadMillis(),
-            engine.viewClock.seconds());
+            engine.viewClock.knownSeconds());
     totals.write(state.shards(), state.step());
     new FileState(
             file.origin,

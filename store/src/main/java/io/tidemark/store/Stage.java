@@ -228,12 +228,18 @@ public final class Stage {
    * @throws TableFullException if they do not fit; the stage has then not changed
    */
   public void replay(List<Change> changes, long through) {
-    replayRows(RowChanges.group(changes, table.groups()), through);
+    table.noteTime(changes);
+    replayRows(RowChanges.group(Sweep.expand(changes, shards, shards), table.groups()), through);
   }
 
   /** The same, for changes that have been prepared. */
   public void replay(Replay prepared, long through) {
-    replayRows(new ArrayList<>(prepared.lookahead.rows()), through);
+    table.timeIsAtLeast(prepared.time);
+    if (prepared.unprepared.isEmpty()) {
+      replayRows(new ArrayList<>(prepared.lookahead.rows()), through);
+    } else {
+      replay(prepared.unprepared, through);
+    }
   }
 
   /** Lets another thread prepare a replay. No chunk may be taken until that is closed. */
@@ -298,8 +304,8 @@ public final class Stage {
    * As {@link Table#sweep}, for the stage alone: a sweep in its place among the replayed changes.
    */
   public void sweep(int shard, long horizon) {
-    engine.viewClock.atLeast(horizon);
-    replay(Sweep.changes(shards[shard], horizon), position);
+
+    replay(List.of(Change.sweepShards(shard, shard + 1).at(horizon)), position);
   }
 
   /**

@@ -237,10 +237,13 @@ public final class Table implements AutoCloseable {
     require(loaded, "the table is not loaded");
     require(through >= position, "the position would go back");
 
+    noteTime(changes);
+    Shard[] staged = stage != null && stage.followsTable() ? stage.shards() : shards;
+    List<Change> keyed = Sweep.expand(changes, shards, staged);
     Stage spare = stage != null && stage.kept() ? stage : null;
     if (spare != null) {
       try {
-        apply(RowChanges.group(changes, groups()), through, engine::requireRoomToTidy);
+        apply(RowChanges.group(keyed, groups()), through, engine::requireRoomToTidy);
         return;
       } catch (TableFullException e) {
         spare.abandon();
@@ -249,7 +252,7 @@ public final class Table implements AutoCloseable {
         }
       }
     }
-    apply(RowChanges.group(changes, groups()), through, engine::requireRoomToApply);
+    apply(RowChanges.group(keyed, groups()), through, engine::requireRoomToApply);
   }
 
   private void apply(List<RowChanges> rows, long through, IntConsumer room) {
@@ -311,16 +314,21 @@ public final class Table implements AutoCloseable {
    * earlier time.
    */
   public void sweep(int shard, long horizon) {
-    engine.viewClock.atLeast(horizon);
-    apply(Sweep.changes(shards[shard], horizon), position);
+
+    apply(List.of(Change.sweepShards(shard, shard + 1).at(horizon)), position);
   }
 
   /**
    * Has the {@linkplain TableView#time time of views} count on from a Unix time, which held at this
-   * reading of the table's clock. Until then it is that of the latest change or sweep.
+   * reading of the table's clock. Until then it goes by the wall clock.
    */
   public void setTime(long unixMillis, long atNanos) {
     engine.viewClock.set(unixMillis, atNanos);
+  }
+
+  /** Keeps the time of views from lying before a Unix second that the log has reached. */
+  public void timeIsAtLeast(long seconds) {
+    engine.viewClock.atLeast(seconds);
   }
 
   /** Notes that the served state was the head at this time. Later states inherit it. */
@@ -557,6 +565,13 @@ public final class Table implements AutoCloseable {
   /** Whether the view is one of this table's. Safe on any thread. */
   public boolean owns(TableView view) {
     return view.isOf(published);
+  }
+
+  /** Every change tells the time, even one that alters no row here. */
+  void noteTime(List<Change> changes) {
+    if (!changes.isEmpty()) {
+      timeIsAtLeast(changes.getLast().time());
+    }
   }
 
   private void requireWhole() {

@@ -3,12 +3,18 @@ package io.tidemark.store;
 import io.tidemark.core.io.Clock;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The time by which views hide expired tags. It never falls. Any thread may read it. */
+/** The time by which views hide expired tags. Once set, it never falls. Any thread may read it. */
 final class ViewClock {
   static final long UNSET = Long.MIN_VALUE;
 
   private final Clock clock;
   private final AtomicLong highestSeconds = new AtomicLong();
+
+  /**
+   * The wall clock stands in until the log's time is known. It is then forgotten, as it may be
+   * wrong.
+   */
+  private final AtomicLong guessedSeconds = new AtomicLong();
 
   /** By how much Unix time leads the monotonic clock. */
   private volatile long leadMillis = UNSET;
@@ -38,6 +44,14 @@ final class ViewClock {
 
   /** The same, by the lead that another process has set. */
   long seconds(long lead) {
-    return atLeast(lead == UNSET ? 0 : (clock.nanos() / 1_000_000 + lead) / 1000);
+    return lead == UNSET
+        ? Math.max(
+            atLeast(0), guessedSeconds.accumulateAndGet(clock.wallMillis() / 1000, Math::max))
+        : atLeast((clock.nanos() / 1_000_000 + lead) / 1000);
+  }
+
+  /** The time, as far as it comes from the log. */
+  long knownSeconds() {
+    return leadMillis == UNSET ? atLeast(0) : seconds();
   }
 }

@@ -127,7 +127,9 @@ public record Copy(
     out.messages(5, sources, Reach::write).values(6, writes, Write::encode);
     out.messages(7, bookmarks, Cursors.Bookmark::write).bool(8, allowsDoubles);
     out.message(9, standings, (all, to) -> to.messages(1, all, Standing::write));
-    out.messages(10, writers, Cursors.Writer::write).strings(11, retired);
+    out.messages(10, writers, Cursors.Writer::write)
+        .strings(11, retired)
+        .uints(12, Write.timeSteps(writes));
   }
 
   public static Copy fromBytes(byte[] bytes) {
@@ -139,7 +141,7 @@ public record Copy(
         in.uint(3),
         in.string(4),
         in.messages(5, Reach::read),
-        in.values(6, Write::decode),
+        Write.timed(in.values(6, Write::decode), in.uints(12)),
         in.messages(7, Cursors.Bookmark::read),
         in.bool(8),
         in.optionalMessage(9, all -> all.messages(1, Standing::read)),

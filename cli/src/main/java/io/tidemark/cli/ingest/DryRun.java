@@ -34,7 +34,13 @@ record DryRun(List<Result> records) {
       String problem = null;
       try {
         changes =
-            reader.read(record.key(), record.value()).changes().stream().map(Result::json).toList();
+            reader
+                .read(record.key(), record.value())
+                .countedFrom(record.timestamp(), System.currentTimeMillis())
+                .changes()
+                .stream()
+                .map(Result::json)
+                .toList();
       } catch (IllegalArgumentException e) {
         problem = e.getMessage();
       }

@@ -150,6 +150,19 @@ public final class PublishCommand extends Action {
   @Nullable String nameField;
 
   @Option(
+      names = "--expires-column",
+      paramLabel = "NAME",
+      description =
+          "What holds deadlines, in Unix seconds: a Parquet map by tag, a field of the entries of --tags-column, or a column with one for the whole row.")
+  @Nullable String expiresColumn;
+
+  @Option(
+      names = "--values-are-deadlines",
+      description =
+          "Take each tag's value as its deadline, in Unix seconds, and leave the value empty.")
+  boolean valuesAreDeadlines;
+
+  @Option(
       names = "--format",
       paramLabel = "jsonl|csv|parquet",
       description = "For files whose names give no format.")
@@ -171,7 +184,15 @@ public final class PublishCommand extends Action {
       var upload = new Upload(origins, timeout, advice, this::progress);
       JsonNode outcome =
           upload.publish(
-              request, files, new TableOptions(keyColumn, tagsColumn, nameField, changedOnly));
+              request,
+              files,
+              new TableOptions(
+                  keyColumn,
+                  tagsColumn,
+                  nameField,
+                  changedOnly,
+                  expiresColumn,
+                  valuesAreDeadlines));
       long version;
       Object forPrograms;
       String forPeople;

@@ -12,6 +12,9 @@ final class ParquetBatch {
   /** Few enough that the pages are still in the cache when the rows are built. */
   private static final int FULL_BYTES = 128 << 10;
 
+  /** Stands for a name among the {@link #deadlines}. */
+  static final byte[] EVERY_TAG = {};
+
   /** Places of text. The arrays must not change while they are held. */
   final class Cells {
     private byte[][] arrays = new byte[1024][];
@@ -63,6 +66,10 @@ final class ParquetBatch {
       tags.add(arrays[cell], offsets[cell], lengths[cell]);
     }
 
+    private byte[] copy(int cell) {
+      return Arrays.copyOfRange(arrays[cell], offsets[cell], offsets[cell] + lengths[cell]);
+    }
+
     private void clear() {
       Arrays.fill(arrays, 0, size, null);
       size = 0;
@@ -72,6 +79,11 @@ final class ParquetBatch {
   final Cells keys = new Cells();
   final Cells names = new Cells();
   final Cells values = new Cells();
+
+  /** A name and then its deadline, again and again. */
+  final Cells deadlines = new Cells();
+
+  private int[] deadlineStarts = new int[16];
 
   private ParquetDictionary dictionary = ParquetDictionary.NONE;
   private int[] rowStarts = new int[16];
@@ -88,6 +100,7 @@ final class ParquetBatch {
     keys.clear();
     names.clear();
     values.clear();
+    deadlines.clear();
     rows = 0;
     bytes = 0;
   }
@@ -108,13 +121,16 @@ final class ParquetBatch {
   void endRow() {
     if (++rows == rowStarts.length) {
       rowStarts = Arrays.copyOf(rowStarts, 2 * rows);
+      deadlineStarts = Arrays.copyOf(deadlineStarts, 2 * rows);
     }
     rowStarts[rows] = names.size;
+    deadlineStarts[rows] = deadlines.size;
     bytes += rowBytes;
     rowBytes = 0;
   }
 
   /** Puts a row's tags into the builder, and returns its key. */
+  @SuppressWarnings("ReferenceEquality")
   byte[] build(int row, RowBuilder tags) {
     int first = rowStarts[row];
     int count = rowStarts[row + 1] - first;
@@ -130,8 +146,15 @@ final class ParquetBatch {
     if (sorted) {
       tags.cameInOrder();
     }
-    return Arrays.copyOfRange(
-        keys.arrays[row], keys.offsets[row], keys.offsets[row] + keys.lengths[row]);
+    for (int cell = deadlineStarts[row]; cell < deadlineStarts[row + 1]; cell += 2) {
+      long deadline = DeadlineColumns.parse(deadlines.copy(cell + 1));
+      if (deadlines.arrays[cell] == EVERY_TAG) {
+        tags.expireAll(deadline);
+      } else {
+        tags.expire(deadlines.copy(cell), deadline);
+      }
+    }
+    return keys.copy(row);
   }
 
   /** Orders a row's tags, each below its name's offset; false unless that tells all names apart. */

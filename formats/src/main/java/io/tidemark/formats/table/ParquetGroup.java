@@ -36,6 +36,7 @@ final class ParquetGroup {
   /** The key's, and then the tags'. */
   private final List<ParquetColumn> columns = new ArrayList<>();
 
+  private final List<ParquetColumn> deadlines = new ArrayList<>();
   private long nextRow;
   private volatile boolean ended;
 
@@ -100,6 +101,7 @@ final class ParquetGroup {
             columns.stream().allMatch(ParquetColumn::ended),
             "it has more rows than its footer counts");
         columns.clear();
+        deadlines.clear();
         ended = true;
       }
       return first;
@@ -126,15 +128,44 @@ final class ParquetGroup {
   private void open() throws IOException {
     var whole = new ParquetBytes(path);
     for (SchemaNode.PrimitiveNode leaf : layout.leaves()) {
-      int index = leaf.columnIndex();
-      columns.add(
-          new ParquetColumn(
-              whole,
-              group.columns().get(index),
-              schema.getColumn(index),
-              ParquetValues.ofEach(leaf),
-              layout.listsTags() && columns.size() == 1));
+      columns.add(open(whole, leaf, layout.listsTags() && columns.size() == 1));
     }
+    for (SchemaNode.PrimitiveNode leaf : layout.deadlineLeaves()) {
+      deadlines.add(open(whole, leaf, false));
+    }
+  }
+
+  private ParquetColumn open(ParquetBytes whole, SchemaNode.PrimitiveNode leaf, boolean sorted)
+      throws IOException {
+    int index = leaf.columnIndex();
+    return new ParquetColumn(
+        whole,
+        group.columns().get(index),
+        schema.getColumn(index),
+        ParquetValues.ofEach(leaf),
+        sorted);
+  }
+
+  private void addDeadlines(ParquetBatch rows) throws IOException {
+    ParquetColumn deadline = deadlines.getLast();
+    do {
+      if (!deadline.isNull()) {
+        if (deadlines.size() == 1) {
+          rows.deadlines.add(ParquetBatch.EVERY_TAG, 0, 0);
+        } else if (deadlines.getFirst().isNull()) {
+          throw ParquetTags.nameless();
+        } else {
+          deadlines.getFirst().addTo(rows.deadlines);
+        }
+        deadline.addTo(rows.deadlines);
+      }
+      for (ParquetColumn column : deadlines) {
+        column.advance();
+      }
+      ParquetColumn.require(
+          deadlines.getFirst().continuesRow() == deadline.continuesRow(),
+          "its names and deadlines do not pair up");
+    } while (deadline.continuesRow());
   }
 
   private void addRow(ParquetBatch rows) throws IOException {
@@ -155,6 +186,9 @@ final class ParquetGroup {
         }
         tag.advance();
       }
+    }
+    if (!deadlines.isEmpty()) {
+      addDeadlines(rows);
     }
     rows.endRow();
   }

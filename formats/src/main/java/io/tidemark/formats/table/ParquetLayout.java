@@ -24,6 +24,7 @@ final class ParquetLayout {
   private final SchemaNode keyColumn;
   private final boolean keepsEmpty;
   private final ParquetTags tags;
+  private final List<SchemaNode> deadlines;
 
   ParquetLayout(List<SchemaNode> columns, FileMetaData footer, TableOptions options) {
     Map<String, String> notes = footer.keyValueMetadata();
@@ -45,10 +46,39 @@ final class ParquetLayout {
         tagsColumn == null
             ? ParquetTags.flat(
                 columns.stream().filter(column -> isTag(column.name(), notes)).toList())
-            : ParquetTags.nested(tagsColumn, options.nameField());
+            : ParquetTags.nested(tagsColumn, options);
+    deadlines = deadlines(columns, options);
     if (String.valueOf(footer.createdBy()).startsWith("Polars")) {
       leaves().forEach(ParquetLayout::refuseWideIntegers);
     }
+  }
+
+  private List<SchemaNode> deadlines(List<SchemaNode> columns, TableOptions options) {
+    String name = options.expiresColumn();
+    if (name == null || options.tagsColumn() == null) {
+      return List.of();
+    } else if (tags.deadline() != null) {
+      return List.of(tags.leaves().getFirst(), tags.deadline());
+    }
+    List<String> names = columns.stream().map(SchemaNode::name).toList();
+    SchemaNode column = columns.get(TableOptions.indexOf(name, names, "check --expires-column"));
+    if (column instanceof SchemaNode.PrimitiveNode) {
+      return ParquetTags.flat(List.of(column)).leaves();
+    }
+    ParquetTags map = ParquetTags.nested(column, new TableOptions("", name, options.nameField()));
+    if (!map.listed() || map.leaves().size() != 2) {
+      throw new FormatException(
+          "the column %s is not a map of tags' names to their deadlines"
+              .formatted(TableOptions.quote(name)));
+    }
+    return map.leaves();
+  }
+
+  /**
+   * Beside a column of tags: none, or one deadline for a row, or names and then their deadlines.
+   */
+  List<SchemaNode.PrimitiveNode> deadlineLeaves() {
+    return deadlines.stream().map(SchemaNode.PrimitiveNode.class::cast).toList();
   }
 
   /** Polars has no binary type of a fixed length, and stores its 128-bit integers as one. */

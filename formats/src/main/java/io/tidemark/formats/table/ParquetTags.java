@@ -10,15 +10,21 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a row's tags are, for each shape that they can have in Parquet.
  *
  * @param leaves if {@code listed}, the column of names and then any of values; or else one a tag
+ * @param deadline the field of a list's entries that is their deadline
  */
-record ParquetTags(List<SchemaNode> leaves, boolean listed) {
+record ParquetTags(List<SchemaNode> leaves, boolean listed, @Nullable SchemaNode deadline) {
   static final byte[] NO_VALUE = {};
+
+  ParquetTags(List<SchemaNode> leaves, boolean listed) {
+    this(leaves, listed, null);
+  }
 
   /** Each column is a tag. */
   static ParquetTags flat(List<SchemaNode> columns) {
@@ -33,17 +39,17 @@ record ParquetTags(List<SchemaNode> leaves, boolean listed) {
   }
 
   /** One column holds all tags. */
-  static ParquetTags nested(SchemaNode column, @Nullable String nameField) {
+  static ParquetTags nested(SchemaNode column, TableOptions options) {
     String name = column.name();
     return switch (column) {
       // The oldest form of a list has no group around it.
       case SchemaNode bare when bare.repetitionType() == RepetitionType.REPEATED ->
-          list(name, bare, nameField);
+          list(name, bare, options);
       case SchemaNode.GroupNode list when list.getListElement() != null ->
-          list(name, list.getListElement(), nameField);
+          list(name, list.getListElement(), options);
       // Some writers put the mark of a map's pairs on the map itself.
       case SchemaNode.GroupNode map when map.convertedType() == ConvertedType.MAP_KEY_VALUE ->
-          nested(asMap(map), nameField);
+          nested(asMap(map), options);
       // A map with no values is a set of names.
       case SchemaNode.GroupNode map when map.getMapKey() != null ->
           checked(
@@ -67,11 +73,25 @@ record ParquetTags(List<SchemaNode> leaves, boolean listed) {
         group.maxRepetitionLevel());
   }
 
-  private static ParquetTags list(String name, SchemaNode element, @Nullable String nameField) {
+  private static ParquetTags list(String name, SchemaNode element, TableOptions options) {
+    String nameField = options.nameField();
+    Predicate<SchemaNode> isDeadline = field -> field.name().equals(options.expiresColumn());
     return switch (element) {
       case SchemaNode.PrimitiveNode plain -> {
         ParquetValues.ofEach(plain);
         yield new ParquetTags(List.of(plain), true);
+      }
+      case SchemaNode.GroupNode entry
+          when entry.isStruct() && entry.children().stream().anyMatch(isDeadline) -> {
+        List<SchemaNode> rest = entry.children().stream().filter(isDeadline.negate()).toList();
+        if (rest.isEmpty() || rest.size() > 2) {
+          throw shapeless(name);
+        }
+        entry.children().forEach(ParquetValues::of);
+        yield new ParquetTags(
+            rest.size() == 1 ? rest : nameFirst(rest, nameField),
+            true,
+            entry.children().stream().filter(isDeadline).findAny().orElseThrow());
       }
       case SchemaNode.GroupNode pair when pair.isStruct() && pair.children().size() == 2 ->
           checked(nameFirst(pair.children(), nameField), true);

@@ -25,6 +25,15 @@ final class PartOpener implements Closeable {
     if (options.tagsColumn() != null && file.format() == TableFile.Format.CSV) {
       throw new FormatException("--tags-column is for Parquet; in CSV every other column is a tag");
     }
+    if (file.format() == TableFile.Format.JSONL
+        && options.expiresColumn() != null
+        && !options.expiresColumn().equals("expires")) {
+      throw new FormatException(
+          "--expires-column is for Parquet and CSV; in JSON Lines the field is always \"expires\"");
+    }
+    if (options.expiresColumn() != null && options.valuesAreDeadlines()) {
+      throw new FormatException("give either --expires-column or --values-are-deadlines");
+    }
     return switch (file.format()) {
       case JSONL -> new JsonLinesPart(file.open(progress), options);
       case CSV -> new CsvPart(file.open(progress), options);

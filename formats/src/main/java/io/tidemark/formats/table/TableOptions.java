@@ -15,9 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param tagsColumn a nested Parquet column that holds all tags; null if every column is a tag
  * @param nameField the field that is the tag's name, where that column is a list of pairs
  * @param deletions whether a line of JSON may delete its key's row
+ * @param expiresColumn the column, or the field of a list's entries, that holds deadlines
+ * @param valuesAreDeadlines whether each tag's value is its deadline, and the tag has none
  */
 public record TableOptions(
-    String keyColumn, @Nullable String tagsColumn, @Nullable String nameField, boolean deletions) {
+    String keyColumn,
+    @Nullable String tagsColumn,
+    @Nullable String nameField,
+    boolean deletions,
+    @Nullable String expiresColumn,
+    boolean valuesAreDeadlines) {
   public static final TableOptions DEFAULTS = new TableOptions("key", null);
 
   private static final int NAMES_SHOWN = 8;
@@ -30,8 +37,22 @@ public record TableOptions(
     this(keyColumn, tagsColumn, nameField, false);
   }
 
-  /** Refuses a column that its author may well expect to delete rows. */
+  public TableOptions(
+      String keyColumn,
+      @Nullable String tagsColumn,
+      @Nullable String nameField,
+      boolean deletions) {
+    this(keyColumn, tagsColumn, nameField, deletions, null, false);
+  }
+
+  /**
+   * Refuses a missing column of deadlines, and a column that its author may well expect to delete
+   * rows.
+   */
   void checkColumns(List<String> columns) {
+    if (expiresColumn != null && tagsColumn == null) {
+      indexOf(expiresColumn, columns, "check --expires-column");
+    }
     if (deletions && columns.contains("deleted")) {
       throw new FormatException(
           "a column named \"deleted\" deletes no row: give deletions, and rows with such a tag, as JSON Lines");

@@ -110,6 +110,7 @@ public final class TableReader {
     private final RowSink sink;
     private final PartOpener opener;
     private final RowBuilder tags = new RowBuilder(Limits.OVERFULL_ROW_BYTES);
+    private final DeadlineColumns deadlines = new DeadlineColumns(options);
     private final Encoder row = new Encoder();
     private int file;
     private long piece;
@@ -178,6 +179,7 @@ public final class TableReader {
 
     @Override
     public void row(long place, byte[] key) {
+      deadlines.apply(tags, files.get(file).format());
       tags.writeRow(key, row.length(0));
       sink.row(file, place, row.array(), row.length());
     }

@@ -5,6 +5,7 @@ import io.tidemark.core.Change;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.JsonStreams;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.core.JsonParser;
@@ -16,6 +17,26 @@ import tools.jackson.core.JsonToken;
  * @param passedOver the name of each field in it that means nothing here
  */
 public record Parsed(List<Change> changes, List<String> passedOver) {
+  private static final Duration MOST_AHEAD = Duration.ofHours(1);
+
+  /**
+   * The same, with each ttl counted from the record's timestamp.
+   *
+   * @throws FormatException if it has a ttl, and the timestamp is missing or too far ahead
+   */
+  public Parsed countedFrom(long timestampMillis, long nowMillis) {
+    if (changes.stream().allMatch(change -> change.ttl() == 0)) {
+      return this;
+    } else if (timestampMillis <= 0) {
+      throw new FormatException("the record has a ttl, but no timestamp to count it from");
+    } else if (timestampMillis > nowMillis + MOST_AHEAD.toMillis()) {
+      throw new FormatException(
+          "the record has a ttl, and its timestamp is over an hour ahead: check its producer's clock");
+    }
+    return new Parsed(
+        changes.stream().map(change -> change.countedFrom(timestampMillis)).toList(), passedOver);
+  }
+
   /** Throws {@link IllegalArgumentException} unless the record could be one write. */
   static Parsed of(byte[] json) {
     return JsonStreams.whole(json, 0, json.length, Parsed::read);

@@ -53,6 +53,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
       @Nullable UUID logId,
       long head,
       long wallMillis,
+      long unixMillis,
       List<Long> marks,
       List<Feeds.Feed> feeds) {}
 
@@ -68,7 +69,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> awaited =
       new ConcurrentSkipListMap<>();
   private volatile @Nullable RestorePoint seed;
-  private volatile Summary summary = new Summary(-1, null, 0, 0, List.of(), List.of());
+  private volatile Summary summary = new Summary(-1, null, 0, 0, 0, List.of(), List.of());
 
   /** The latest time on this member's clock as of which a followed cluster's log is copied. */
   private volatile long copiedNanos = Long.MIN_VALUE;
@@ -175,6 +176,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
             ledger.logId(),
             ledger.head(),
             ledger.wallMillis(),
+            ledger.unixMillis(),
             ledger.marks(),
             ledger.feeds());
     release();
@@ -200,7 +202,8 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     members.put(beat.member().name(), new Heard(beat, ledger.wallMillis()));
     clocks.heard(beat);
     if (beat.clockId() == clockId) {
-      feed.tick(tick);
+      // The entry got its time after the tick was stamped, and before now.
+      feed.tick(tick.withTime(Math.max(0, tick.unixMillis() - clocks.millisSince(beat.atNanos()))));
       ticked = true;
     }
   }
@@ -278,6 +281,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   long wallMillis() {
     return summary.wallMillis;
+  }
+
+  long unixMillis() {
+    return summary.unixMillis;
   }
 
   List<Long> marks() {

@@ -172,6 +172,9 @@ public final class Consensus {
 
   /** Takes a proposal as the leader. */
   private CompletableFuture<Outcome> lead(Proposal proposal) {
+    if (proposal instanceof Proposal.Sweep sweep && isLeader()) {
+      return queues.sweep(sweep);
+    }
     if (!(proposal instanceof Proposal.Save save) || !isLeader()) {
       return proposer.submit(proposal);
     }
@@ -389,6 +392,11 @@ public final class Consensus {
   /** The ledger's time, which never falls: see {@link LeaderClock}. */
   public long wallMillis() {
     return applier.wallMillis();
+  }
+
+  /** The log's time, by which tags expire. It never falls. */
+  public long unixMillis() {
+    return applier.unixMillis();
   }
 
   /** The number of a writer's last write that was applied here; 0 if there is none. */

@@ -36,6 +36,11 @@ final class MemberClocks {
         .sample(beat.atNanos(), clock.nanos());
   }
 
+  /** Since a reading of this member's own clock. */
+  long millisSince(long ownNanos) {
+    return Math.ceilDiv(clock.nanos() - ownNanos, 1_000_000);
+  }
+
   Moment now() {
     return at(clock.nanos());
   }

@@ -359,5 +359,10 @@ final class Replication implements Machine {
     public long wallMillis() {
       return defaultTable().wallMillis();
     }
+
+    @Override
+    public long unixMillis() {
+      return defaultTable().unixMillis();
+    }
   }
 }

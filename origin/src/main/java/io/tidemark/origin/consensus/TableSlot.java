@@ -102,7 +102,13 @@ final class TableSlot {
             beat.diskLow(),
             lastDigests.getOrDefault(member, List.of()));
     var entry =
-        new Entry(logId, shared.wallMillis(), shared.namedWriters(), List.of(own), shared.level());
+        new Entry(
+            logId,
+            shared.wallMillis(),
+            shared.namedWriters(),
+            List.of(own),
+            shared.level(),
+            shared.downMillis());
     inTurn(0, applier -> applier.apply(point, () -> entry), (_, _) -> {});
   }
 

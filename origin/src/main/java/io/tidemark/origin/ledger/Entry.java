@@ -14,13 +14,25 @@ import org.jspecify.annotations.Nullable;
  * @param logId the leader's offer of a log id; the first entry's is taken
  * @param namedWriters the leader's cap, so that members set up differently still decide alike
  * @param level that of the release that wrote it
+ * @param downMillis by how much Unix time leads {@code wallMillis}, which leaves out a lone
+ *     origin's downtime
  */
 public record Entry(
     @Nullable UUID logId,
     long wallMillis,
     int namedWriters,
     List<Proposal> proposals,
-    FeatureLevel level) {
+    FeatureLevel level,
+    long downMillis) {
+  public Entry(
+      @Nullable UUID logId,
+      long wallMillis,
+      int namedWriters,
+      List<Proposal> proposals,
+      FeatureLevel level) {
+    this(logId, wallMillis, namedWriters, proposals, level, 0);
+  }
+
   public Entry(@Nullable UUID logId, long wallMillis, int namedWriters, List<Proposal> proposals) {
     this(logId, wallMillis, namedWriters, proposals, FeatureLevel.CURRENT);
   }
@@ -31,7 +43,7 @@ public record Entry(
     }
     var out = new FieldWriter(bytes.u8(level.format()));
     out.uuid(1, logId).uint(2, wallMillis).uint(3, namedWriters);
-    out.messages(4, proposals, Proposal::write);
+    out.messages(4, proposals, Proposal::write).uint(6, downMillis);
   }
 
   public static Entry decode(Decoder bytes) {
@@ -50,6 +62,7 @@ public record Entry(
         in.uint(2),
         in.upTo(3, Integer.MAX_VALUE),
         in.messages(4, Proposal::read),
-        level);
+        level,
+        in.uint(6));
   }
 }

@@ -82,6 +82,15 @@ public final class Ledger {
   private long head;
   private long chain = Batch.FIRST_CHAIN;
   private long wallMillis;
+
+  /**
+   * The time by which tags expire. Unlike {@code wallMillis}, it counts a lone origin's downtime.
+   */
+  private long unixMillis;
+
+  /** The Unix second of the last write. */
+  private long writeTime;
+
   private List<Erasing> erasings = List.of();
 
   public Ledger(int members, ReplicatedState control, Output output) {
@@ -110,6 +119,9 @@ public final class Ledger {
     }
     boolean markDue = Batch.markPeriod(entry.wallMillis()) > Batch.markPeriod(wallMillis);
     wallMillis = Math.max(wallMillis, entry.wallMillis());
+    if (entry.level().has(FeatureLevel.NUMBERED_FIELDS)) {
+      unixMillis = Math.max(unixMillis, entry.wallMillis() + entry.downMillis());
+    }
     writers.beginEntry(wallMillis, entry.level());
     boolean upgrades = sources.beginEntry(entry.level(), seed != null, control);
     if (upgrades) {
@@ -151,6 +163,8 @@ public final class Ledger {
         }
       } else if (proposals.get(i) instanceof Proposal.Decline decline) {
         outcomes[i] = decline(decline, entry);
+      } else if (proposals.get(i) instanceof Proposal.Sweep sweep) {
+        outcomes[i] = sweep(sweep, saved);
       }
     }
     if (head > after) {
@@ -174,6 +188,7 @@ public final class Ledger {
           switch (proposals.get(i)) {
             case Proposal.Save save -> epochs.stamp(save.claim(), outcomes[i]);
             case Proposal.Decline decline -> epochs.stamp(decline.claim(), outcomes[i]);
+            case Proposal.Sweep _ -> outcomes[i];
             case Proposal.Ticketed _ -> Proposal.Ticketed.LATE;
             case Proposal.Retire retire -> retire(retire.source());
             case Proposal.Redact redact -> redact(redact.ids());
@@ -274,8 +289,7 @@ public final class Ledger {
             : save.parts();
     for (Write part : parts) {
       if (!part.changes().isEmpty()) {
-        saved.add(sources.place(part, head));
-        head += part.changes().size();
+        append(part, copy ? 1000 * part.time() : unixMillis, saved);
         if (seed != null && !copy && entry.level().has(SENDER_HISTORY)) {
           seed = seed.after(part, head);
         }
@@ -304,6 +318,33 @@ public final class Ledger {
       case IdempotencyKey.Resolve resolve -> new Replays(sources).resolve(resolve, parts, head);
     }
     return new Outcome.Saved(receipt);
+  }
+
+  private void append(Write write, long atMillis, List<Write> saved) {
+    long millis = Math.max(atMillis, 1000 * writeTime);
+    writeTime = millis / 1000;
+    saved.add(sources.place(write.savedAt(millis), head));
+    head += write.changes().size();
+  }
+
+  /**
+   * A standby copies its primary's sweeps. One of its own could pass a write that is yet to come.
+   */
+  private Outcome sweep(Proposal.Sweep sweep, List<Write> saved) {
+    if (!takesSweeps()) {
+      return new Outcome.Answered(index, new byte[0]);
+    }
+    append(sweep.asWrite(), unixMillis, saved);
+    return new Outcome.Saved(new Receipt(head - 1, 1, List.of()));
+  }
+
+  private boolean takesSweeps() {
+    if (seed != null && !seed.finished()) {
+      return false;
+    }
+    return sources.has(Copy.SOURCE)
+        ? senders().source(Copy.SOURCE).retired()
+        : seed == null || !seed.id().equals(Copy.SEED);
   }
 
   private Outcome command(Proposal.Command command, UUID id) {
@@ -430,7 +471,10 @@ public final class Ledger {
       epochs.heard(beat);
     }
     long feedLagNanos = feeds.lagNanos(beat.clockId(), beat.atNanos());
-    output.tick(beat, new Tick(head, chain, beat.atNanos(), feedLagNanos, control.catalogPoint()));
+    output.tick(
+        beat,
+        new Tick(head, chain, beat.atNanos(), feedLagNanos, control.catalogPoint())
+            .withTime(unixMillis));
     if (votesCount) {
       votes.cast(beat.member().name(), beat.digests(), wallMillis).forEach(output::agreed);
     }
@@ -463,6 +507,11 @@ public final class Ledger {
   /** The latest time that a leader has stated. */
   public long wallMillis() {
     return wallMillis;
+  }
+
+  /** The time by which tags expire. */
+  public long unixMillis() {
+    return unixMillis;
   }
 
   /** The recent positions at which members compare digests, oldest first. */
@@ -517,7 +566,8 @@ public final class Ledger {
     return senders
         .cursors(head, fingerprints)
         .withLastErasure(control.lastErasure(), erasings)
-        .withEpochs(epochs.stated());
+        .withEpochs(epochs.stated())
+        .withTime(writeTime);
   }
 
   /** The live version at the head, with all its cursors. */
@@ -584,7 +634,7 @@ public final class Ledger {
     out.message(12, bookmarks::write).messages(13, erasings, Erasing::write);
     out.message(14, handover::write).strings(Features.FIELD, control.features());
     out.message(16, epochs::write).message(17, refusals::write).bytes(18, control.snapshot());
-    out.message(19, refusedRecords::write);
+    out.message(19, refusedRecords::write).uint(30, unixMillis).uint(31, writeTime);
   }
 
   private void read(FieldReader in, Decoder rings) {
@@ -596,6 +646,8 @@ public final class Ledger {
     head = in.uint(3);
     chain = in.fixed(4);
     wallMillis = in.uint(5);
+    unixMillis = in.uint(30);
+    writeTime = in.uint(31);
     marks = in.uints(6);
     // The heap need not have room for the old writers beside the new.
     writers = new Writers();

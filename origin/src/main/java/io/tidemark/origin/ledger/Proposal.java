@@ -8,6 +8,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
+import io.tidemark.core.Shards;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Write;
 import java.util.ArrayList;
@@ -158,6 +159,13 @@ public sealed interface Proposal {
   /** Opens the log to writes, once its seed's cursors and table are all there. */
   record FinishRestore(String id) implements Proposal {}
 
+  /** Logs a sweep of these shards, whose horizon is the log's time. */
+  record Sweep(int firstShard, int endShard) implements Proposal {
+    public Write asWrite() {
+      return Write.of(List.of(Change.sweepShards(firstShard, endShard)));
+    }
+  }
+
   /** A command for the replicated state. */
   record Command(byte[] bytes) implements Proposal {}
 
@@ -202,7 +210,7 @@ public sealed interface Proposal {
               to -> {
                 to.message(1, p.claim, IdempotencyKey::write).values(2, p.parts, Write::encode);
                 to.bool(3, p.separate).values(4, p.faults, Receipt.Fault::encode);
-                to.bool(5, p.unscreened);
+                to.bool(5, p.unscreened).uints(6, Write.timeSteps(p.parts));
               });
       case Decline p ->
           out.message(
@@ -239,6 +247,7 @@ public sealed interface Proposal {
                 to.uint(4, p.version);
               });
       case FinishRestore p -> out.message(11, to -> to.string(1, p.id));
+      case Sweep p -> out.message(16, to -> to.uint(1, p.firstShard).uint(2, p.endShard));
       case Command p -> out.message(12, to -> to.bytes(1, p.bytes));
       case Ticketed p ->
           out.message(13, to -> to.string(1, p.ticket).message(2, p.proposal, Proposal::write));
@@ -255,7 +264,7 @@ public sealed interface Proposal {
       case 1 ->
           new Save(
               in.message(1, IdempotencyKey::read),
-              in.values(2, Write::decode),
+              Write.timed(in.values(2, Write::decode), in.uints(6)),
               in.bool(3),
               in.values(4, Receipt.Fault::decode),
               in.bool(5));
@@ -282,6 +291,7 @@ public sealed interface Proposal {
       case 11 -> new FinishRestore(in.string(1));
       case 12 -> new Command(in.bytes(1));
       case 13 -> new Ticketed(in.string(1), in.message(2, Proposal::read));
+      case 16 -> new Sweep(in.upTo(1, Shards.COUNT - 1), in.upTo(2, Shards.COUNT));
       default -> null;
     };
   }

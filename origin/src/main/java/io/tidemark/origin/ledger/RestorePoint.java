@@ -106,7 +106,7 @@ public record RestorePoint(
 
   /** After a write that was not copied, and ends at this position. */
   RestorePoint after(Write write, long head) {
-    boolean direct = write.source().isEmpty() && !write.onlyErasures();
+    boolean direct = write.source().isEmpty() && write.hasData();
     long erasure = Write.anyErasure(List.of(write)) ? head : lastDirectErasure;
     return withDirect(direct ? head : lastDirectWrite, erasure);
   }

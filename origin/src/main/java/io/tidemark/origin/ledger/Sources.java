@@ -344,7 +344,7 @@ final class Sources {
     boolean plain = write.source().isEmpty();
     long previous = lastChanges.getOrDefault(write.source(), plain ? 0L : -1L);
     // A rewind or a replay logs a lower offset after a higher, which a build may still lack.
-    if (!plain || !level.has(SENDER_HISTORY) || !write.onlyErasures()) {
+    if (!plain || !level.has(SENDER_HISTORY) || write.hasData()) {
       lastChanges.merge(
           write.source(),
           plain ? after + write.changes().size() : write.offsets().getLast(),

@@ -103,6 +103,7 @@ public final class Origin {
   private final OriginTables tables;
   private final Consensus consensus;
   private final TableChores tableChores;
+  private final Sweeper sweeper;
   private final Member member;
   private final FleetWatch watch;
   private final Peers peers;
@@ -164,6 +165,7 @@ public final class Origin {
 
     tableChores =
         new TableChores(loops.control.clock(), self.name(), this::spareBytes, consensus::handOver);
+    sweeper = new Sweeper(loops.tables.loop(), tables, consensus, loops.control.clock().nanos());
     member = new Member(loops.control, consensus, state, feed, bulk, tables, tableChores);
     watch =
         new FleetWatch(
@@ -247,6 +249,7 @@ public final class Origin {
         "roll back a halted version",
         tableChores.rollback(asLeader(() -> rollbacks.afterHalt(random))));
     chores.repeat(SELDOM, "cut a fresh snapshot", this::cutSnapshot);
+    chores.repeat(Sweeper.PAUSE, "sweep expired tags", asLeader(sweeper::step));
     chores.every(
         Duration.ofMinutes(1),
         "prune reports",

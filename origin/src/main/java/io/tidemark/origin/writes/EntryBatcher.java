@@ -5,6 +5,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.ledger.Entry;
+import io.tidemark.origin.ledger.FeatureLevel;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.origin.ledger.Proposal;
@@ -58,6 +59,11 @@ public final class EntryBatcher {
 
     /** The ledger's time. */
     long wallMillis();
+
+    /** The ledger's time for deadlines. */
+    default long unixMillis() {
+      return wallMillis();
+    }
 
     /** The Raft entries that carry one of this table's. */
     default Iterator<byte[]> cut(byte[] entry) {
@@ -153,7 +159,8 @@ public final class EntryBatcher {
     var out = new Encoder(64 + batch.stream().mapToInt(Waiting::weight).sum());
     List<Proposal> proposals = batch.stream().map(Waiting::proposal).toList();
     long millis = clock.millis(log.wallMillis());
-    new Entry(log.offer(), millis, maxWriters, proposals).encode(out);
+    long down = clock.downMillis(millis, log.unixMillis());
+    new Entry(log.offer(), millis, maxWriters, proposals, FeatureLevel.CURRENT, down).encode(out);
     if (!appendPiece(new Unfinished(log.cut(out.toBytes()), batch))) {
       return;
     }

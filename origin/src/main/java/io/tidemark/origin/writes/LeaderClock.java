@@ -25,6 +25,9 @@ public final class LeaderClock {
   /** The moment at which the time was {@code timeNanos}. */
   private long atNanos;
 
+  /** See {@link #downMillis}; below zero until it is worked out. */
+  private long downMillis = -1;
+
   public LeaderClock(Clock clock, IntSupplier voters, Supplier<long[]> peerClocks) {
     this.clock = clock;
     this.voters = voters;
@@ -56,5 +59,20 @@ public final class LeaderClock {
       timeNanos = Math.max(Math.max(reached, slowest), Math.min(timeNanos, notPassed));
     }
     return NANOSECONDS.toMillis(timeNanos);
+  }
+
+  /**
+   * By how much Unix time leads this time of its own. A lone origin has no witness to step forward
+   * by, but tags must expire while it is down. So for them it reads its wall clock, once.
+   */
+  long downMillis(long millis, long ledgerUnixMillis) {
+    if (voters.getAsInt() > 1) {
+      downMillis = -1;
+      return 0;
+    }
+    if (downMillis < 0) {
+      downMillis = Math.max(0, Math.max(clock.wallMillis(), ledgerUnixMillis) - millis);
+    }
+    return downMillis;
   }
 }

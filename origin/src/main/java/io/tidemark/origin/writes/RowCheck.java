@@ -246,7 +246,7 @@ final class RowCheck implements AutoCloseable {
       if (trial == null || !trial.concerns(changes.get(i))) {
         continue;
       }
-      RowEditor.Outcome outcome = trial.draft.apply(changes.get(i), undo);
+      RowEditor.Outcome outcome = trial.draft.apply(changes.get(i).countedFrom(0), undo);
       if (outcome != RowEditor.Outcome.APPLIED) {
         undo.forEach(Runnable::run);
         return new Receipt.Fault(part, i, outcome);

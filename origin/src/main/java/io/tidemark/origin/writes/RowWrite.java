@@ -59,8 +59,16 @@ final class RowWrite implements Comparable<RowWrite> {
     return grouped;
   }
 
+  /** Stands for a change that takes a position and alters no row that a check reads. */
+  static RowWrite of(Change sweep) {
+    var row = new RowWrite(sweep.key());
+    row.add(sweep);
+    return row;
+  }
+
+  /** A check has no time, so any deadline serves to give a ttl's tags their size. */
   private void add(Change change) {
-    changes.add(change);
+    changes.add(change.countedFrom(0));
     increments |= change.op() == Change.Op.INCREMENT;
     sets |= change.op() == Change.Op.SET_TAGS;
     replaces |= change.op().replaces();

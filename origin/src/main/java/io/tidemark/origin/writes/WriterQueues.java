@@ -240,6 +240,26 @@ public final class WriterQueues {
     return next.result.whenComplete((_, _) -> share.release());
   }
 
+  /** Proposes a sweep in its place among the writes, so that no check waits for it. Any thread. */
+  public CompletableFuture<Outcome> sweep(Proposal.Sweep sweep) {
+    var proposed = new CompletableFuture<CompletableFuture<Outcome>>();
+    onLoop(() -> {
+      recent.headIs(applied.head());
+      List<RowWrite> rows = sweep.asWrite().changes().stream().map(RowWrite::of).toList();
+      RecentWrites.Entry entry = recent.add("sweep", rows, 0, clock.nanos());
+      trimLater();
+      proposed.complete(
+          proposer
+              .apply(sweep)
+              .whenComplete((ended, _) -> outcomes.add(() -> settle(entry, ended))));
+    });
+    return proposed.thenCompose(outcome -> outcome);
+  }
+
+  private void settle(RecentWrites.Entry entry, @Nullable Outcome ended) {
+    recent.settle(entry, ended instanceof Outcome.Saved saved ? saved.receipt() : null);
+  }
+
   private boolean admitAtOnce(Waiting next) {
     if (applied.isBusy() || lock.isHeldByCurrentThread() || !lock.tryLock()) {
       return false;
@@ -538,7 +558,7 @@ public final class WriterQueues {
     BiConsumer<Outcome, Throwable> note =
         (ended, _) ->
             outcomes.add(() -> {
-              recent.settle(entry, ended instanceof Outcome.Saved saved ? saved.receipt() : null);
+              settle(entry, ended);
               queue.proposed.remove(kept.claim());
               dropIfIdle(queue);
             });

@@ -180,7 +180,10 @@ class LedgerTest {
             write("w", 1, 2), beat("a", 1), new Proposal.Command(new byte[0]), write("w", 2, 3));
 
     assertThat(member.batches).hasSize(1);
-    assertThat(member.ticks).containsExactly(new Tick(5, member.batches.getFirst().chain(), 42));
+    assertThat(member.ticks)
+        .containsExactly(
+            new Tick(5, member.batches.getFirst().chain(), 42)
+                .withTime(member.ledger.wallMillis()));
     assertThat(((Outcome.Answered) outcomes.get(2)).answer()).containsExactly(5);
     assertThat(member.ledger.marks()).containsExactly(5L);
   }

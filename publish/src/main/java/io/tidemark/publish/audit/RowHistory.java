@@ -37,6 +37,7 @@ final class RowHistory {
   private final Set<String> overwritten = new HashSet<>();
   private final Map<String, String> counters = new HashMap<>();
   private final List<Event> events = new ArrayList<>();
+  private final Set<String> expiring = new HashSet<>();
   private boolean replaced;
   private int weight;
 
@@ -77,6 +78,11 @@ final class RowHistory {
   /** Notes a change between the start of the stretch and the live row. */
   void follow(Change change) {
     replaced |= replaces(change);
+    for (TagCursor tag = change.tags().cursor(); tag.next(); ) {
+      if (Expiring.test(change, tag)) {
+        expiring.addAll(List.of(name(tag), WHOLE));
+      }
+    }
     for (TagCursor tag = change.tags().cursor(); !replaced && tag.next(); ) {
       if (change.op() == Change.Op.INCREMENT) {
         increments.merge(name(tag), change.by(), Long::sum);
@@ -164,6 +170,7 @@ final class RowHistory {
     var byName = new TreeMap<String, List<Event>>();
     events.forEach(
         event -> byName.computeIfAbsent(event.name(), _ -> new ArrayList<>()).add(event));
+    byName.keySet().removeAll(expiring);
     Map<String, String> built =
         tags == null ? Map.of() : cells(tags, 0, tags.length, byName::containsKey);
     var byStrand = new HashMap<Strand, List<Cell>>();

@@ -1,6 +1,7 @@
 package io.tidemark.publish.audit;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.TagCursor;
 import io.tidemark.publish.build.Logged;
 import java.util.HashMap;
 import java.util.Map;
@@ -78,6 +79,7 @@ final class Trace {
   /** The share of the build's other rows that hold the same there. */
   double common;
 
+  private boolean expiring;
   private final Value live = new Value();
 
   Trace(Spot spot, int stamps) {
@@ -105,6 +107,10 @@ final class Trace {
         ? op == Change.Op.REMOVE_TAGS
         : !op.replaces() && spot.in(change.tags().cursor()) == null) {
       return;
+    }
+    for (TagCursor tag = change.tags().cursor(); tag.next(); ) {
+      expiring |=
+          Expiring.test(change, tag) && (spot.isRow() || RowHistory.name(tag).equals(spot.name()));
     }
     boolean adds = op == Change.Op.INCREMENT && !spot.isRow();
     String given = adds ? null : spot.after(change);
@@ -142,6 +148,11 @@ final class Trace {
         value.settle(now == null ? null : now - live.sum);
       }
     }
+  }
+
+  /** See {@link Expiring}. */
+  boolean isExpiring() {
+    return expiring;
   }
 
   /** Whether only increments touched it, and its values are known. */

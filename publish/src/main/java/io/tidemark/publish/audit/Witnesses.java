@@ -163,7 +163,7 @@ final class Witnesses {
             found -> {
               odds.addReferences(found.rows());
               for (Trace trace : found.traces()) {
-                if (!found.rows().knows(trace.spot.key())) {
+                if (!found.rows().knows(trace.spot.key()) || trace.isExpiring()) {
                   traces.remove(trace.spot);
                 }
                 EncodedRow row = found.rows().get(trace.spot.key());

@@ -86,7 +86,9 @@ final class ChainDraft implements Draft {
     }
     for (long halted : bases.subList(1, bases.size())) {
       deltas.add(new DeltaBuild(site, plan, halted, job));
-      if (!deltas.getLast().run(DeltaBuild.Limit.beside(chain), null)) {
+      if (!deltas.getLast().run(DeltaBuild.Limit.beside(chain), null)
+          || findings().fittedToBase()
+          || deltas.getLast().findings().fittedToBase()) {
         deltas.removeLast().close();
       }
     }

@@ -2,6 +2,7 @@ package io.tidemark.publish.build;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Change.Op;
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import java.nio.ByteBuffer;
@@ -25,10 +26,23 @@ final class Crossing {
     static final Mark NONE = new Mark(-1, false);
   }
 
+  /**
+   * @param crossed whether the build holds one of them
+   * @param windowed whether one of them has a deadline
+   */
+  private record Increments(boolean crossed, boolean windowed) {
+    Increments or(Increments other) {
+      return new Increments(crossed || other.crossed, windowed || other.windowed);
+    }
+  }
+
   private final long firstPosition;
 
   /** By name, the last change that sets or removes a tag, after the last replace. */
   private final Map<ByteBuffer, Mark> overwrites = new HashMap<>();
+
+  /** By name, the increments since the first that the build lacks, or the tag's last overwrite. */
+  private final Map<ByteBuffer, Increments> counters = new HashMap<>();
 
   private Mark lastReplace = Mark.NONE;
 
@@ -60,11 +74,35 @@ final class Crossing {
     if (op.replaces()) {
       lastReplace = mark;
       overwrites.clear();
+      counters.clear();
     } else if (op != Op.INCREMENT) {
       for (TagCursor tag = logged.change().tags().cursor(); tag.next(); ) {
         overwrites.put(ByteBuffer.wrap(tag.name()), mark);
+        counters.remove(ByteBuffer.wrap(tag.name()));
+      }
+    } else {
+      TagCursor tag = logged.change().tags().cursor();
+      tag.next();
+      var name = ByteBuffer.wrap(tag.name());
+      if (lacking || counters.containsKey(name)) {
+        counters.merge(
+            name, new Increments(!lacking, tag.deadline() != Deadlines.NEVER), Increments::or);
       }
     }
+  }
+
+  /**
+   * The counters that take an increment after a later one which the build holds, each with whether
+   * one of those has a deadline.
+   */
+  Map<ByteBuffer, Boolean> reordered() {
+    var found = new HashMap<ByteBuffer, Boolean>();
+    counters.forEach((name, increments) -> {
+      if (increments.crossed() && !overwrites.getOrDefault(name, lastReplace).lacking()) {
+        found.put(name, increments.windowed());
+      }
+    });
+    return found;
   }
 
   /** Whether the build holds any of the changes that were surveyed. */
@@ -117,11 +155,11 @@ final class Crossing {
     for (TagCursor tag = change.tags().cursor(); tag.next(); ) {
       Mark last = lastOverwrite(tag.name());
       if (last.position() <= logged.position() && (lacking || last.lacking())) {
-        tags.put(tag.name(), tag.value());
+        tags.put(tag.name(), tag.value(), tag.deadline());
       }
     }
     Op op = change.op() == Op.PUT ? Op.SET_TAGS : change.op();
-    return new Change(op, change.key(), tags.build(), change.by());
+    return new Change(op, change.key(), tags.build(), change.by(), change.time());
   }
 
   private Mark lastOverwrite(byte[] name) {

@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
@@ -94,6 +95,24 @@ public final class EncodedRow {
 
   public TagCursor tags() {
     return new TagCursor().reset(array(), tagsOffset(), tagsLength());
+  }
+
+  /** Whether any of its tags has expired by a time. */
+  boolean expiresBy(long time) {
+    return time > 0
+        && held.mayExpire()
+        && Deadlines.earliest(array(), tagsOffset(), offset + length()) <= time;
+  }
+
+  /** The row as it reads at a time; null if its last tag has expired. */
+  @Nullable EncodedRow at(long time) {
+    if (!expiresBy(time)) {
+      return this;
+    }
+    byte[] row = Arrays.copyOfRange(array(), offset, offset + length());
+    int tags = length() - tagsLength();
+    int end = Deadlines.sweep(row, tags, row.length, time);
+    return end == tags ? null : of(row, 0, end);
   }
 
   /** The key's. */

@@ -10,7 +10,12 @@ public final class Findings {
   private final AtomicReference<byte @Nullable []> newlyOverfull = new AtomicReference<>();
   private final AtomicReference<@Nullable String> misfit = new AtomicReference<>();
 
-  Findings(ErasedRows erased) {
+  private final boolean restores;
+  private volatile boolean fittedToBase;
+
+  /** {@code restores} says that the rows are a version's own, and must stay exactly so. */
+  Findings(ErasedRows erased, boolean restores) {
+    this.restores = restores;
     this.erased = erased;
   }
 
@@ -23,6 +28,16 @@ public final class Findings {
     if (firstBase != null && firstBase.scope() == null) {
       next.widen(firstBase);
     }
+    if (!restores) {
+      var expiry = new BuildExpiry(next, firstBase == null ? new Rows() : firstBase, log.time());
+      if (firstBase != null) {
+        misfits.reordered().forEach(expiry::takeWindows);
+      }
+      expiry.sweep();
+      if (expiry.altered()) {
+        fittedToBase = true;
+      }
+    }
     erased.correct(partition, next, firstBase, log);
     misfit.compareAndSet(null, misfits.first(next, firstBase, erased));
     for (EncodedRow row : overfull) {
@@ -31,6 +46,11 @@ public final class Findings {
         newlyOverfull.compareAndSet(null, row.key());
       }
     }
+  }
+
+  /** Whether the new version would have other rows beside another base, or at another position. */
+  boolean fittedToBase() {
+    return fittedToBase;
   }
 
   /** The key of a row that came past the limit and stays so, though no base's is; or null. */

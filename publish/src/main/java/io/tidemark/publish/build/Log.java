@@ -13,11 +13,24 @@ public interface Log {
   /** Batches in order, starting with the one that contains {@code after + 1}. */
   Iterator<Batch> batches(long after, long through);
 
-  /** Visits exactly the changes in a range, whose ends may fall inside batches. */
+  /** Visits exactly the changes to rows in a range, whose ends may fall inside batches. */
   default void forEach(long after, long through, Consumer<Logged> visitor) {
     for (var batches = range(after, through); batches.hasNext(); ) {
       Logged.forEach(batches.next(), after, through, visitor);
     }
+  }
+
+  /** The Unix second of the write at a position; 0 if it has none, or is no longer held. */
+  default long timeAt(long position) {
+    long[] time = {0};
+    if (position > after()) {
+      Logged.forEachWithSweeps(
+          range(position - 1, position).next(),
+          position - 1,
+          position,
+          logged -> time[0] = logged.change().time());
+    }
+    return time[0];
   }
 
   /** The batches that overlap a range. Throws rather than skip any or end early. */

@@ -13,8 +13,26 @@ import java.util.function.Consumer;
  * @param late whether its source had passed that offset before, as it has for a replay
  */
 public record Logged(long position, String source, long offset, boolean late, Change change) {
-  /** Visits a batch's changes that lie in a range. */
+  /** Visits a batch's changes to rows that lie in a range. */
   public static void forEach(Batch batch, long after, long through, Consumer<Logged> visitor) {
+    forEachWithSweeps(
+        batch,
+        after,
+        through,
+        logged -> {
+          if (!logged.isSweep()) {
+            visitor.accept(logged);
+          }
+        });
+  }
+
+  public boolean isSweep() {
+    return change.op() == Change.Op.SWEEP;
+  }
+
+  /** Visits every position of a batch that lies in a range. */
+  public static void forEachWithSweeps(
+      Batch batch, long after, long through, Consumer<Logged> visitor) {
     long position = batch.after();
     for (Write write : batch.writes()) {
       for (int i = 0; i < write.changes().size(); i++) {

@@ -5,9 +5,11 @@ import io.tidemark.core.Limits;
 import io.tidemark.core.RowEditor.Outcome;
 import io.tidemark.core.TagCursor;
 import io.tidemark.formats.BytesJson;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,17 @@ public final class Misfits {
   private record Misfit(Change change, Outcome outcome) {}
 
   private final List<Misfit> found = new ArrayList<>();
+
+  private Map<EncodedRow, Map<ByteBuffer, Boolean>> reordered = Map.of();
+
+  void reordered(Map<EncodedRow, Map<ByteBuffer, Boolean>> counters) {
+    reordered = counters;
+  }
+
+  /** By key, {@link Crossing#reordered}. */
+  Map<EncodedRow, Map<ByteBuffer, Boolean>> reordered() {
+    return reordered;
+  }
 
   /** Notes how the last of a row's changes so far went. */
   void see(List<Change> changes, Outcome outcome) {

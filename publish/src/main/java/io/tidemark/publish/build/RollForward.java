@@ -26,8 +26,13 @@ public final class RollForward implements Closeable {
   private final Spill spill;
   private final Doubts doubts;
   private final long after;
+  private final Horizons horizons = new Horizons();
   private long through;
   private boolean torn;
+  private long time;
+
+  /** Some batches: their changes to rows as slices of the spill, and their sweeps. */
+  private record Sorted(List<byte[]> slices, List<Logged> sweeps) {}
 
   /** Starts with none of the log, at a position. */
   public RollForward(BuildSite site, long after) throws IOException {
@@ -49,6 +54,16 @@ public final class RollForward implements Closeable {
       through = position;
       torn = false;
     }
+    time = site.log().timeAt(through);
+  }
+
+  /** The time of its last position, as {@link Log#timeAt} gives it. */
+  long time() {
+    return time;
+  }
+
+  Horizons horizons() {
+    return horizons;
   }
 
   long after() {
@@ -60,12 +75,17 @@ public final class RollForward implements Closeable {
     return !torn && after <= from && through <= to;
   }
 
-  private static List<byte[]> sort(List<Batch> batches, long after, long through) {
+  private static Sorted sort(List<Batch> batches, long after, long through) {
+    var sweeps = new ArrayList<Logged>();
     var packed = new ArrayList<byte[]>();
     var block = new Block();
     var bytes = new int[1];
     Consumer<Logged> add =
         logged -> {
+          if (logged.isSweep()) {
+            sweeps.add(logged);
+            return;
+          }
           Encoder records = block.records(Partitions.of(logged.change().key()));
           int before = records.length();
           records.varint(logged.position()).string(logged.source());
@@ -73,20 +93,22 @@ public final class RollForward implements Closeable {
             records.varint(logged.offset()).bool(logged.late());
           }
           logged.change().encode(records);
+          records.varint(logged.change().time());
           bytes[0] += records.length() - before;
           if (bytes[0] >= Block.FULL_BYTES) {
             packed.addAll(block.pack());
             bytes[0] = 0;
           }
         };
-    batches.forEach(batch -> Logged.forEach(batch, after, through, add));
+    batches.forEach(batch -> Logged.forEachWithSweeps(batch, after, through, add));
     packed.addAll(block.pack());
-    return packed;
+    return new Sorted(packed, sweeps);
   }
 
-  private void append(List<byte[]> slices) {
+  private void append(Sorted sorted) {
+    sorted.sweeps().forEach(horizons::add);
     try {
-      for (byte[] slice : slices) {
+      for (byte[] slice : sorted.slices()) {
         spill.append(slice);
       }
       spill.flush();
@@ -113,6 +135,10 @@ public final class RollForward implements Closeable {
         tables.get(i).apply(shortfalls.get(i).in(piece), i == 0 ? misfits::see : (_, _) -> {});
       }
     });
+    for (int i = 0; i < tables.size(); i++) {
+      horizons.apply(partition, tables.get(i), stamps.get(i).at(), through);
+    }
+    misfits.reordered(shortfalls.getFirst().reordered());
     return misfits;
   }
 
@@ -139,7 +165,7 @@ public final class RollForward implements Closeable {
       String source = in.string();
       long offset = source.isEmpty() ? position : in.varint();
       boolean late = !source.isEmpty() && in.bool();
-      Change change = Change.decode(in);
+      Change change = Change.decode(in).at(in.varint());
       if (keys == null || keys.contains(change.key(), 0, change.key().length)) {
         changes.add(new Logged(position, source, offset, late, change));
       }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's rows in memory: all of them, or those of some keys. */
@@ -132,6 +133,14 @@ public final class Rows {
         add(EncodedRow.of(Arrays.copyOf(editor.array(), editor.length()), 0, editor.length()));
       }
     });
+  }
+
+  /** Drops the tags that have expired by each row's horizon. */
+  public void sweep(ToLongFunction<EncodedRow> horizon) {
+    for (EncodedRow row :
+        all().stream().filter(each -> each.expiresBy(horizon.applyAsLong(each))).toList()) {
+      set(row, row.at(horizon.applyAsLong(row)));
+    }
   }
 
   /** The rows of each of the partition's shards. */

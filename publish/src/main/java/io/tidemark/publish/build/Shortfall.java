@@ -1,6 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Change;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,5 +69,13 @@ final class Shortfall {
       }
     }
     return needed;
+  }
+
+  /** By key, {@link Crossing#reordered}. */
+  Map<EncodedRow, Map<ByteBuffer, Boolean>> reordered() {
+    var found = new HashMap<EncodedRow, Map<ByteBuffer, Boolean>>();
+    crossings.forEach((key, row) -> found.put(key, row.reordered()));
+    found.values().removeIf(Map::isEmpty);
+    return found;
   }
 }

@@ -57,7 +57,7 @@ final class SnapshotDraft implements Draft {
     long dropped = site.catalog().logAfter();
     long first = scans.isEmpty() && erased.any() ? dropped : plan.logAfter(erased, dropped);
     long after = scans.stream().mapToLong(Scan::position).reduce(first, Math::min);
-    findings = new Findings(erased);
+    findings = new Findings(erased, plan.restores());
     build = new Build(inputs, findings, plan.store() ? site.chunks() : null);
     committer = new Committer(site, job);
     try (var fresh = new RollForward(site, after)) {

@@ -2,6 +2,7 @@ package io.tidemark.publish.build;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Change;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.HeldChunk;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.VersionChain;
@@ -50,6 +51,14 @@ public final class StoredChain implements RowSource, Closeable {
     return reached;
   }
 
+  /**
+   * The Unix second of the position that {@link #rollTo} returned; 0 if nothing tells it any more.
+   */
+  public long timeAt(long reached) {
+    Cursors stored = (deltas.isEmpty() ? snapshot : deltas.getLast()).manifest().cursors();
+    return stored != null && stored.position() == reached ? stored.time() : log.time();
+  }
+
   @Override
   public Rows read(int partition, @Nullable Keys keys) {
     if (keys != null && keys.isEmpty()) {
@@ -58,6 +67,7 @@ public final class StoredChain implements RowSource, Closeable {
     var replay = new Replay(partition, Rows.of(partition, snapshot.read(partition), false, keys));
     log.stretch(partition, keys).forEachPiece(replay::take);
     replay.applyDeltasBefore(Long.MAX_VALUE);
+    replay.sweepThrough(Long.MAX_VALUE);
     return replay.rows;
   }
 
@@ -67,6 +77,7 @@ public final class StoredChain implements RowSource, Closeable {
     private final Rows rows;
     private final List<Change> waiting = new ArrayList<>();
     private int next;
+    private long swept;
 
     Replay(int partition, Rows rows) {
       this.partition = partition;
@@ -84,8 +95,14 @@ public final class StoredChain implements RowSource, Closeable {
     void applyDeltasBefore(long position) {
       while (next < deltas.size() && chain.deltas().get(next).position() < position) {
         applyWaiting();
+        sweepThrough(chain.deltas().get(next).position());
         deltas.get(next++).read(partition).forEach(chunk -> chunk.applyTo(partition, rows));
       }
+    }
+
+    void sweepThrough(long position) {
+      log.horizons().apply(partition, rows, swept, position);
+      swept = position;
     }
 
     private void applyWaiting() {

@@ -65,7 +65,8 @@ final class Witness implements Closeable {
   private Digest gain(int partition, RollForward log, Stamp stamp) {
     var touched = new Keys();
     log.addKeys(partition, _ -> true, touched);
-    if (touched.isEmpty()) {
+    boolean swept = log.horizons().anyIn(partition);
+    if (touched.isEmpty() && !swept) {
       return Digest.ZERO;
     }
     var both = new Keys();
@@ -78,7 +79,7 @@ final class Witness implements Closeable {
             Rows table = in.bool() ? next : before;
             int length = in.count();
             EncodedRow row = EncodedRow.of(records, in.skip(length), length);
-            if (touched.contains(row)) {
+            if (swept || touched.contains(row)) {
               both.add(row);
               table.add(row);
             }

@@ -119,14 +119,14 @@ public record Export(long version, VersionChain chain, long position) {
     int first = sent.get();
     try (var table = new StoredChain(site, chain, Chunks.Fetch.TABLE, job);
         var _ = new LogLease(site, job)) {
-      table.rollTo(position, job);
+      long time = table.timeAt(table.rollTo(position, job));
       site.workers()
           .eachPartition(
               job,
               "exporting",
               Partitions.COUNT - first,
               table.weight().copies(5),
-              partition -> () -> lines(table.read(first + partition, null)),
+              partition -> () -> lines(table.read(first + partition, null), time),
               lines -> {
                 send(lines, out);
                 sent.incrementAndGet();
@@ -134,7 +134,8 @@ public record Export(long version, VersionChain chain, long position) {
     }
   }
 
-  private static ByteArrayOutputStream lines(Rows rows) {
+  private static ByteArrayOutputStream lines(Rows rows, long time) {
+    rows.sweep(_ -> time);
     var lines = new ByteArrayOutputStream();
     try (JsonGenerator json = JsonStreams.generator(lines)) {
       for (EncodedRow row : rows.all()) {

@@ -27,7 +27,8 @@ import tools.jackson.core.JsonGenerator;
 /**
  * The changes in a range of the log.
  *
- * @param places whether each gets its position, and any source and offset
+ * @param places whether each gets its position and time, and any source and offset. Only then are
+ *     sweeps listed
  * @param writes whether to mark the end of each write with its chain, one whose offsets are not
  *     new, and one whose source had gone back; and the end of each batch with the bookmarks and
  *     named writers that it moves
@@ -68,11 +69,14 @@ public record LogExport(long after, long through, boolean places, boolean writes
       position += write.changes().size();
       ends.add(position);
     }
-    Logged.forEach(
+    Logged.forEachWithSweeps(
         batch,
         after,
         through,
         logged -> {
+          if (logged.isSweep() && !places) {
+            return;
+          }
           writeFields(json.writeStartObject(), logged);
           if (repeated.contains(logged.position())) {
             json.writeBooleanProperty("repeated", true);
@@ -114,6 +118,9 @@ public record LogExport(long after, long through, boolean places, boolean writes
     ChangeJson.writeFields(json, logged.change());
     if (places) {
       json.writeNumberProperty("position", logged.position());
+      if (logged.change().time() > 0) {
+        json.writeNumberProperty("time", logged.change().time());
+      }
       if (!logged.source().isEmpty()) {
         json.writeStringProperty("source", logged.source())
             .writeNumberProperty("offset", logged.offset());

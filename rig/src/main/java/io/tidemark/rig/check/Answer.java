@@ -1,9 +1,12 @@
 package io.tidemark.rig.check;
 
+import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Contents;
 import io.tidemark.rig.history.Event.Read;
+import io.tidemark.rig.history.Event.ViewTime;
 import io.tidemark.rig.history.Trace;
 import io.tidemark.rig.model.State;
+import io.tidemark.rig.model.TimedState;
 import java.util.stream.Stream;
 
 /**
@@ -12,33 +15,49 @@ import java.util.stream.Stream;
  * @param key the row's number in the workload, or {@link #TABLE}
  */
 record Answer(
-    Trace subscriber, long askedMicros, long answeredMicros, State state, int key, long hash) {
+    Trace subscriber,
+    long askedMicros,
+    long answeredMicros,
+    State state,
+    long time,
+    int key,
+    long hash) {
   static final int TABLE = -1;
 
   static Stream<Answer> of(Trace subscriber) {
-    return subscriber.events().stream()
-        .flatMap(event ->
-            switch (event) {
-              case Read read ->
-                  Stream.of(
-                      new Answer(
-                          subscriber,
-                          read.micros(),
-                          read.micros() + read.tookMicros(),
-                          new State(read.version(), read.position()),
-                          (int) read.key(),
-                          read.hash()));
-              case Contents all ->
-                  Stream.of(
-                      new Answer(
-                          subscriber,
-                          all.micros(),
-                          all.micros() + all.tookMicros(),
-                          new State(all.version(), all.position()),
-                          TABLE,
-                          all.hash()));
-              default -> Stream.empty();
-            });
+    var answers = Stream.<Answer>builder();
+    long time = 0;
+    for (Event event : subscriber.events()) {
+      switch (event) {
+        case ViewTime view -> time = view.seconds();
+        case Read read ->
+            answers.add(
+                new Answer(
+                    subscriber,
+                    read.micros(),
+                    read.micros() + read.tookMicros(),
+                    new State(read.version(), read.position()),
+                    time,
+                    (int) read.key(),
+                    read.hash()));
+        case Contents all ->
+            answers.add(
+                new Answer(
+                    subscriber,
+                    all.micros(),
+                    all.micros() + all.tookMicros(),
+                    new State(all.version(), all.position()),
+                    time,
+                    TABLE,
+                    all.hash()));
+        default -> {}
+      }
+    }
+    return answers.build();
+  }
+
+  TimedState view() {
+    return new TimedState(state, time);
   }
 
   boolean isTable() {

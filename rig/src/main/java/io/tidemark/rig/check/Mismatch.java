@@ -3,7 +3,7 @@ package io.tidemark.rig.check;
 import io.tidemark.rig.history.History;
 import io.tidemark.rig.model.Model;
 import io.tidemark.rig.model.RowHash;
-import io.tidemark.rig.model.State;
+import io.tidemark.rig.model.TimedState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,15 +47,20 @@ public final class Mismatch {
   }
 
   private static List<Mismatch> compare(Model model, int key, List<Answer> answers) {
-    List<State> states =
-        answers.stream().map(Answer::state).distinct().filter(model::exists).sorted().toList();
+    List<TimedState> states =
+        answers.stream()
+            .map(Answer::view)
+            .distinct()
+            .filter(view -> model.exists(view.state()))
+            .sorted()
+            .toList();
     long[] expected =
         key == Answer.TABLE
             ? model.tableHashes(states)
             : LongStream.of(model.hashes(key, states)).map(RowHash::shortened).toArray();
     var mismatches = new ArrayList<Mismatch>();
     for (Answer answer : answers) {
-      int index = Collections.binarySearch(states, answer.state());
+      int index = Collections.binarySearch(states, answer.view());
       if (index < 0) {
         mismatches.add(
             new Mismatch(answer, "is not a published version at the end of a saved write"));

@@ -33,6 +33,9 @@ final class SavedOnce {
     long head = 0;
     for (Saved write :
         byOperation.values().stream().sorted(Comparator.comparingLong(Saved::first)).toList()) {
+      while (evidence.model().log().isSweep(head + 1)) {
+        head++;
+      }
       if (write.first() <= head) {
         found.add("two writes were acknowledged at position " + write.first());
       } else if (write.first() > head + 1 && allAnswered) {

@@ -19,6 +19,7 @@ final class WholeStates {
     }
     for (Trace subscriber : evidence.history().subscribers()) {
       var before = new State(0, 0);
+      long time = 0;
       // One thread makes all the reads of a process, so the trace has them in their true order.
       for (Answer answer : Answer.of(subscriber).toList()) {
         State now = answer.state();
@@ -31,6 +32,12 @@ final class WholeStates {
                   + now);
         }
         before = now;
+        if (answer.time() < Math.max(time, evidence.model().log().logged(now.position()).time())) {
+          found.add(
+              evidence.place(subscriber.name(), answer.askedMicros())
+                  + ": its time fell, or lies before a change that it shows");
+        }
+        time = answer.time();
       }
     }
     return found;

@@ -15,6 +15,7 @@ import io.tidemark.rig.roles.Driver;
 import io.tidemark.rig.roles.NodeApi;
 import io.tidemark.rig.roles.Stall;
 import io.tidemark.rig.roles.Waits;
+import io.tidemark.rig.workload.Shape;
 import io.tidemark.rig.workload.Workload;
 import java.io.Closeable;
 import java.io.IOException;
@@ -52,7 +53,8 @@ final class Campaign {
           "-Xmx1g");
 
   /** What a campaign is made of. */
-  record Plan(long seed, int rounds, int rate, List<FaultKind> kinds, Duration patience) {}
+  record Plan(
+      long seed, int rounds, int rate, List<FaultKind> kinds, Duration patience, boolean expiry) {}
 
   /** When a round's faults strike. */
   private enum Moment {
@@ -81,8 +83,8 @@ final class Campaign {
 
   /** Runs it, leaving traces and logs in {@code out}. */
   static void run(Plan plan, Network network, Path out, Path work, Tally tally) throws IOException {
-    var workload = new Workload(plan.seed(), ROWS);
-    String retention = plan.seed() % 3 == 0 ? "3s" : "48h";
+    var workload = new Workload(plan.seed(), ROWS, Shape.SEGMENTS, plan.expiry());
+    String retention = plan.seed() % 3 == 0 && !plan.expiry() ? "3s" : "48h";
     var originFlags =
         List.of("--wave-interval=300ms", "--disk-reserve=16MB", "--log-retention=" + retention);
     var layout =

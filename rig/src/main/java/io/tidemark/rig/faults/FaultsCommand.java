@@ -63,6 +63,11 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--patience", description = "How long a cluster may take to recover.")
   private Duration patience = Duration.ofSeconds(90);
 
+  @Option(
+      names = "--expiry",
+      description = "Give segments and counters lifetimes of a few seconds.")
+  private boolean expiry;
+
   private final Tally tally = new Tally();
 
   @Override
@@ -84,7 +89,8 @@ public final class FaultsCommand implements Callable<Integer> {
                 Math.min(roundsPerCluster, rounds - done),
                 rate,
                 possible,
-                patience);
+                patience,
+                expiry);
         pool.execute(() -> runAndCheck(plan, hosts, out.resolve("seed-" + plan.seed())));
       }
     }
@@ -114,7 +120,7 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     tally.failed();
     System.out.printf(
-        "seed %d FAILED; see %s%s  The same faults again: bin/rig faults --seed %d --rounds %d --rounds-per-cluster %d --network %s --kinds %s%n%n",
+        "seed %d FAILED; see %s%s  The same faults again: bin/rig faults --seed %d --rounds %d --rounds-per-cluster %d --network %s --kinds %s%s%n%n",
         plan.seed(),
         out.resolve("logs"),
         text.toString(UTF_8),
@@ -122,6 +128,7 @@ public final class FaultsCommand implements Callable<Integer> {
         plan.rounds(),
         plan.rounds(),
         network,
-        plan.kinds().stream().map(FaultKind::name).collect(Collectors.joining(",")));
+        plan.kinds().stream().map(FaultKind::name).collect(Collectors.joining(",")),
+        plan.expiry() ? " --expiry" : "");
   }
 }

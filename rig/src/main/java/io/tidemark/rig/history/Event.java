@@ -74,6 +74,19 @@ public sealed interface Event {
       long deltaBytes)
       implements Event {}
 
+  /**
+   * What the log says of one change, in a run whose tags expire.
+   *
+   * @param time its write's, in Unix seconds
+   * @param deadline that of its tags, or 0
+   * @param sweep 1 if it is a sweep, which nobody has sent
+   */
+  record Logged(long micros, long position, long time, long deadline, long sweep)
+      implements Event {}
+
+  /** The views of the reads that follow had this time, in Unix seconds. */
+  record ViewTime(long micros, long seconds) implements Event {}
+
   /** A subscriber said that it was ready. */
   record Ready(long micros) implements Event {}
 

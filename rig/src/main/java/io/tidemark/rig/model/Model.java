@@ -1,11 +1,14 @@
 package io.tidemark.rig.model;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.rig.history.Event.Built;
+import io.tidemark.rig.history.Event.Logged;
 import io.tidemark.rig.history.Event.Saved;
 import io.tidemark.rig.history.History;
 import io.tidemark.rig.workload.Churn;
 import io.tidemark.rig.workload.Operation;
 import io.tidemark.rig.workload.Shape;
+import io.tidemark.rig.workload.TimedTags;
 import io.tidemark.rig.workload.Workload;
 import java.util.Arrays;
 import java.util.Collection;
@@ -31,14 +34,21 @@ public final class Model {
   private final int[] firstChange;
   private final int[] nextChange;
 
-  public Model(Workload workload, Collection<Saved> writes, Collection<Built> builds) {
+  public Model(
+      Workload workload,
+      Collection<Saved> writes,
+      Collection<Built> builds,
+      Collection<Logged> logged) {
     this.workload = workload;
     builds.forEach(build -> this.builds.put(build.version(), build));
-    log = new SavedLog(writes);
+    log = new SavedLog(writes, logged);
     operations = log.operations();
     firstChange = new int[workload.keys()];
     nextChange = new int[operations.length];
     for (int position = operations.length - 1; position > 0; position--) {
+      if (log.isSweep(position)) {
+        continue;
+      }
       int key = workload.operation(operations[position]).key();
       nextChange[position] = firstChange[key];
       firstChange[key] = position;
@@ -48,8 +58,10 @@ public final class Model {
   /** The model that a history's writes and publishes call for. */
   public static Model of(History history) {
     var run = history.run();
-    var workload = new Workload(run.seed(), (int) run.rows(), Shape.valueOf(run.shape()));
-    return new Model(workload, history.all(Saved.class), history.all(Built.class));
+    List<Logged> logged = history.all(Logged.class);
+    var workload =
+        new Workload(run.seed(), (int) run.rows(), Shape.valueOf(run.shape()), !logged.isEmpty());
+    return new Model(workload, history.all(Saved.class), history.all(Built.class), logged);
   }
 
   public Workload workload() {
@@ -73,17 +85,17 @@ public final class Model {
 
   /** A key's row in a state that exists, or null. The caller may change the map. */
   public @Nullable Map<String, String> row(int key, State state) {
-    return new Replay(key).rowAt(state);
+    return TimedTags.at(new Replay(key).rowAt(state), log.logged(state.position()).time());
   }
 
-  /** A key's {@link RowHash} in each of these states, which exist and are in order. */
-  public long[] hashes(int key, List<State> states) {
+  /** A key's {@link RowHash} in each of these views, whose states exist and are in order. */
+  public long[] hashes(int key, List<TimedState> views) {
     var replay = new Replay(key);
-    return states.stream().mapToLong(replay::hashAt).toArray();
+    return views.stream().mapToLong(replay::hashAt).toArray();
   }
 
-  /** The whole table's hash in each of these states, which exist and are in order. */
-  public long[] tableHashes(List<State> states) {
+  /** The whole table's hash in each of these views, whose states exist and are in order. */
+  public long[] tableHashes(List<TimedState> states) {
     return IntStream.range(0, states.isEmpty() ? 0 : workload.keys())
         .parallel()
         .mapToObj(key -> hashes(key, states))
@@ -95,14 +107,16 @@ public final class Model {
   }
 
   private static @Nullable Map<String, String> apply(
-      Operation operation, @Nullable Map<String, String> before) {
+      Operation operation, long deadline, @Nullable Map<String, String> before) {
+    var tags = new HashMap<>(operation.tags());
+    tags.replaceAll((_, value) -> TimedTags.tag(value, deadline));
     Map<String, String> row = before == null ? new HashMap<>() : before;
     Set<String> names = operation.tags().keySet();
     return switch (operation.kind()) {
-      case PUT -> new HashMap<>(operation.tags());
+      case PUT -> tags;
       case DELETE -> null;
       case SET_TAGS -> {
-        row.putAll(operation.tags());
+        row.putAll(tags);
         yield row;
       }
       case REMOVE_TAGS -> {
@@ -111,7 +125,9 @@ public final class Model {
       }
       case INCREMENT -> {
         String name = names.iterator().next();
-        row.put(name, Long.toString(Long.parseLong(row.getOrDefault(name, "0")) + operation.by()));
+        String old = row.getOrDefault(name, TimedTags.tag("0", deadline));
+        long sum = Long.parseLong(TimedTags.value(old)) + operation.by();
+        row.put(name, TimedTags.tag(Long.toString(sum), TimedTags.deadline(old)));
         yield row;
       }
     };
@@ -131,7 +147,15 @@ public final class Model {
     boolean advance(long position) {
       int from = next;
       for (; next != 0 && next <= position; next = nextChange[next]) {
-        row = apply(workload.operation(operations[next]), row);
+        Logged logged = log.logged(next);
+        long earliest = logged.time() + workload.ttl(operations[next]);
+        // The log is believed only on whether the ttl was rounded up.
+        long deadline =
+            earliest == logged.time()
+                ? Deadlines.NEVER
+                : Math.clamp(logged.deadline(), earliest, earliest + 1);
+        row =
+            apply(workload.operation(operations[next]), deadline, TimedTags.at(row, logged.time()));
       }
       return next != from;
     }
@@ -156,9 +180,9 @@ public final class Model {
       return cursor.row;
     }
 
-    long hashAt(State state) {
-      if (moveTo(state)) {
-        hash = RowHash.of(workload.key(key), cursor.row);
+    long hashAt(TimedState view) {
+      if (moveTo(view.state()) || workload.expiring()) {
+        hash = RowHash.of(workload.key(key), TimedTags.at(cursor.row, view.time()));
       }
       return hash;
     }
@@ -179,6 +203,7 @@ public final class Model {
         Built build = Objects.requireNonNull(builds.get(number));
         built = start(build.base());
         built.advance(build.cut());
+        built.row = TimedTags.at(built.row, log.logged(build.cut()).time());
         if (built.row != null) {
           var churn = new Churn(build.night(), build.churnPerMillion() / 1e6, build.whole() == 1);
           workload.rebuild(key, built.row, churn);

@@ -2,6 +2,8 @@ package io.tidemark.rig.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.Deadlines;
+import io.tidemark.rig.workload.TimedTags;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,14 @@ public final class RowHash {
 
   public void tag(byte[] name, byte[] value) {
     sum += mix(mix(1, name), value);
+  }
+
+  public void tag(byte[] name, byte[] value, long deadline) {
+    tag(
+        name,
+        deadline == Deadlines.NEVER
+            ? value
+            : TimedTags.tag(new String(value, UTF_8), deadline).getBytes(UTF_8));
   }
 
   public long finish(byte[] key) {

@@ -1,10 +1,13 @@
 package io.tidemark.rig.model;
 
+import io.tidemark.rig.history.Event.Logged;
 import io.tidemark.rig.history.Event.Saved;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -13,20 +16,26 @@ import java.util.TreeMap;
  * Where two claim one position the earlier stands; the checker reports the clash.
  */
 public final class SavedLog {
+  private static final Logged UNREAD = new Logged(0, 0, 0, 0, 0);
+
   private final NavigableMap<Long, Saved> writes = new TreeMap<>();
   private final long[] savedByMicros;
+  private final Map<Long, Logged> logged = new HashMap<>();
   private long head;
 
   /** Takes acknowledgements in any order, repeats included. */
-  public SavedLog(Collection<Saved> acknowledgements) {
+  public SavedLog(Collection<Saved> acknowledgements, Collection<Logged> read) {
+    read.forEach(change -> logged.put(change.position(), change));
     var ordered = new ArrayList<>(acknowledgements);
     ordered.sort(Comparator.comparingLong(Saved::first).thenComparingLong(Saved::micros));
     for (Saved write : ordered) {
+      passSweeps();
       if (write.first() == head + 1) {
         writes.put(write.first(), write);
         head += write.count();
       }
     }
+    passSweeps();
     savedByMicros = new long[Math.toIntExact(head + 2)];
     Arrays.fill(savedByMicros, Long.MAX_VALUE);
     for (Saved write : writes.reversed().values()) {
@@ -34,6 +43,21 @@ public final class SavedLog {
       Arrays.fill(
           savedByMicros, (int) write.first(), end, Math.min(write.micros(), savedByMicros[end]));
     }
+  }
+
+  private void passSweeps() {
+    while (isSweep(head + 1)) {
+      head++;
+    }
+  }
+
+  public boolean isSweep(long position) {
+    return logged(position).sweep() == 1;
+  }
+
+  /** All zeros unless tags expire in this run. */
+  public Logged logged(long position) {
+    return logged.getOrDefault(position, UNREAD);
   }
 
   public long head() {
@@ -46,7 +70,7 @@ public final class SavedLog {
 
   /** Whether a write ends here, so that a subscriber may show this position. */
   public boolean endsWrite(long position) {
-    return position == head || writes.containsKey(position + 1);
+    return position == head || writes.containsKey(position + 1) || isSweep(position + 1);
   }
 
   /** A time by which this position was surely saved; {@link Long#MAX_VALUE} past the head. */

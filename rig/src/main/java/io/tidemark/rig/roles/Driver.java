@@ -49,6 +49,7 @@ public final class Driver implements AutoCloseable {
   private final Writer writer;
   private final Ledger ledger;
   private final Load load;
+  private final LogTail tail;
   private final Pipeline pipeline;
   private final Thread meter;
   private final long startMicros = Event.now();
@@ -74,6 +75,7 @@ public final class Driver implements AutoCloseable {
     origins = new Origins(target.urls(), target.credentials());
     writer = target.writer().timeout(settings.patience()).connect();
     ledger = new Ledger(workload, recorder);
+    tail = new LogTail(origins, ledger);
     load = new Load(outlet == null ? Outlet.of(writer) : outlet, ledger, settings.rate());
     pipeline = new Pipeline(target, origins, ledger, settings.work(), settings.patience());
     // A driver that waits for a core sends late, which counts against freshness.
@@ -103,6 +105,9 @@ public final class Driver implements AutoCloseable {
     awaitFleet("join", subscriber -> !state(subscriber).equals("silent"));
     pipeline.cutEmptyLog();
     load.start();
+    if (settings.workload().expiring()) {
+      tail.start();
+    }
   }
 
   public void phase(String name) {
@@ -126,8 +131,16 @@ public final class Driver implements AutoCloseable {
     awaitLevel();
     phase("finish");
     drain();
+    awaitLog(tail::isQuiet);
     load.markEnd();
     drain();
+    awaitLog(() -> ledger.read() >= ledger.highest());
+  }
+
+  private void awaitLog(BooleanSupplier done) {
+    if (settings.workload().expiring() && !Waits.until(settings.patience(), done)) {
+      throw ledger.stall("the log could not be read, or its sweeps did not end");
+    }
   }
 
   private void drain() {
@@ -185,6 +198,7 @@ public final class Driver implements AutoCloseable {
   @Override
   public void close() {
     meter.interrupt();
+    tail.stop();
     load.stop(Duration.ZERO);
     writer.close();
     origins.close();

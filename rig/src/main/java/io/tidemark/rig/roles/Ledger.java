@@ -2,6 +2,7 @@ package io.tidemark.rig.roles;
 
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Built;
+import io.tidemark.rig.history.Event.Logged;
 import io.tidemark.rig.history.Event.Saved;
 import io.tidemark.rig.history.Event.Stalled;
 import io.tidemark.rig.history.Recorder;
@@ -18,6 +19,7 @@ public final class Ledger {
   private final AtomicLong operations = new AtomicLong();
   private final List<Saved> writes = new ArrayList<>();
   private final List<Built> builds = new ArrayList<>();
+  private final List<Logged> logged = new ArrayList<>();
   private long highest;
 
   public Ledger(Workload workload, Recorder recorder) {
@@ -43,6 +45,16 @@ public final class Ledger {
   /** The highest position that has been acknowledged. */
   public synchronized long highest() {
     return highest;
+  }
+
+  synchronized void logged(Logged change) {
+    recorder.add(change);
+    logged.add(change);
+  }
+
+  /** How far the log has been read. */
+  synchronized long read() {
+    return logged.size();
   }
 
   /** The newest version; 0 before the first. */
@@ -73,10 +85,12 @@ public final class Ledger {
   Model model() {
     List<Saved> saved;
     List<Built> built;
+    List<Logged> read;
     synchronized (this) {
       saved = List.copyOf(writes);
       built = List.copyOf(builds);
+      read = List.copyOf(logged);
     }
-    return new Model(workload, saved, built);
+    return new Model(workload, saved, built, read);
   }
 }

@@ -79,7 +79,11 @@ public final class Pipeline {
     }
     var read = new State(ledger.version(), cut());
     if (!Waits.until(
-        patience, () -> ledger.highest() >= read.position() && ledger.model().exists(read))) {
+        patience,
+        () ->
+            ledger.highest() >= read.position()
+                && (!workload.expiring() || ledger.read() >= read.position())
+                && ledger.model().exists(read))) {
       throw ledger.stall("the cut " + read + " is not the end of a run of acknowledged writes");
     }
     Model model = ledger.model();

@@ -91,6 +91,7 @@ final class Probe implements Listener {
     try (View view = from.view()) {
       long staleness = view.staleness().known() ? view.staleness().millis() : Event.UNKNOWN;
       long hash = RowHash.shortened(hash(view, key));
+      recordTime(asked, view);
       recorder.add(
           new Read(
               asked, Event.now() - asked, view.version(), view.position(), staleness, key, hash));
@@ -122,7 +123,14 @@ final class Probe implements Listener {
     }
   }
 
+  private void recordTime(long askedMicros, View view) {
+    if (workload.expiring()) {
+      recorder.add(new Event.ViewTime(askedMicros, view.time()));
+    }
+  }
+
   private void recordTable(long askedMicros, View view, long hash) {
+    recordTime(askedMicros, view);
     recorder.add(
         new Contents(
             askedMicros, Event.now() - askedMicros, view.version(), view.position(), hash));
@@ -135,7 +143,7 @@ final class Probe implements Listener {
       return 0;
     }
     var hash = new RowHash();
-    row.forEach(tag -> hash.tag(tag.name(), tag.value()));
+    row.forEach(tag -> hash.tag(tag.name(), tag.value(), tag.deadline()));
     return hash.finish(key);
   }
 }

@@ -16,6 +16,7 @@ import io.tidemark.rig.history.Event.Visible;
 import io.tidemark.rig.history.Recorder;
 import io.tidemark.rig.model.RowHash;
 import io.tidemark.rig.model.State;
+import io.tidemark.rig.workload.TimedTags;
 import io.tidemark.rig.workload.Workload;
 import java.time.Duration;
 import java.util.HashMap;
@@ -76,15 +77,23 @@ public final class SidecarProbe {
         IntStream.range(0, KEYS_PER_READ)
             .map(i -> i == 0 ? workload.endKey() : workload.probeKey(random))
             .toArray();
+    List<String> names = IntStream.of(keys).mapToObj(workload::key).toList();
     byte[] request =
-        Json.bytes(Map.of("keys", IntStream.of(keys).mapToObj(workload::key).toList()));
+        Json.bytes(
+            workload.expiring() ? Map.of("keys", names, "expires", true) : Map.of("keys", names));
     long asked = Event.now();
     JsonNode answer = Json.mapper().readTree(api.call(Call.post("/v1/read").json(request)));
     long took = Event.now() - asked;
     var state = new State(answer.get("version").asLong(), answer.get("position").asLong());
+    addTime(asked, answer);
     JsonNode staleness = answer.get("staleness_ms");
     for (int i = 0; i < keys.length; i++) {
-      long hash = RowHash.shortened(hash(workload.key(keys[i]), answer.get("rows").get(i)));
+      long hash =
+          RowHash.shortened(
+              hash(
+                  workload.key(keys[i]),
+                  answer.get("rows").get(i),
+                  answer.path("expires").path(i)));
       add(
           new Read(
               asked,
@@ -122,8 +131,9 @@ public final class SidecarProbe {
     long sum =
         lines.stream()
             .skip(1)
-            .mapToLong(row -> hash(row.get("key").asString(), row.get("tags")))
+            .mapToLong(row -> hash(row.get("key").asString(), row.get("tags"), row.path("expires")))
             .sum();
+    addTime(asked, header);
     long miscounted = header.get("rows").asLong() - (lines.size() - 1);
     add(
         new Contents(
@@ -134,16 +144,24 @@ public final class SidecarProbe {
             sum + miscounted));
   }
 
+  private void addTime(long asked, JsonNode answer) {
+    if (workload.expiring()) {
+      add(new Event.ViewTime(asked, answer.get("time").asLong()));
+    }
+  }
+
   private void add(Event event) {
     if (running.getAsBoolean()) {
       recorder.add(event);
     }
   }
 
-  private static long hash(String key, JsonNode tags) {
+  private static long hash(String key, JsonNode tags, JsonNode expires) {
     var row = new HashMap<String, String>();
     tags.forEachEntry(
         (name, value) -> row.put(name, value.isString() ? value.asString() : value.toString()));
+    expires.forEachEntry((name, deadline) ->
+        row.put(name, TimedTags.tag(String.valueOf(row.get(name)), deadline.asLong())));
     return RowHash.of(key, tags.isNull() ? null : row);
   }
 }

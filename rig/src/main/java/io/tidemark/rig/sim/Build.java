@@ -115,12 +115,12 @@ record Build(Manifest manifest, List<byte[]> chunks) {
     return shard(key) % 4 != 0;
   }
 
-  private static int shard(String key) {
+  static int shard(String key) {
     return Shards.of(key.getBytes(UTF_8));
   }
 
   private static byte[] encode(String key, Map<String, String> row) {
-    return new Encoder().string(key).raw(Tags.of(row).encoded()).toBytes();
+    return new Encoder().string(key).raw(RowRules.tags(row).encoded()).toBytes();
   }
 
   Build withChunksOf(Build other) {

@@ -61,7 +61,7 @@ final class Era {
   /** Called after every event, and before any subscriber can have seen what it did. */
   void watch(OriginHost host, Origin origin) {
     Consensus consensus = origin.consensus();
-    writer.sawHead(host, consensus.head());
+    writer.watch(host, origin);
     if (consensus.isLeader()
         && !leaders.computeIfAbsent(consensus.term(), _ -> host).equals(host)) {
       throw new AssertionError("ONE_LEADER: %s is the second of its term".formatted(host.host));

@@ -50,6 +50,7 @@ final class Fleet {
   private final List<SimHost> isolated;
   private Duration logRetention = Duration.ofDays(1);
   private boolean writing = true;
+  private boolean expiring;
   private @Nullable SimRelay namedRelay;
 
   Fleet(Simulation sim, int zones, int relayCount, int subscriberCount) {
@@ -170,7 +171,9 @@ final class Fleet {
       write(
           tables != null && sim.random().nextInt(100) == 0
               ? padded(traffic.changes())
-              : traffic.changes());
+              : expiring
+                  ? traffic.expiringChanges(anyOrigin().host.clock().wallMillis() / 1000)
+                  : traffic.changes());
     }
     era().writer.resendIfDue();
   }
@@ -193,6 +196,15 @@ final class Fleet {
   void writeOnce(List<Change> changes) {
     write(changes);
     era().writer.sendNoMore();
+  }
+
+  /** Has the writer give deadlines. The model then takes times and sweeps from the log. */
+  void expire() {
+    expiring = true;
+  }
+
+  boolean expires() {
+    return expiring;
   }
 
   void writing(boolean on) {

@@ -66,6 +66,7 @@ final class Reader {
   private long position = Health.NONE;
   private long freshAsOfNanos;
   private long checkedAtNanos;
+  private long time;
 
   Reader(Fleet fleet, SimHost host, Replica replica, Slice slice, Verdicts verdicts) {
     this.slice = slice;
@@ -144,6 +145,10 @@ final class Reader {
     }
     for (int i = 0; moved && i < SAMPLED_KEYS; i++) {
       requireRow(truth, traffic.hotKey(), false);
+    }
+    if (view.freshAsOfNanos() != Table.UNKNOWN) {
+      require(view.time() >= time, "TIME_NEVER_FALLS: it had " + time);
+      time = view.time();
     }
     logId = served;
     states = eras.stream().map(this::stateIn).collect(Collectors.toSet());
@@ -227,8 +232,9 @@ final class Reader {
       if (!holds(key)) {
         return "NOT_HELD: it answers for " + key + ", which is outside " + slice;
       }
-      var seen = Optional.ofNullable(row).map(it -> it.tags().toMap());
-      var right = truth.row(view.version(), key, view.position());
+
+      var seen = Optional.ofNullable(row).map(it -> RowRules.of(it.tags()));
+      var right = truth.row(view.version(), key, view.position(), view.time());
       boolean excused = !strict && spoiled.getOrDefault(key, 0L) > 0;
       return seen.equals(right) || excused
           ? null
@@ -288,5 +294,9 @@ final class Reader {
       throw new AssertionError(
           "%s at %d/%d breaks %s".formatted(host, view.version(), view.position(), broken));
     }
+  }
+
+  Table table() {
+    return table;
   }
 }

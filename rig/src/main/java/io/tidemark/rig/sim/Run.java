@@ -31,7 +31,9 @@ final class Run {
     /** Tables are also created and dropped, and in half of the runs the members change too. */
     TABLES,
     /** Builds come often, and they and the rollbacks are stored as chains of deltas. */
-    CHAINS
+    CHAINS,
+    /** The same, with tags that expire within seconds, and clocks that are often wrong. */
+    EXPIRY
   }
 
   private final Mix mix;
@@ -72,7 +74,10 @@ final class Run {
     if (mix == Mix.TABLES) {
       fleet.haveTablesOf(tables);
     }
-    fleet.pipeline().chains = mix == Mix.CHAINS;
+    fleet.pipeline().chains = mix == Mix.CHAINS || (mix == Mix.EXPIRY && random.nextBoolean());
+    if (mix == Mix.EXPIRY) {
+      fleet.expire();
+    }
     if (!relayFaultsOnly && random.nextBoolean()) {
       fleet.retainLogFor(Duration.ofSeconds(random.nextInt(2, 10)));
     }
@@ -127,7 +132,10 @@ final class Run {
       kinds.removeIf(kind -> kind != Faults.Kind.KILL && random.nextInt(3) > 0);
       kinds.addAll(Faults.OF_ROLLOUTS);
     }
-    if (mix == Mix.CHAINS) {
+    if (mix == Mix.EXPIRY) {
+      kinds.add(Faults.Kind.CLOCK_SKEW);
+    }
+    if (mix == Mix.CHAINS || mix == Mix.EXPIRY) {
       kinds.remove(Faults.Kind.RECREATE_LOG);
       kinds.addAll(Faults.OF_ROLLOUTS);
       kinds.addAll(Collections.nCopies(6, Faults.Kind.REFRESH));
@@ -160,7 +168,7 @@ final class Run {
       sim.runFor(Duration.ofNanos(faults.healedAtNanos() - sim.nanos() + 1));
     }
     story.accept("every fault is healed");
-    if (mix == Mix.ROLLOUTS || mix == Mix.CHAINS) {
+    if (mix == Mix.ROLLOUTS || mix == Mix.CHAINS || mix == Mix.EXPIRY) {
       sim.every(Duration.ofSeconds(1), faults::resumeRollout);
     }
     if (oldCopies) {

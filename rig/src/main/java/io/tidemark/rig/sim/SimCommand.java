@@ -44,6 +44,9 @@ public final class SimCommand implements Callable<Integer> {
       description = "With any of those: hosts hold slices, and change them.")
   private boolean slices;
 
+  @Option(names = "--expiry", description = "Instead, publish often, and let tags expire.")
+  private boolean expiry;
+
   @Override
   public Integer call() {
     long failed = LongStream.range(first, first + seeds).parallel().filter(this::fails).count();
@@ -54,6 +57,8 @@ public final class SimCommand implements Callable<Integer> {
   private Run.Mix mix() {
     if (tables) {
       return Run.Mix.TABLES;
+    } else if (expiry) {
+      return Run.Mix.EXPIRY;
     } else if (chains) {
       return Run.Mix.CHAINS;
     } else if (members) {

@@ -1,6 +1,8 @@
 package io.tidemark.rig.sim;
 
 import io.tidemark.core.Change;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,18 @@ record Traffic(RandomGenerator random) {
           });
     }
     return changes;
+  }
+
+  /** The same, with lifetimes of a few seconds, and some deadlines that have passed. */
+  List<Change> expiringChanges(long now) {
+    return changes().stream()
+        .map(change ->
+            switch (change.op().setsTags() ? random.nextInt(8) : 0) {
+              case 0, 1 -> change;
+              case 2 -> change.withDeadline(Instant.ofEpochSecond(now + random.nextInt(-3, 10)));
+              default -> change.withTtl(Duration.ofSeconds(random.nextInt(1, 10)));
+            })
+        .toList();
   }
 
   /** A nightly build: the old rows with this share of all keys added, dropped or edited. */

@@ -3,12 +3,14 @@ package io.tidemark.rig.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
+import io.tidemark.rig.workload.TimedTags;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +20,15 @@ final class Truth {
   /** A version at a position. Two histories have equal ones only up to where they part. */
   record State(Object build, Object lastWrite) {}
 
+  /** A row by both of the {@link RowRules}. */
+  private record Held(
+      @Nullable Map<String, String> promised, @Nullable Map<String, String> stored) {}
+
   private final Map<Long, Object> builds = new TreeMap<>();
   private final Map<Long, Object> writeEnds = new TreeMap<>(Map.of(0L, new Object()));
   private final NavigableMap<Long, List<Change>> writes = new TreeMap<>();
   private final NavigableMap<Long, Long> savedAtNanos = new TreeMap<>();
-  private final Map<Long, Map<String, NavigableMap<Long, Optional<Map<String, String>>>>> versions =
-      new TreeMap<>();
+  private final Map<Long, Map<String, NavigableMap<Long, Held>>> versions = new TreeMap<>();
   private @Nullable UUID logId;
   private long head;
 
@@ -62,42 +67,46 @@ final class Truth {
   private void apply(long version, long after, List<Change> changes) {
     long through = after + changes.size();
     for (Change change : changes) {
-      String key = new String(change.key(), UTF_8);
-      set(version, key, through, apply(row(version, key, through).orElse(null), change));
+      if (change.op() == Change.Op.SWEEP) {
+        for (String key : swept(history(version).keySet(), change)) {
+          Held row = held(version, key, through);
+          set(
+              version,
+              key,
+              through,
+              new Held(row.promised, TimedTags.at(row.stored, change.time())));
+        }
+      } else {
+        String key = new String(change.key(), UTF_8);
+        Held row = held(version, key, through);
+        set(
+            version,
+            key,
+            through,
+            new Held(RowRules.promised(row.promised, change), RowRules.stored(row.stored, change)));
+      }
     }
   }
 
-  private static @Nullable Map<String, String> apply(
-      @Nullable Map<String, String> before, Change change) {
-    var row =
-        new TreeMap<String, String>(
-            before == null || change.op() == Change.Op.PUT ? Map.of() : before);
-    Map<String, String> tags = change.tags().toMap();
-    switch (change.op()) {
-      case PUT, SET_TAGS -> row.putAll(tags);
-      case REMOVE_TAGS -> row.keySet().removeAll(tags.keySet());
-      case INCREMENT ->
-          tags.keySet()
-              .forEach(name ->
-                  row.put(
-                      name,
-                      Long.toString(Long.parseLong(row.getOrDefault(name, "0")) + change.by())));
-      case DELETE, ERASE -> row.clear();
-      case UNERASE -> {}
-    }
-    Change.Op op = change.op().effect();
-    boolean gone = op == Change.Op.DELETE || (op == Change.Op.REMOVE_TAGS && before == null);
-    return gone ? null : row;
+  private static List<String> swept(Set<String> keys, Change sweep) {
+    return keys.stream()
+        .filter(
+            key -> Build.shard(key) >= sweep.firstShard() && Build.shard(key) < sweep.endShard())
+        .toList();
   }
 
   /** What some rows at one position become by a later one. */
   Map<String, Map<String, String>> rolled(
       Map<String, Map<String, String>> rows, long from, long to) {
     var later = new TreeMap<>(rows);
-    writes.subMap(from, to).values().stream()
-        .flatMap(List::stream)
-        .forEach(change ->
-            later.compute(new String(change.key(), UTF_8), (_, row) -> apply(row, change)));
+    for (Change change : writes.subMap(from, to).values().stream().flatMap(List::stream).toList()) {
+      if (change.op() == Change.Op.SWEEP) {
+        swept(later.keySet(), change)
+            .forEach(key -> later.compute(key, (_, row) -> TimedTags.at(row, change.time())));
+      } else {
+        later.compute(new String(change.key(), UTF_8), (_, row) -> RowRules.stored(row, change));
+      }
+    }
     return later;
   }
 
@@ -105,7 +114,7 @@ final class Truth {
   void addVersion(long version, long position, Map<String, Map<String, String>> rows) {
     versions.put(version, new TreeMap<>());
     builds.put(version, new Object());
-    rows.forEach((key, row) -> set(version, key, position, row));
+    rows.forEach((key, row) -> set(version, key, position, new Held(row, row)));
     writes.tailMap(position).forEach((after, changes) -> apply(version, after, changes));
   }
 
@@ -117,24 +126,27 @@ final class Truth {
     builds.put(version, new Object());
   }
 
-  private void set(long version, String key, long position, @Nullable Map<String, String> row) {
-    history(version)
-        .computeIfAbsent(key, _ -> new TreeMap<>())
-        .put(position, Optional.ofNullable(row));
+  private void set(long version, String key, long position, Held row) {
+    history(version).computeIfAbsent(key, _ -> new TreeMap<>()).put(position, row);
   }
 
-  private Map<String, NavigableMap<Long, Optional<Map<String, String>>>> history(long version) {
+  private Map<String, NavigableMap<Long, Held>> history(long version) {
     return Objects.requireNonNull(
         versions.get(version), () -> "version " + version + " was never published");
   }
 
-  Optional<Map<String, String>> row(long version, String key, long position) {
-    var entry =
-        history(version).getOrDefault(key, Collections.emptyNavigableMap()).floorEntry(position);
-    return entry == null ? Optional.empty() : entry.getValue();
+  /** What a view with this time must show. */
+  Optional<Map<String, String>> row(long version, String key, long position, long time) {
+    return Optional.ofNullable(TimedTags.at(held(version, key, position).promised, time));
   }
 
-  /** A version's rows at the head. */
+  private Held held(long version, String key, long position) {
+    var entry =
+        history(version).getOrDefault(key, Collections.emptyNavigableMap()).floorEntry(position);
+    return entry == null ? new Held(null, null) : entry.getValue();
+  }
+
+  /** A version's rows at the head, as memory holds them. */
   Map<String, Map<String, String>> rows(long version) {
     return rows(version, head);
   }
@@ -142,7 +154,7 @@ final class Truth {
   Map<String, Map<String, String>> rows(long version, long position) {
     var rows = new TreeMap<String, Map<String, String>>();
     for (String key : history(version).keySet()) {
-      row(version, key, position).ifPresent(row -> rows.put(key, row));
+      Optional.ofNullable(held(version, key, position).stored).ifPresent(row -> rows.put(key, row));
     }
     return rows;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.rig.workload;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.net.Urgency;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,14 +76,28 @@ public final class JsonLines {
       case INCREMENT -> json.append(",\"name\":" + names + ",\"by\":" + operation.by());
       case DELETE -> {}
     }
+    int ttl = workload.ttl(number);
+    if (ttl > 0) {
+      json.append(",\"ttl\":\"").append(ttl).append("s\"");
+    }
     return json.append('}').toString();
   }
 
   private static void appendTags(StringBuilder json, Map<String, String> tags) {
     json.append(",\"tags\":{");
-    tags.forEach(
-        (name, value) -> json.append('"').append(name).append("\":\"").append(value).append("\","));
+    tags.forEach((name, value) ->
+        json.append('"').append(name).append("\":\"").append(TimedTags.value(value)).append("\","));
     json.setLength(json.length() - (tags.isEmpty() ? 0 : 1));
     json.append('}');
+    String opening = ",\"expires\":{\"";
+    String next = opening;
+    for (var tag : tags.entrySet()) {
+      long deadline = TimedTags.deadline(tag.getValue());
+      if (deadline != Deadlines.NEVER) {
+        json.append(next).append(tag.getKey()).append("\":").append(deadline);
+        next = ",\"";
+      }
+    }
+    json.append(next.equals(opening) ? "" : "}");
   }
 }

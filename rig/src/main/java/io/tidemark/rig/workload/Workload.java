@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * may arrive later; and last the key that marks the end of a run.
  *
  * @param rows the size of the initial table
+ * @param expiring whether changes give segments and counters a lifetime
  */
-public record Workload(long seed, int rows, Shape shape) {
+public record Workload(long seed, int rows, Shape shape, boolean expiring) {
+  public static final int LONGEST_TTL_SECONDS = 8;
+
   /** The number of the operation that creates {@link #endKey}. */
   public static final long END = -1;
 
@@ -34,6 +37,10 @@ public record Workload(long seed, int rows, Shape shape) {
     SEGMENT,
     OPERATION,
     CHURN
+  }
+
+  public Workload(long seed, int rows, Shape shape) {
+    this(seed, rows, shape, false);
   }
 
   /** A workload of audience segments. */
@@ -87,6 +94,21 @@ public record Workload(long seed, int rows, Shape shape) {
       tags.put(name, remove ? "" : shape.value(name, random));
     }
     return new Operation(remove ? Kind.REMOVE_TAGS : Kind.SET_TAGS, key, tags, 0);
+  }
+
+  /** The seconds that the tags of the operation with this number last; 0 for ever. */
+  public int ttl(long number) {
+    if (!expiring || number == END) {
+      return 0;
+    }
+    Operation operation = operation(number);
+    boolean timed =
+        switch (operation.kind()) {
+          case PUT, SET_TAGS -> true;
+          case INCREMENT -> operation.key() < rows;
+          case DELETE, REMOVE_TAGS -> false;
+        };
+    return timed ? random(Draw.OPERATION, number, 1).nextInt(LONGEST_TTL_SECONDS + 1) : 0;
   }
 
   /** Edits a row as the pipeline would. Counters are carried over. */

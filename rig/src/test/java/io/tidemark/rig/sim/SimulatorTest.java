@@ -65,6 +65,16 @@ class SimulatorTest {
   }
 
   @Test
+  void soDoesOneWithTagsThatExpire() {
+    LongStream.rangeClosed(1, 4)
+        .parallel()
+        .forEach(seed ->
+            assertThat(new Run(seed, Run.Mix.EXPIRY, _ -> {}).execute())
+                .as("seed %d", seed)
+                .isPositive());
+  }
+
+  @Test
   void aSeedReplaysEventForEvent() {
     assertThat(new Run(77, _ -> {}).execute()).isEqualTo(new Run(77, _ -> {}).execute());
   }

@@ -3,6 +3,7 @@ package io.tidemark.server.routes;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.WriteSize;
+import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
@@ -60,6 +61,10 @@ final class CopyBody {
       require(named.contains(write.source()), "has changes of a source that it does not list");
       write.changes().forEach(change -> WriteBody.count(size, change));
       count += write.changes().size();
+      require(
+          write.changes().stream().noneMatch(change -> change.op() == Change.Op.SWEEP)
+              || (write.isSweep() && write.source().isEmpty()),
+          "has a sweep that is not a write of its own");
     }
     require(
         copy.after() >= 0 && copy.through() - copy.after() == count,

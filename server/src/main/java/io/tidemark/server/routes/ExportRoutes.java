@@ -45,7 +45,7 @@ public final class ExportRoutes {
   }
 
   private Response search(Request request) throws IOException {
-    var search = new KeySearch(ReadJson.keys(request));
+    var search = new KeySearch(ReadJson.query(request).keys());
     ControlAnswers.await(site.versions().sync());
     if (!searching.tryAcquire()) {
       throw ApiException.busy("this origin is searching its versions already");

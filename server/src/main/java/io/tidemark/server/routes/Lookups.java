@@ -15,7 +15,6 @@ import io.tidemark.store.TableView;
 import io.tidemark.store.ViewExpiredException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 
 /** {@code POST /v1/read} at an origin, which shows every change saved before the request came. */
 public record Lookups(Versions versions, OriginTables tables, Consensus member, Clock clock) {
@@ -23,7 +22,7 @@ public record Lookups(Versions versions, OriginTables tables, Consensus member, 
   private static final Duration POLL = Duration.ofMillis(1);
 
   public Response read(Request request) throws IOException, InterruptedException {
-    List<byte[]> keys = ReadJson.keys(request);
+    ReadJson.Query query = ReadJson.query(request);
     long askedNanos = clock.nanos();
     long head = ControlAnswers.await(versions.sync());
     // A proof that was applied since may rest on later changes, so the view must show those too.
@@ -33,7 +32,13 @@ public record Lookups(Versions versions, OriginTables tables, Consensus member, 
       long tookMillis = Math.ceilDiv(clock.nanos() - askedNanos, 1_000_000);
       Long stalenessMillis = feedLagMillis == null ? null : feedLagMillis + tookMillis;
       return ReadJson.answer(
-          request, view.version(), view.position(), stalenessMillis, keys, view::getAll);
+          request,
+          view.version(),
+          view.position(),
+          stalenessMillis,
+          view::time,
+          query,
+          view::getAll);
     } catch (DivergedException | NotReadyException | ViewExpiredException e) {
       throw ApiException.unavailable(Failures.describe(e));
     }

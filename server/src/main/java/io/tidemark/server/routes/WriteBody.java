@@ -65,7 +65,7 @@ final class WriteBody {
 
   static Proposal.Save fromSubmission(Submission submission) {
     var size = new WriteSize();
-    submission.parts().forEach(part -> part.forEach(change -> count(size, change)));
+    submission.parts().forEach(part -> part.forEach(change -> countSent(size, change)));
     if (submission.parts().size() > Submission.MAX_PARTS) {
       throw new FormatException("more than " + Submission.MAX_PARTS + " parts");
     }
@@ -76,7 +76,7 @@ final class WriteBody {
   static Proposal.Save fromBookmarked(byte[] bytes) {
     BookmarkedWrite write = BookmarkedWrite.fromBytes(bytes);
     var size = new WriteSize();
-    write.changes().forEach(change -> count(size, change));
+    write.changes().forEach(change -> countSent(size, change));
     Limits.check("a bookmark's note", write.note().getBytes(UTF_8).length, Bookmark.NOTE_BYTES);
     var claim =
         new IdempotencyKey.Marked(
@@ -87,6 +87,13 @@ final class WriteBody {
             write.follows(),
             write.erased());
     return new Proposal.Save(claim, List.of(Write.of(write.changes())), false, List.of());
+  }
+
+  private static void countSent(WriteSize size, Change change) {
+    if (change.op() == Change.Op.SWEEP) {
+      throw new FormatException("only the origins make sweeps");
+    }
+    count(size, change);
   }
 
   static void count(WriteSize size, Change change) {

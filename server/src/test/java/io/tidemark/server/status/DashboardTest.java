@@ -96,7 +96,7 @@ class DashboardTest {
         Permission.READ,
         request -> {
           boolean found =
-              new String(ReadJson.keys(request).getFirst(), UTF_8).startsWith("user-17");
+              new String(ReadJson.query(request).keys().getFirst(), UTF_8).startsWith("user-17");
           return Response.json(
               Json.object(
                   "version",

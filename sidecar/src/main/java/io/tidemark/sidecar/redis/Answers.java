@@ -2,6 +2,7 @@ package io.tidemark.sidecar.redis;
 
 import io.tidemark.client.Status;
 import io.tidemark.client.View;
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.TagCursor;
 import io.tidemark.store.NotReadyException;
@@ -63,6 +64,7 @@ final class Answers {
           out.status("OK");
         }
       }
+      case HTTL, HEXPIRETIME -> deadlines(command, words);
       case HEXISTS -> out.integer(find(words.get(1)) && row.has(words.get(2)) ? 1 : 0);
       case EXISTS ->
           out.integer(
@@ -117,6 +119,26 @@ final class Answers {
       withinLimit = true;
     }
     return view();
+  }
+
+  /** As Redis has it: -2 for a tag that is not there, and -1 for one with no deadline. */
+  private void deadlines(RedisCommand command, List<byte[]> words) {
+    List<byte[]> names = words.subList(4, words.size());
+    require(
+        RedisCommand.text(words.get(2)).equals("FIELDS")
+            && RedisCommand.text(words.get(3)).equals(Integer.toString(names.size())),
+        "ERR the key must be followed by FIELDS, the number of tags, and their names");
+    boolean found = find(words.get(1));
+    long since = command == RedisCommand.HTTL ? view().time() : 0;
+    byte[] encoded = found ? row.tags().encoded() : new byte[0];
+    int[] starts = starts(encoded);
+    out.array(names.size());
+    for (byte[] name : names) {
+      out.integer(
+          !seek(encoded, starts, name)
+              ? -2
+              : tags.deadline() == Deadlines.NEVER ? -1 : tags.deadline() - since);
+    }
   }
 
   /** The version, position and staleness of a view, and then what it holds of one row. */
@@ -212,11 +234,7 @@ final class Answers {
     }
     // Each look-up walks the row, so many on a wide one would hold up this thread's other clients.
     byte[] encoded = row.tags().encoded();
-    var starts = IntStream.builder();
-    for (tags.reset(encoded, 0, encoded.length); tags.next(); ) {
-      starts.add(tags.start());
-    }
-    int[] sorted = starts.build().toArray();
+    int[] sorted = starts(encoded);
     for (byte[] name : names) {
       if (seek(encoded, sorted, name)) {
         out.bulk(encoded, tags.valueOffset(), tags.valueLength());
@@ -225,6 +243,14 @@ final class Answers {
         out.nil();
       }
     }
+  }
+
+  private int[] starts(byte[] encoded) {
+    var starts = IntStream.builder();
+    for (tags.reset(encoded, 0, encoded.length); tags.next(); ) {
+      starts.add(tags.start());
+    }
+    return starts.build().toArray();
   }
 
   /** Puts the cursor on the tag of this name, by bisecting the places at which tags start. */

@@ -16,6 +16,8 @@ enum RedisCommand {
   HGETALL(2, 2),
   HEXISTS(3, 3),
   HLEN(2, 2),
+  HTTL(5, Integer.MAX_VALUE),
+  HEXPIRETIME(5, Integer.MAX_VALUE),
   HKEYS(2, 2),
   HVALS(2, 2),
   EXISTS(2, Integer.MAX_VALUE),
@@ -51,6 +53,9 @@ enum RedisCommand {
           "HMSET",
           "HDEL",
           "HINCRBY",
+          "HEXPIRE",
+          "HEXPIREAT",
+          "HPERSIST",
           "FLUSHDB",
           "FLUSHALL");
 

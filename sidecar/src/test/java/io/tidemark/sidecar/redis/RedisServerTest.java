@@ -65,6 +65,25 @@ class RedisServerTest {
   }
 
   @Test
+  void jedisReadsDeadlinesAndNothingPastThem() {
+    publish();
+    table.apply(
+        Change.increment("a", "cap", 1).withTtl(Duration.ofSeconds(60)),
+        Change.put("c", Map.of("x", "")).withTtl(Duration.ofSeconds(60)));
+    try (var redis = new Jedis("127.0.0.1", port);
+        var view = table.view()) {
+      assertThat(redis.hexpireTime("a", "cap")).containsExactly(view.time() + 60);
+      table.advance(Duration.ofSeconds(59));
+      assertThat(redis.httl("a", "cap", "seen", "none")).containsExactly(1L, -1L, -2L);
+      table.advance(Duration.ofSeconds(1));
+      assertThat(redis.hget("a", "cap")).isNull();
+      assertThat(redis.hlen("a")).isEqualTo(2);
+      assertThat(redis.httl("c", "x")).containsExactly(-2L);
+      assertThat(redis.exists("c")).isFalse();
+    }
+  }
+
+  @Test
   void jedisReadsRowsAsHashes() {
     try (var redis = new Jedis("127.0.0.1", port)) {
       assertThatThrownBy(() -> redis.hget("a", "seen")).hasMessageStartingWith("LOADING");

@@ -1,0 +1,42 @@
+# Expiry in the log
+
+Rows could hold deadlines. The log still needed times and sweeps, and builds needed to agree with hosts on what had been swept.
+
+## What a sweep is
+
+| Option | Verdict |
+|---|---|
+| A field of a batch or a tick, with no position | One position would have two digests, and an idle log has no batch to carry it |
+| A change for each row | Ten million tags would be ten million changes |
+| **A change with a range of shards** | Chosen. Digests, deltas and copies go by position as before. The price is that the head moves by itself, and that `log --positions` has lines that nobody wrote |
+
+The leader logs a sweep only where its own table has an expired tag, so a table without deadlines has the positions that it had.
+
+## No stored horizons
+
+The design had snapshots, deltas and backups carry 4,096 horizons, so that a build could be swept to them. Working through it showed that no state needs them:
+a snapshot at a position and the log after it give one state, whatever expired tags the snapshot holds. They only keep expiry out of the delta, and not wholly,
+as a job that read an export lacks the tags which expired after their shard's last sweep. The design would have swept the whole live table at each cut for that.
+
+One rule does both. If a build's row and the live row read the same at the build's position, the build takes the live row as it is; otherwise it drops its expired tags.
+A job that only copies then gives back the very digest of the live table. The price: the new version depends on its base, so when this rule has changed a row,
+a version that is stored as a delta gets no second delta from a halted version, and those hosts load its chain.
+
+## No named feature
+
+We meant to gate this as a feature. But a feature is enabled about five seconds after a cluster or a table is made. An increment in those seconds, after a restore,
+would have had no time, and would have added to a counter that had expired. Release 0.4.0 is the base that every node has, so its entries always give their writes a time.
+
+## A view's time
+
+The design lets a host that has no source use its wall clock, and says that a view's time never falls. Together, one read under a clock that is a year ahead would hide every
+expiring tag until the next restart, from a host that calls itself fresh. So the wall clock's guess is dropped at the first tick, and only there can the time fall.
+
+Our first version raised the time only by the changes that a host applied. The simulator failed 4 of 60 seeds: a host showed tags that had expired before its own position.
+The cursors now have the last write's time, and loading a manifest raises the time to that.
+
+## The gap in deltas is not closed
+
+[Deadlines in rows](deadlines-in-rows.md) left one case. A row that ends with no tags exists if its last tag was removed, and not if it expired. The stage knows how the edited tags ended,
+and the served row how the old version's did. Neither shows how the tags that they share ended, if an old tag outlived those. So no rule on those two rows is exact.
+Sending whole rows wherever a table has deadlines would be, at the price of edits for the commonest tables. We left it: the digest refuses such a stage.

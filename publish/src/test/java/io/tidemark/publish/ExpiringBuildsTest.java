@@ -1,0 +1,221 @@
+package io.tidemark.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.publish.Guess;
+import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.publish.UploadBlock;
+import io.tidemark.core.Change;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import io.tidemark.core.Tags;
+import io.tidemark.core.Write;
+import io.tidemark.formats.JsonStreams;
+import io.tidemark.formats.RowBuilder;
+import io.tidemark.formats.RowJson;
+import io.tidemark.publish.audit.WrongStampException;
+import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.export.Export;
+import io.tidemark.store.Scan;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Builds of a table whose tags expire while they are made. */
+class ExpiringBuildsTest {
+  @TempDir Path scratch;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private TestOrigin origin;
+  private long now = 4_000_000_000L;
+  private int version;
+
+  @BeforeEach
+  void start() {
+    origin = new TestOrigin(scratch);
+  }
+
+  @AfterEach
+  void stop() {
+    origin.close();
+  }
+
+  private void write(Change... changes) {
+    origin.write(List.of(Write.of(List.of(changes)).at(now)));
+  }
+
+  private void feed(String source, Change change) {
+    origin.write(List.of(origin.log.from(source, List.of(change), random).at(now)));
+  }
+
+  private void traffic(int writes) {
+    for (int i = 0; i < writes; i++) {
+      now++;
+      String key = "u" + random.nextInt(400);
+      Duration ttl = ofSeconds(random.nextInt(1, 1500));
+      int shard = random.nextInt(Shards.COUNT - 100);
+      write(
+          switch (random.nextInt(10)) {
+            case 0 -> Change.sweepShards(shard, shard + 100);
+            case 1 -> Change.removeTags(key, "s" + random.nextInt(5));
+            case 2, 3, 4 -> Change.increment(key, "cap", 1).withTtl(ttl);
+            default ->
+                Change.setTags(key, Map.of("s" + random.nextInt(5), "" + random.nextLong()))
+                    .withTtl(ttl);
+          });
+    }
+  }
+
+  /** The live table as it reads at a time. */
+  private Map<String, Tags> live(long time) {
+    var rows = new TreeMap<String, Tags>();
+    try (Scan scan = origin.table(version).scan().hideExpiredBy(time)) {
+      RowChunk all = scan.read(0, Shards.COUNT);
+      for (var row = all.cursor(); row.next(); ) {
+        rows.put(
+            new String(all.entries(), row.keyOffset(), row.keyLength(), UTF_8),
+            Tags.fromEncoded(
+                Arrays.copyOfRange(
+                    all.entries(), row.tagsOffset(), row.tagsOffset() + row.tagsLength())));
+      }
+      assertThat(scan.rows()).isEqualTo(rows.size());
+    }
+    return rows;
+  }
+
+  private Map<String, Tags> export() throws IOException {
+    var out = new ByteArrayOutputStream();
+    Export.at(origin.log.head(), origin.log.head(), origin).writeTo(out, origin.site, new Job());
+    var rows = new TreeMap<String, Tags>();
+    var tags = new RowBuilder();
+    out.toString(UTF_8)
+        .lines()
+        .map(line -> line.getBytes(UTF_8))
+        .forEach(line ->
+            rows.put(
+                new String(
+                    JsonStreams.whole(line, 0, line.length, in -> RowJson.readRow(in, tags)),
+                    UTF_8),
+                tags.tags()));
+    return rows;
+  }
+
+  private void publish(Map<String, Tags> rows, Stamp stamp) throws IOException {
+    PublishRequest request = TestOrigin.request(stamp, Set.of(Guess.SIZE));
+    try (var publication = new Publication(origin.site, request, new Job())) {
+      var block = new UploadBlock(TestOrigin.prints(publication), TestOrigin.names(publication));
+      long line = 0;
+      for (var row : rows.entrySet()) {
+        byte[] encoded = new Encoder().string(row.getKey()).raw(row.getValue().encoded()).toBytes();
+        block.add(0, ++line, encoded, encoded.length);
+      }
+      for (byte[] slice : block.pack()) {
+        publication.add(slice);
+      }
+      publication.finish(line, block.digest().toString());
+      version++;
+    }
+  }
+
+  private void publishPlain(int count) throws IOException {
+    var rows = new HashMap<String, Tags>();
+    IntStream.range(0, count)
+        .forEach(i -> rows.put("plain" + i, Tags.of(Map.of("a", "" + random.nextLong()))));
+    publish(rows, Stamp.at(0));
+  }
+
+  @Test
+  void aJobThatCopiesGivesBackTheLiveTableAndExportsFollowItsChain() throws IOException {
+    publishPlain(3000);
+    origin.meanwhile = () -> traffic(100);
+    origin.whileStaging = () -> traffic(400);
+    for (int night = 0; night < 6; night++) {
+      traffic(1000);
+      Stamp stamp = Stamp.at(origin.log.head());
+      Map<String, Tags> read = export();
+      assertThat(read).isEqualTo(live(now)).isNotEqualTo(live(0));
+      boolean copies = night % 2 == 0;
+      for (int i = 0; i < 100; i++) {
+        read.put(
+            "built" + night + i,
+            Tags.of(Map.of("a", ""))
+                .withDeadline(copies ? now - 10_000 : now + random.nextInt(900)));
+      }
+      traffic(300);
+      publish(read, stamp);
+      Digest before = origin.table(version - 1).digest();
+      assertThat(origin.table(version).digest().equals(before)).isEqualTo(copies);
+    }
+    assertThat(origin.history().live().orElseThrow().chain().deltas()).isNotEmpty();
+  }
+
+  @Test
+  void aWindowThatABuildHasOutOfOrderIsTheLiveTables() throws IOException {
+    publishPlain(10);
+    Change count = Change.increment("u", "cap", 1).withTtl(ofSeconds(100));
+    feed("slow", count);
+    now += 60;
+    feed("fast", count);
+    Map<String, Tags> built = live(now);
+    // The job has read only the second, so its window starts there.
+    built.put("u", Tags.of(Map.of("cap", "1")).withDeadline(now + 100));
+    now += 60;
+    feed("slow", count);
+    publish(built, new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));
+    assertThat(live(now).get("u")).isEqualTo(Tags.of(Map.of("cap", "1")).withDeadline(now + 100));
+  }
+
+  @Test
+  void aLackingTagKeepsItsDeadlineBesideALaterOneThatTheBuildHolds() throws IOException {
+    publishPlain(10);
+    Map<String, Tags> built = live(now);
+    feed("slow", Change.setTags("u", Map.of("a", "")).withTtl(ofSeconds(100)));
+    feed("fast", Change.setTags("u", Map.of("b", "")));
+    built.put("u", Tags.of(Map.of("b", "corrected")));
+    publish(built, new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));
+    assertThat(live(now).get("u").deadlines()).isEqualTo(Map.of("a", now + 100));
+  }
+
+  private void publishWithoutTheLastTags(Duration ttl) throws IOException {
+    IntStream.range(0, 1000)
+        .forEach(i -> write(Change.setTags("plain" + i, Map.of("a", "" + random.nextLong()))));
+    Map<String, Tags> built = live(now);
+    IntStream.range(1000, 2000)
+        .forEach(i ->
+            write(Change.setTags("plain" + i, Map.of("a", "" + random.nextLong())).withTtl(ttl)));
+    IntStream.range(1000, 2000).forEach(i -> built.remove("plain" + i));
+    publish(built, Stamp.at(origin.log.head()));
+  }
+
+  @Test
+  void theAuditTakesNoExpiredTagForAMissingChange() throws IOException {
+    publishPlain(3000);
+    publishWithoutTheLastTags(ofSeconds(60));
+    assertThat(live(now)).hasSize(2000);
+  }
+
+  @Test
+  void butItMissesTagsThatHaveLongToLive() throws IOException {
+    publishPlain(3000);
+    assertThatThrownBy(() -> publishWithoutTheLastTags(Duration.ofDays(30)))
+        .isInstanceOf(WrongStampException.class);
+  }
+}

@@ -1,0 +1,159 @@
+package io.tidemark.rig.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Health;
+import io.tidemark.core.Tags;
+import io.tidemark.simkit.Simulation;
+import io.tidemark.store.Table;
+import io.tidemark.store.TableView;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The ways in which other systems' replicas have diverged over expiry, and wrong clocks. */
+class ExpiryStoriesTest {
+  private static final Duration YEAR = Duration.ofDays(365);
+  private final Simulation sim = new Simulation(1);
+  private Fleet fleet;
+  private SimSubscriber host;
+
+  private void start(int origins) {
+    fleet = new Fleet(sim, 1, origins, 1, 2);
+    host = fleet.subscribers().getFirst();
+    fleet.expire();
+    fleet.writing(false);
+    fleet.start();
+    level();
+  }
+
+  @AfterEach
+  void free() {
+    fleet.freeMemory();
+  }
+
+  /** Until every host has the head and the origins' digest, and reads as the model does. */
+  private void level() {
+    sim.runUntil(
+        () ->
+            fleet.isIdle()
+                && fleet.subscribers().stream()
+                    .map(SimSubscriber::health)
+                    .allMatch(it ->
+                        it != null
+                            && it.state() == Health.State.LIVE
+                            && it.verifiedPosition() == fleet.truth().head()),
+        ofSeconds(90));
+    fleet.subscribers().forEach(each -> each.reader().requireExact());
+  }
+
+  private void write(Change change) {
+    fleet.write(List.of(change));
+    sim.runUntil(fleet::isIdle, ofSeconds(30));
+  }
+
+  private void count(int ttlSeconds) {
+    write(Change.increment("u", "cap", 1).withTtl(ofSeconds(ttlSeconds)));
+  }
+
+  private Table table() {
+    return host.reader().table();
+  }
+
+  private Tags row() {
+    try (TableView view = table().newView().open()) {
+      var row = view.get("u".getBytes(UTF_8));
+      return row == null ? null : row.tags();
+    }
+  }
+
+  @Test
+  void anIncrementThatIsReplayedAfterItsWindowKeepsThatWindow() {
+    start(3);
+    count(10);
+    level();
+    fleet.isolate(List.of(host));
+    count(1000);
+    write(Change.increment("u", "cap", 1));
+    sim.runFor(ofSeconds(8));
+    assertThat(row().toMap()).containsEntry("cap", "1");
+    sim.runFor(ofSeconds(4));
+    assertThat(row()).as("it expires at a host that is cut off").isNull();
+    fleet.healNetwork();
+    level();
+    assertThat(row()).isNull();
+    count(1000);
+    level();
+    assertThat(row().toMap()).containsEntry("cap", "1");
+  }
+
+  @Test
+  void aRestartWithNoSourceRevivesNothing() {
+    start(3);
+    count(60);
+    level();
+    sim.runFor(ofSeconds(30));
+    fleet.isolate(List.of(host));
+    host.host.kill();
+    sim.runFor(ofSeconds(40));
+    host.start();
+    sim.runUntil(() -> host.health() != null && host.health().position() == 1, ofSeconds(60));
+    assertThat(row()).isNull();
+  }
+
+  @Test
+  void noOneClockThatJumpsAheadExpiresAnything() {
+    start(3);
+    count(1000);
+    for (OriginHost origin : fleet.origins()) {
+      origin.host.clock().wallOffset(YEAR);
+      sim.runFor(ofSeconds(5));
+      count(1000);
+      origin.host.clock().wallOffset(Duration.ZERO);
+      sim.runFor(ofSeconds(15));
+    }
+    host.host.kill();
+    host.host.clock().wallOffset(YEAR);
+    host.start();
+    sim.afterEachEvent(() -> Optional.ofNullable(host.reader()).ifPresent(Reader::check));
+    level();
+    assertThat(row().toMap()).containsEntry("cap", "4");
+  }
+
+  @Test
+  void aLoneOriginCountsItsDowntime() {
+    start(1);
+    count(1000);
+    OriginHost origin = fleet.origins().getFirst();
+    origin.host.kill();
+    origin.host.clock().wallOffset(Duration.ofHours(1));
+    origin.start();
+    count(1000);
+    level();
+    assertThat(row().toMap()).containsEntry("cap", "1");
+  }
+
+  @Test
+  void manyTagsThatExpireAtOnceCostOneRoundOfSweeps() {
+    start(3);
+    long rows = table().rows();
+    fleet.writeOnce(
+        IntStream.range(0, 5_000)
+            .mapToObj(i -> Change.put("k" + i, Map.of("a", "")).withTtl(ofSeconds(3)))
+            .toList());
+    level();
+    assertThat(table().rows()).isEqualTo(rows + 5_000);
+    sim.runUntil(() -> table().rows() == rows, ofSeconds(60));
+    long head = fleet.truth().head();
+    assertThat(head).isLessThan(5_020);
+    sim.runFor(ofSeconds(20));
+    assertThat(fleet.truth().head()).isEqualTo(head);
+  }
+}

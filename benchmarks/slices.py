@@ -165,7 +165,9 @@ def run(fleet: Fleet, every: int, times: Path) -> None:
     print_costs(fleet)
 
     with phase("reading every row", times), ProcessPoolExecutor(len(HOSTS), SPAWN) as pool:
-        counts, totals = zip(*pool.map(partial(check_dump, every), [fleet.address(host, 1) for host in HOSTS]), strict=True)
+        counts, totals = zip(
+            *pool.map(partial(check_dump, every), [fleet.address(host, 1) for host in HOSTS]), strict=True
+        )
     assert (sum(counts), sum(totals)) == (fleet.rows, fleet.rows * (fleet.rows - 1) // 2), counts
     for key in map(str, range(100)):
         assert sorted(status_of_read(fleet.url(host), key) for host in HOSTS) == [200, 421, 421, 421], key

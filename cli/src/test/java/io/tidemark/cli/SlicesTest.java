@@ -121,6 +121,18 @@ class SlicesTest extends AgentStory {
   }
 
   @Test
+  void aNewcomerLoadsItsSliceOfAChainThatHasARollback() throws Exception {
+    publish(5000, 0);
+    publish(5000, 1);
+    publish(5000, 2);
+    run("rollback", "--one-wave", "--wait");
+
+    try (Subscriber host = ready(holding("default:1/3"))) {
+      assertHolds(host, new Slice(1, 3), 5000, 1);
+    }
+  }
+
+  @Test
   void noPortAnswersForAnotherSliceAndNoBackupIsTakenOfOne() throws Exception {
     publish(100, 0);
     var options = NodeOptions.loopback(dir.resolve("sidecar"), "sidecar", List.of(origin.url()));

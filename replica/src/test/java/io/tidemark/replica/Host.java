@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import static java.time.Duration.ofSeconds;
 
+import io.tidemark.core.Groups;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.SimHost;
@@ -23,6 +24,7 @@ final class Host implements AutoCloseable {
   /** What the budget is charged for each piece of background work. */
   Duration pieceCost = Duration.ZERO;
 
+  Groups groups = Groups.ALL;
   Replica replica;
 
   Host(Simulation sim, Versions versions) {
@@ -37,12 +39,14 @@ final class Host implements AutoCloseable {
       sim.runUntil(replica.close()::isDone, ofSeconds(5));
     }
     Env env = versions.env;
+    var rows = new Table(table, env.clock());
+    rows.holdGroups(groups);
     replica =
         new Replica(
             env,
             versions.feed,
             versions.chunks,
-            new Table(table, env.clock()),
+            rows,
             settings,
             new Pacer(costly(env), settings.stagingCores()),
             observer,

@@ -17,9 +17,19 @@ The choices below were made by argument. None was measured against its alternati
 The C reader was written from the layout's page. Its one fault in the first run was ours: it took *timed* for the header's last bit, 55, where the page's widths add up to 54.
 Text values with deadlines then read as empty, and 20 of the 29 tests failed.
 
+## Trials
+
+| The C reader, under the sanitizers | Result |
+|---|---|
+| 60 killed writers | 58,421 right views, 13 expired, none wrong |
+| 1,000 damaged files | Every answer was right or refused |
+| Control without the floor check | `KilledWritersTest` failed |
+| Control without the checksums of rows and buckets | `DamagedFileTest` failed, in 300 rounds |
+
 ## Not known
 
 `benchmarks/attached.sh` compares it with LMDB, which gets the same packed rows and the same matching code. It has not been run on a quiet machine, and nothing has been tuned.
 The targets are 3 times LMDB's rate, 10 times in batches, and a first read in 5 ms, at 10 million rows.
+A trial of the script, with 3,000 rows on an overloaded machine, gave 1.3 and 1.6 times. At that size little misses the cache, so matching, which both sides share, is probably most of the time. Tune it first.
 
 It has not run on aarch64, with musl, or in a time namespace.

@@ -141,7 +141,10 @@ final class Room {
     return table.stageInPlaceOf(step.shards(), position);
   }
 
-  /** The step has ended. */
+  /** Whether the table stands still for a repair, and so will meet no further agreed digest. */
+boolean holdsTable() { return holding; }
+
+/** The step has ended. */
   void close() {
     if (holding) {
       holding = false;

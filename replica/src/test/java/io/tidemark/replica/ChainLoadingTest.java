@@ -1,5 +1,10 @@
 package io.tidemark.replica;
 
+import java.util.stream.IntStream;
+import io.tidemark.core.Shards;
+import io.tidemark.core.Change;
+import java.util.List;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -96,7 +101,32 @@ class ChainLoadingTest {
   }
 
   @Test
-  void aHostThatMissedVersionsTakesTheirDeltasAsOneStepAndSoDoesItsRestart() {
+void aRepairInPlaceLetsTheTableGoOnIfItsKeptDigestWasWrong() {
+  byte[] key = "rots".getBytes(UTF_8);
+  String neighbour = IntStream.range(0, 1_000_000).mapToObj(i -> "n" + i).filter(other -> Shards.of(other.getBytes(UTF_8)) == Shards.of(key)).findFirst().orElseThrow();
+versions.save(Change.put("rots", Map.of("a", "b")), Change.put(neighbour, Map.of("text", "x".repeat(600_000))));
+  versions.cutSnapshot();
+host.start();
+host.table = host.table.withMemoryCapBytes(host.replica.table().memoryBytes() + 800_000);
+host.start();
+versions.save(Change.delete(neighbour));
+host.assertLevel();
+versions.save(Change.put(neighbour, Map.of("text", "y".repeat(600_000))));
+host.assertLevel();
+  host.replica.table().flipByte(key);
+  sim.runUntil(() -> host.replica.health().reason().contains("could not load a repair"), ofSeconds(30));
+
+  // No digest is stated at this change, which the rotted row cannot take.
+  List<StateDigest> agreed = versions.feed.agreed;
+  versions.save(Change.delete("rots"));
+  versions.feed.agreed = agreed;
+  sim.runFor(ofSeconds(20));
+  versions.save(Change.delete("k1"));
+
+  sim.runUntil(() -> host.replica.table().position() == versions.feed.head(), ofSeconds(10));
+}
+
+@Test void aHostThatMissedVersionsTakesTheirDeltasAsOneStepAndSoDoesItsRestart() {
     host.start();
 
     publishAmidWrites(9);

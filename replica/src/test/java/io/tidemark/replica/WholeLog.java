@@ -144,7 +144,7 @@ final class WholeLog implements Feed {
 
   @Override
   public CompletableFuture<ShardDigests> shardDigests(long version) {
-    return new CompletableFuture<>();
+    return CompletableFuture.failedFuture(new IOException("no origin answers"));
   }
 
   @Override

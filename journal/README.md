@@ -94,6 +94,9 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Loading](loading.md) | Workers unpack and hash, and the stream's thread places rows in slices |
 | [Restarts and the cap](subscriber-recovery.md) | A note on disk keeps a restart from serving an earlier version, and it reads its old log before it takes a new one. A table at its cap recovers from a smaller snapshot |
 | [Who gets the processor](scheduling.md) | One budget for a subscriber's background work, nice 10 for a server's, and short turns for the stream. The rests are gone |
+| [A rollback is a switch](rollback-switch.md) | The version before stays staged for an hour. Keeping only its replaced rows lost |
+| [Staging at any rate](staging-at-rate.md) | Workers do the work, the budget follows the host, and a replay keeps twice the log's pace |
+| [Applying on several cores](parallel-apply.md) | Workers prepare rows for one writer, which never waits. Checkpoints go by measured cost |
 | [A subscriber's CPU](subscriber-cpu.md) | The cost is by the wake-up. A delta's edits are staged as changes, and checkpoints stay packed. The target of 3% of a core is missed |
 
 ## Every process

@@ -142,9 +142,11 @@ final class Room {
   }
 
   /** Whether the table stands still for a repair, and so will meet no further agreed digest. */
-boolean holdsTable() { return holding; }
+  boolean holdsTable() {
+    return holding;
+  }
 
-/** The step has ended. */
+  /** The step has ended. */
   void close() {
     if (holding) {
       holding = false;

@@ -491,8 +491,11 @@ final class Staging implements StageBuilder.Owner {
       verifiedPosition = integrity.verifiedPosition();
       return true;
     }
-    if (room.holdsTable()) { end(new Mismatched()); return false; }
-var comparison = trail.compare(to.version(), parts.feed().agreedDigests(), table.groups());
+    if (room.holdsTable()) {
+      end(new Mismatched());
+      return false;
+    }
+    var comparison = trail.compare(to.version(), parts.feed().agreedDigests(), table.groups());
     if (comparison == null) {
       verifiedPosition = integrity.verifiedPosition();
       if (inService(to.version())) {

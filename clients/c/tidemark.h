@@ -108,6 +108,9 @@ tidemark_status tidemark_match(tidemark_view *view, const tidemark_row *row, tid
 // next scan. A large table takes longer to scan than a view lasts, so open the view again between shards.
 tidemark_status tidemark_scan(tidemark_view *view, uint32_t shard, tidemark_entries *entries);
 
+// Which of `count` slices holds the key, from 0. It is -1 unless `count` is from 1 to 64.
+int tidemark_slice(const void *key, size_t size, int count);
+
 #ifdef __cplusplus
 }
 #endif

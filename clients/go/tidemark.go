@@ -297,3 +297,12 @@ func (v *View) read(found *C.tidemark_row, matcher *Matcher) (Row, error) {
 	}
 	return row, nil
 }
+
+// SliceOf says which of count slices holds the key, from 0.
+func SliceOf(key string, count int) (int, error) {
+	if count < 1 || count > 64 {
+		return 0, fmt.Errorf("a table can be cut into 1 to 64 slices, not %d", count)
+	}
+	bytes := append([]byte(key), 0)
+	return int(C.tidemark_slice(unsafe.Pointer(&bytes[0]), C.size_t(len(key)), C.int(count))), nil
+}

@@ -112,3 +112,7 @@ uint64_t tdm_sum(bytes input) {
   }
   return mix(mix(a, b), mix(c, d));
 }
+
+int tidemark_slice(const void *key, size_t size, int count) {
+  return count < 1 || count > 64 ? -1 : (int)(tdm_xxh3((bytes){key, size}) >> 58) * count / 64;
+}

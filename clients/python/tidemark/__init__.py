@@ -222,3 +222,11 @@ class Table(_Owner):
 def attach(folder: str | os.PathLike[str], table: str = "default") -> Table:
     """Attaches to a table. It need not be there yet: each view looks again."""
     return Table(folder, table)
+
+
+def slice_of(key: bytes | str, count: int) -> int:
+    """Which of so many slices holds the key, from 0."""
+    if not 1 <= count <= 64:
+        raise ValueError(f"a table can be cut into 1 to 64 slices, not {count}")
+    data = _bytes(key)
+    return int(_c.library.tidemark_slice(data, len(data), count))

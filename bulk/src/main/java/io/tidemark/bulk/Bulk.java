@@ -57,9 +57,14 @@ public final class Bulk implements Chunks, AutoCloseable {
 
   /** Names the nodes to fetch from. A relay also fetches and keeps the tables that it lists. */
   public void catalog(Catalog next) {
+    catalog(next, site.self.role() != Role.ORIGIN);
+  }
+
+  /** The same, and says whether to fetch a build before it is committed. */
+  public void catalog(Catalog next, boolean ahead) {
     onLoop(() -> {
       catalog = next;
-      if (site.self.role() != Role.ORIGIN) {
+      if (ahead) {
         prefetch.follow(next);
       }
       followCatalog();

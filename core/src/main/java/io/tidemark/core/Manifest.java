@@ -115,10 +115,24 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
    * chunks of a table cover every shard that it holds once, in order.
    *
    * @param rawBytes its size before compression; for rows, about their size in a table
+   * @param digest that of its rows, if it is of a snapshot and its writer stated it
    */
-  public record Chunk(ChunkId id, int bytes, int rawBytes, long from, long to) {
+  public record Chunk(ChunkId id, int bytes, int rawBytes, long from, long to, @Nullable Digest digest) {
+    public Chunk(ChunkId id, int bytes, int rawBytes, long from, long to) {
+      this(id, bytes, rawBytes, from, to, null);
+    }
+
+    /** The same with its digest, given that of every shard of the snapshot. */
+    public Chunk digestedFrom(List<Digest> shards) {
+      Digest sum = shards.subList((int) from, (int) to).stream().reduce(Digest.ZERO, Digest::plus);
+      return new Chunk(id, bytes, rawBytes, from, to, sum);
+    }
+
     void write(FieldWriter out) {
       out.value(1, id, ChunkId::encode).uint(2, bytes).uint(3, rawBytes).uint(4, from).uint(5, to);
+      if (digest != null) {
+        out.value(6, digest, Digest::encode);
+      }
     }
 
     static Chunk read(FieldReader in) {
@@ -127,7 +141,8 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
           in.upTo(2, Limits.CHUNK_BYTES),
           in.upTo(3, Limits.CHUNK_BYTES),
           in.uint(4),
-          in.uint(5));
+          in.uint(5),
+          in.has(6) ? in.value(6, Digest::decode) : null);
     }
 
     /** As releases up to 0.3.0 stored it. */

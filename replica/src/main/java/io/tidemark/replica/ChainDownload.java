@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.function.Predicate;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
@@ -19,14 +20,18 @@ final class ChainDownload {
   private final List<Download> downloads;
   private final CompletableFuture<List<Manifest>> manifests;
 
-  ChainDownload(Chunks chunks, Step step, Chunks.Fetch how, Groups groups) {
+  /** {@code adopts} says that the step continues no table. */
+  ChainDownload(ReplicaParts parts, Step step, Chunks.Fetch how, Groups groups, boolean adopts) {
     this.groups = groups;
     links = step.links();
+    Predicate<Manifest.Chunk> wanted = chunk -> step.wants(chunk) && groups.overlaps(chunk);
+    boolean reuses = adopts && how == Chunks.Fetch.TABLE && AdoptionDownload.suits(parts, step);
     downloads =
         links.stream()
             .map(link ->
-                chunks.fetch(
-                    link.manifest(), how, chunk -> step.wants(chunk) && groups.overlaps(chunk)))
+                reuses && link.equals(step.transfer())
+                    ? new AdoptionDownload(parts, link.manifest(), wanted)
+                    : parts.chunks().fetch(link.manifest(), how, wanted))
             .toList();
     List<CompletableFuture<Manifest>> each = downloads.stream().map(Download::manifest).toList();
     manifests = all(each).thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
@@ -34,6 +39,11 @@ final class ChainDownload {
 
   private static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** See {@link AdoptionDownload#isPartial}. */
+  boolean isPartial() {
+    return downloads.getFirst() instanceof AdoptionDownload first && first.isPartial();
   }
 
   Groups groups() {

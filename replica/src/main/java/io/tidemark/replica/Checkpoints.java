@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.function.BooleanSupplier;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -86,6 +87,7 @@ final class Checkpoints implements Keeper {
 
   private Set<ChunkId> retained = Set.of();
   private CompletableFuture<Void> lastDownload = CompletableFuture.completedFuture(null);
+  private BooleanSupplier lastIsPartial = () -> false;
 
   /** Those of the checkpoint's links; none if there is no checkpoint. */
   private List<ChunkId> manifests = List.of();
@@ -235,6 +237,7 @@ final class Checkpoints implements Keeper {
   @Override
   public void fetching(ChainDownload download) {
     lastDownload = download.stored();
+    lastIsPartial = download::isPartial;
     retain();
   }
 
@@ -251,6 +254,8 @@ final class Checkpoints implements Keeper {
     obsolete = step.kind() != Step.Kind.CHECKPOINT;
     // A restart cannot get from a checkpoint of the undone version to this one.
     urgent |= step.kind() == Step.Kind.ROLLBACK && !reaches(step.transfer().base());
+    boolean partial = step.kind() == Step.Kind.SNAPSHOT && lastIsPartial.getAsBoolean();
+    urgent |= partial;
     notBeforeNanos = urgent ? parts.env().clock().nanos() : notBeforeNanos;
     if (step.kind() == Step.Kind.CHECKPOINT) {
       position = loadedAt;
@@ -258,7 +263,7 @@ final class Checkpoints implements Keeper {
       keptAtNanos = parts.env().clock().nanos();
       appliedBytes = bytesAt;
       keepLogFor(position);
-    } else if (step.kind() == Step.Kind.SNAPSHOT && !busy && holdsLogWithin(step.asChain())) {
+    } else if (step.kind() == Step.Kind.SNAPSHOT && !partial && !busy && holdsLogWithin(step.asChain())) {
       CompletableFuture<Void> durable =
           step.deltas().isEmpty()
               ? lastDownload

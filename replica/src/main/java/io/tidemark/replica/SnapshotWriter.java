@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.Digest;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.GroupDigests;
@@ -114,6 +115,8 @@ public final class SnapshotWriter {
             scan.rowBytes(),
             GroupDigests.ofShards(scan.shardDigests()),
             held);
+    List<Digest> shards = scan.shardDigests();
+    chunks.replaceAll(chunk -> chunk.digestedFrom(shards));
     var manifest = new Manifest(table, chunks, state.cursors());
     return Optional.of(
         new Catalog.Transfer(writer.finish(manifest), 0, scan.position(), manifest.bytes()));

@@ -136,7 +136,7 @@ final class Staging implements StageBuilder.Owner {
     boolean own = step.kind() == Step.Kind.CHECKPOINT || wayBack.is(step);
     var how = own ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
     Groups groups = step.bringsGroups() ? table.groups() : parts.integrity().keptGroups();
-    download = new ChainDownload(parts.chunks(), step, how, groups);
+    download = new ChainDownload(parts, step, how, groups, !sameHistory);
     builder = new StageBuilder(parts, step, download, this);
     room = new Room(parts, step, download, wayBack, failedBeside);
     download.manifests().whenCompleteAsync(this::onManifests, parts.env().loop());

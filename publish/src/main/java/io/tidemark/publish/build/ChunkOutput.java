@@ -1,5 +1,9 @@
 package io.tidemark.publish.build;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Map;
+import io.tidemark.core.Shards;
+import io.tidemark.core.Digest;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
@@ -38,6 +42,9 @@ final class ChunkOutput implements AutoCloseable {
   private final ConcurrentLinkedQueue<Manifest.Chunk> unoffered = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
 
+  /** By shard; none for a delta. */
+  private final Map<Integer, Digest> digests = new ConcurrentSkipListMap<>();
+
   /** Small partitions wait here to be joined, so that a small table is not hundreds of chunks. */
   private @Nullable RowChunk waiting;
 
@@ -75,10 +82,13 @@ final class ChunkOutput implements AutoCloseable {
     var rows = new ArrayList<HeldRow>();
     long length = 0;
     for (int shard = first; shard < end; shard++) {
+      Digest sum = Digest.ZERO;
       for (EncodedRow row : shards.get(shard - first)) {
+        sum = sum.plus(row.held().digest());
         rows.add(row.heldSoundly());
         length += HeldChunk.entryBytes(row.held());
       }
+      digests.put(shard, sum);
       if (isFull(length, shard + 1 == end)) {
         store(new HeldChunk(from, shard + 1, rows));
         rows.clear();
@@ -149,8 +159,9 @@ final class ChunkOutput implements AutoCloseable {
   /** The manifest, once every partition has been written and joined. */
   Manifest manifest(Manifest.Table table) {
     flush();
+    List<Digest> shards = List.copyOf(digests.values());
     return new Manifest(
-        table, stored.stream().sorted(Comparator.comparingLong(Manifest.Chunk::from)).toList());
+        table, stored.stream().map(chunk -> shards.size() == Shards.COUNT ? chunk.digestedFrom(shards) : chunk).sorted(Comparator.comparingLong(Manifest.Chunk::from)).toList());
   }
 
   /** Makes the manifest and its chunks durable here. */

@@ -288,7 +288,8 @@ public final class Uplink {
     @Override
     public void onCatalog(Catalog catalog) {
       env.network().belongTo(catalog.logId());
-      bulk.catalog(catalog);
+      // A host of a former log waits for `adopt`, and then fetches only what differs.
+      bulk.catalog(catalog, !lineage.isAside());
       env.loop().stir();
       live.changed();
     }

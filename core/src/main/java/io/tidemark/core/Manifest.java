@@ -117,7 +117,8 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
    * @param rawBytes its size before compression; for rows, about their size in a table
    * @param digest that of its rows, if it is of a snapshot and its writer stated it
    */
-  public record Chunk(ChunkId id, int bytes, int rawBytes, long from, long to, @Nullable Digest digest) {
+  public record Chunk(
+      ChunkId id, int bytes, int rawBytes, long from, long to, @Nullable Digest digest) {
     public Chunk(ChunkId id, int bytes, int rawBytes, long from, long to) {
       this(id, bytes, rawBytes, from, to, null);
     }

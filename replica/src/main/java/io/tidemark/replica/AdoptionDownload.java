@@ -1,12 +1,10 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Failures;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
+import io.tidemark.core.Failures;
 import io.tidemark.core.Manifest;
 import io.tidemark.store.Scan;
 import java.util.List;
@@ -15,6 +13,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A snapshot of another history, of which only the chunks that differ from the served table are
@@ -85,7 +85,9 @@ final class AdoptionDownload implements Download {
   /** Rows that turn out to have rotted are fetched after all. */
   private CompletableFuture<Optional<Piece>> make(Manifest.Chunk chunk) {
     return CompletableFuture.supplyAsync(
-            () -> Optional.of(new Piece(chunk, served.hold((int) chunk.from(), (int) chunk.to()).pack())),
+            () ->
+                Optional.of(
+                    new Piece(chunk, served.hold((int) chunk.from(), (int) chunk.to()).pack())),
             parts.budget()::work)
         .exceptionallyComposeAsync(
             failure -> closed ? CompletableFuture.failedFuture(failure) : fetch(chunk, failure),
@@ -93,7 +95,8 @@ final class AdoptionDownload implements Download {
   }
 
   private CompletableFuture<Optional<Piece>> fetch(Manifest.Chunk chunk, Throwable why) {
-    LOG.info("fetching shards {} to {} after all: {}", chunk.from(), chunk.to(), Failures.describe(why));
+    LOG.info(
+        "fetching shards {} to {} after all: {}", chunk.from(), chunk.to(), Failures.describe(why));
     Download one = parts.chunks().fetch(id, Chunks.Fetch.TABLE, chunk::equals);
     fallbacks.add(one);
     return one.next();
@@ -118,9 +121,12 @@ final class AdoptionDownload implements Download {
   public void close() {
     served.close();
     differing.close();
-    parts.env().loop().execute(() -> {
-      closed = true;
-      fallbacks.forEach(Download::close);
-    });
+    parts
+        .env()
+        .loop()
+        .execute(() -> {
+          closed = true;
+          fallbacks.forEach(Download::close);
+        });
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.function.Predicate;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The downloads of all that one step loads. They run side by side. */
 final class ChainDownload {

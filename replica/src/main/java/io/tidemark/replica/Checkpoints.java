@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.function.BooleanSupplier;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -263,7 +263,10 @@ final class Checkpoints implements Keeper {
       keptAtNanos = parts.env().clock().nanos();
       appliedBytes = bytesAt;
       keepLogFor(position);
-    } else if (step.kind() == Step.Kind.SNAPSHOT && !partial && !busy && holdsLogWithin(step.asChain())) {
+    } else if (step.kind() == Step.Kind.SNAPSHOT
+        && !partial
+        && !busy
+        && holdsLogWithin(step.asChain())) {
       CompletableFuture<Void> durable =
           step.deltas().isEmpty()
               ? lastDownload

@@ -1,8 +1,8 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Digest;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Digest;
 import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;

@@ -23,7 +23,9 @@ class AdoptionNightsTest {
     byte[] value = new byte[1000];
     for (int row = 0; row < 15_000; row++) {
       random.nextBytes(value);
-      rows.add("{\"key\": \"user-%d\", \"tags\": {\"t\": \"%s\"}}".formatted(row, HexFormat.of().formatHex(value)));
+      rows.add(
+          "{\"key\": \"user-%d\", \"tags\": {\"t\": \"%s\"}}"
+              .formatted(row, HexFormat.of().formatHex(value)));
     }
     return Files.write(dir.resolve("rows.jsonl"), rows);
   }

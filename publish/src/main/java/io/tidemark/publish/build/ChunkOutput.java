@@ -1,29 +1,29 @@
 package io.tidemark.publish.build;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.Map;
-import io.tidemark.core.Shards;
-import io.tidemark.core.Digest;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldChunk;
 import io.tidemark.core.HeldRow;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
 import io.tidemark.core.UnpackedChunk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -161,7 +161,11 @@ final class ChunkOutput implements AutoCloseable {
     flush();
     List<Digest> shards = List.copyOf(digests.values());
     return new Manifest(
-        table, stored.stream().map(chunk -> shards.size() == Shards.COUNT ? chunk.digestedFrom(shards) : chunk).sorted(Comparator.comparingLong(Manifest.Chunk::from)).toList());
+        table,
+        stored.stream()
+            .map(chunk -> shards.size() == Shards.COUNT ? chunk.digestedFrom(shards) : chunk)
+            .sorted(Comparator.comparingLong(Manifest.Chunk::from))
+            .toList());
   }
 
   /** Makes the manifest and its chunks durable here. */

@@ -50,7 +50,7 @@ typedef struct {
 struct tidemark_table {
   char *path;
   int64_t boot_offset_nanos;
-  _Atomic int64_t latest_time;
+  _Atomic int64_t latest_time, guessed_time;
   _Atomic int64_t former_until_nanos;  // 0 if there is no former file.
   atomic_size_t holders;
   pthread_mutex_t lock;  // Guards the rest.

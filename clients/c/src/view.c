@@ -220,15 +220,21 @@ int64_t tidemark_version(const tidemark_view *view) { return view->open ? (int64
 
 int64_t tidemark_position(const tidemark_view *view) { return view->open ? (int64_t)view->state[POSITION] : -1; }
 
+static int64_t raise_to(_Atomic int64_t *highest, int64_t time) {
+  int64_t was = *highest;
+  while (was < time && !atomic_compare_exchange_weak(highest, &was, time)) continue;
+  return was < time ? time : was;
+}
+
 int64_t tidemark_time(tidemark_view *view) {
   if (!view->open) return -1;
   if (view->time >= 0) return view->time;
-  int64_t lead = view->state[LOG_LEAD], least = view->state[LEAST_TIME];
-  int64_t now = lead == INT64_MIN ? 0 : (boot_nanos(view->table) / MILLION + lead) / 1000;
-  if (now < least) now = least;
-  int64_t latest = view->table->latest_time;
-  while (latest < now && !atomic_compare_exchange_weak(&view->table->latest_time, &latest, now)) continue;
-  return view->time = latest < now ? now : latest;
+  tidemark_table *table = view->table;
+  int64_t lead = view->state[LOG_LEAD], known = raise_to(&table->latest_time, view->state[LEAST_TIME]);
+  if (lead != INT64_MIN) return view->time = raise_to(&table->latest_time, (boot_nanos(table) / MILLION + lead) / 1000);
+  // The wall clock may be wrong, so it stands in only until the log's time is known.
+  int64_t guess = raise_to(&table->guessed_time, nanos(CLOCK_REALTIME) / BILLION);
+  return view->time = guess > known ? guess : known;
 }
 
 int64_t tidemark_staleness_ms(const tidemark_view *view) {

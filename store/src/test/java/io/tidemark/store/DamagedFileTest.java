@@ -86,6 +86,7 @@ class DamagedFileTest {
   /** Returns the offset and size of each part of the file that deserves damage of its own. */
   private int[][] write(Path path) throws IOException {
     try (Table table = SharedTables.open(path, -1, SETTINGS, clock, _ -> {})) {
+      Timeline.ignoreClocks(table);
       Timeline.refreshBySnapshot(table);
       for (int i = 0; i < 60; i++) {
         clock.advance(SETTINGS.viewLifetime());

@@ -94,6 +94,7 @@ class KilledWritersTest {
     var random = new SplittableRandom(Seed.fresh());
     Path path = folder.resolve("default.table");
     try (Table first = SharedTables.open(path, -1, SETTINGS, CLOCK, _ -> {})) {
+      Timeline.ignoreClocks(first);
       Timeline.refreshBySnapshot(first);
     }
     try (var attached = new AttachedTable(path, CLOCK)) {

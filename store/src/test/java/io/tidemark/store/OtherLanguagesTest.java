@@ -61,7 +61,7 @@ class OtherLanguagesTest {
   void attach() throws IOException {
     path = folder.resolve("default.table");
     attached = new AttachedTable(path, clock);
-    table = SharedTables.open(path, -1, SETTINGS, clock, _ -> {});
+    openWriter();
     reader = new ReaderProcess(language, built, folder);
     reader.ask("attach", "default").ok();
     reader.ask("names").ok();
@@ -76,6 +76,11 @@ class OtherLanguagesTest {
     if (reader != null) {
       reader.close();
     }
+  }
+
+  private void openWriter() throws IOException {
+    table = SharedTables.open(path, -1, SETTINGS, clock, _ -> {});
+    Timeline.ignoreClocks(table);
   }
 
   private TableView openBoth() {
@@ -160,7 +165,7 @@ class OtherLanguagesTest {
       compareScan(openBoth(), KEYS);
     }
     table.close();
-    table = SharedTables.open(path, -1, SETTINGS, clock, _ -> {});
+    openWriter();
     Timeline.applyNext(table);
     compareReads(openBoth(), KEYS);
   }
@@ -270,12 +275,31 @@ class OtherLanguagesTest {
   }
 
   @Test
+  void theWallClockStandsInUntilTheLogsTimeIsKnown() throws IOException {
+    try (Table other =
+        SharedTables.open(folder.resolve("other.table"), -1, SETTINGS, clock, _ -> {})) {
+      Timeline.refreshBySnapshot(other);
+      Tags tags = Tags.of(Map.of("n", "1")).withDeadline(1000);
+      apply(other, Change.put(bytes("old"), tags));
+      reader.ask("attach", "other").ok();
+      long before = System.currentTimeMillis() / 1000;
+      assertThat(reader.ask("open").number(2)).isBetween(before, System.currentTimeMillis() / 1000);
+      assertThat(reader.ask("get", "old").ok()).containsExactly("none");
+
+      Timeline.ignoreClocks(other);
+      apply(other, Change.delete("any").at(999));
+      assertThat(reader.ask("open").number(2)).isEqualTo(999);
+      assertThat(reader.ask("get", "old").ok()).containsExactly(show(tags));
+    }
+  }
+
+  @Test
   void itMovesToAFileThatReplacesItsOwn() throws IOException {
     lookFor(List.of(bytes("at"), bytes("topic.0.1")));
     table.close();
     openBoth();
     Files.write(path, new byte[] {'?'}, StandardOpenOption.WRITE);
-    table = SharedTables.open(path, -1, SETTINGS, clock, _ -> {});
+    openWriter();
     compareReads(openBoth(), KEYS);
 
     Timeline.refreshBySnapshot(table);

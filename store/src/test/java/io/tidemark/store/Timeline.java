@@ -96,6 +96,11 @@ final class Timeline {
     return new RowChunk(0, Shards.COUNT, out.toBytes());
   }
 
+  /** Sets the log's clock so far back that changes alone give views their time, in any process. */
+  static void ignoreClocks(Table table) {
+    table.setTime(-START_SECONDS * 1000, 0);
+  }
+
   static void applyNext(Table table) {
     long position = table.position() + 1;
     var changes = new ArrayList<Change>();

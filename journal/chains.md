@@ -58,6 +58,34 @@ A build's budget counted text, and a small row is nearly all objects. It now cou
 
 A 10% refresh of 20 million rows of 38 bytes, in a heap of 2 GB on a starved machine, went through with 60 allocation stalls, and no write waited over 0.9 s. That is one run, and larger tables were not run.
 
+## Measured
+
+A million rows on an idle machine of 32 cores, on loopback, with `benchmarks/refresh.py`. The two commits ran in turn. Seconds until all serve:
+
+| What | 0.3.0 | Now | Sent by the origins, 0.3.0 | Now |
+|---|---|---|---|---|
+| The first table | 16.9, 10.5, 10.0 | 11.3, 10.8, 10.9 | 851 MB | 855 MB |
+| 1% changed, from those rows alone | | 2.5, 2.5, 2.6 | | 0.5 MB |
+| 1% changed, from a whole file | Not run | 5.6, 5.2, 4.9 | | 0.5 MB |
+| 10% changed, from a whole file | 11.3, 9.5, 9.5 | 9.8, 9.5, 10.1 | 875 MB | 4.6 MB |
+| Its rollback | 4.6, 4.5, 4.3 | 1.7, 1.4, 1.8 | 855 MB | 2.6 MB |
+| All origins restarted, until an increment is saved | 4.5, 4.1, 4.1 | 5.3, 5.0, 5.2 | | |
+
+The bytes fell as planned, and the time of a 10% build did not. By the origin's own steps, in ms:
+
+| Step of the 10% build | 0.3.0 | Now |
+|---|---|---|
+| Upload | 2,374 to 2,798 | 2,780 to 3,170 |
+| Matching lines, and the build | 1,896 to 2,944 | 789 to 922 |
+| The audit, beyond the build | 0 | 191 to 314 |
+| Staging at a majority, and the witness | | 570 to 625 |
+
+- **Leaving lines unparsed gained no time.** The upload is slower than before. One thread cuts the single file into lines, and the command now waits for 16 MB of prints first. Which of them binds was not profiled, nor was the command's processor time measured.
+- **The witness costs about half of what the build saves** at this size, with twelve idle cores for a whole build.
+- About 5 s lie outside these steps: the command's start, and the hosts' staging.
+- The restart loaded four deltas and 118,000 changes in 2.2 s, against a fresh snapshot in 1.4. The two runs' steps differed, so that is not the chain's cost alone.
+- A first publish waited as long for the leader as before, about 1.4 s. Its long idle had been seen only on busy cores.
+
 ## Not built
 
 The log since a cut is still sorted at the publish, not while the job runs. A rewrite's upload and build do not overlap, as any partition may get the last row.

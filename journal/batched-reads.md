@@ -21,7 +21,7 @@ Damage is found as surely as before. The seal has 64 bits, and a search that fin
 
 The same code found a row in the cache in about 85 ns in one run and 170 in the next, against a steady 110 to 150 for the old release. The compiler's log showed a likely cause. An access to a `MemorySegment` is many calls deep, the
 limit is 15, and past it each load makes real calls. Whether a load is that deep depends on the order of compilation, and the shared file had added a level.
-The hot loads now use their `VarHandle` directly. Such failures in the log fell from about 70 for each copy of the store to 14.
+The hot loads now use their `VarHandle` directly. Such failures in the log fell from about 70 for each copy of the store to 14. The table above is from before this change.
 
 ## What is left
 

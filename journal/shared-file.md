@@ -50,6 +50,7 @@ A new table is different: it may pass through any version before the agent is re
 
 | Trial | Result |
 |---|---|
+| 2,000 kills of a writer, a third of them while it started or took over, with a view lifetime of 20 ms | 2.3 million right views, 7,058 expired and none wrong, through 825 versions. The file ended at 12 MiB |
 | 5,000 damaged files | Every read was right or refused, and a load mended each |
 | 100 kills of a real agent, during changes, refreshes and rollbacks | No read failed, was wrong or understated its age |
 | The torture test without the floor's check; without the undo | A wrong row within seconds; a successor that fails its own check |

@@ -492,7 +492,7 @@ final class Staging implements StageBuilder.Owner {
       return true;
     }
     if (room.holdsTable()) {
-      end(new Mismatched());
+      end(new Failed("its digest is not the one that the table has kept"));
       return false;
     }
     var comparison = trail.compare(to.version(), parts.feed().agreedDigests(), table.groups());

@@ -68,7 +68,7 @@ Those now slow down after 10 s without news, and resume at the first.
 | A host | 497 | 348 |
 
 Our first benchmark then showed the target nearly met: 1 to 7 points more at an origin, and 1.4 at a host. It was wrong. It measured one table first, while the compilers were still at work.
-`bin/rig tables idle` now measures one table last, and two hosts of the same age. **A hundred idle tables add 14 to 17 points at an origin and 4 at a host\*, so both targets are missed.**
+`bin/rig tables idle` now measures one table last, and two hosts of the same age. **A hundred idle tables add 14 to 19 points at an origin and 4 to 5.5 at a host, over two runs\*, so both targets are missed.**
 
 Most of what is left follows the ticks: each origin applies 30 a second to every ledger, and each host takes 10 frames a second for every table.
 Slower ticks for idle tables would cut that. We kept them, because old ticks are how a host finds that a quiet table's relay is frozen, and a campaign's stop is a write to a quiet table.

@@ -1,6 +1,16 @@
 # Reads of many keys, and the checksum's cost
 
-The targets, over 86c4e4f4, were 1.3 times for finding a row and matching 20 tags, and 3 times in batches of 16. **Both are missed.**
+The targets, over 86c4e4f4, were 1.3 times for finding a row and matching 20 tags, and 3 times in batches of 16. **Both are missed:** we have 1.2 and 2.1.
+
+`bin/rig reads lookups --rows 2000000 --keys uniform --reads find,match,batch`, in millions a second with 2,000 changes a second flowing. Three runs of each release in turn, on an otherwise idle virtual machine:
+
+| | 86c4e4f4 | Now | Medians |
+|---|---|---|---|
+| Find | 1.94, 2.05, 2.13 | 2.57, 2.50, 2.49 | 1.22 x |
+| Find and match | 1.49, 1.38, 1.23 | 1.66, 1.71, 1.66 | 1.20 x |
+| The same, in batches of 16 | | 2.95, 2.59, 2.87 | 2.08 x |
+
+The targets are for 10 million rows, which we did not run.
 
 ## What each change gained
 

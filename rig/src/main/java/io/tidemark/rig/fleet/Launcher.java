@@ -35,7 +35,8 @@ record Launcher(Layout layout, List<Place> origins) {
               layout.traces().toString(),
               "--seed=" + workload.seed(),
               "--rows=" + workload.rows(),
-              "--shape=" + workload.shape()));
+              "--shape=" + workload.shape(),
+              "--expiry=" + workload.expiring()));
       command = new ArrayList<>(subscriberPrefix);
       command.addAll(Jvms.java(jvm, SubscriberMain.class.getName(), arguments));
     } else {

@@ -13,7 +13,14 @@ public final class WorkloadOptions {
   @Option(names = "--shape", description = "What the rows look like: ${COMPLETION-CANDIDATES}.")
   private Shape shape = Shape.SEGMENTS;
 
+  @Option(
+      names = "--expiry",
+      arity = "1",
+      hidden = true,
+      description = "Whether tags expire, for the readers of `rig faults`.")
+  private boolean expiry;
+
   public Workload workload() {
-    return new Workload(seed, rows, shape);
+    return new Workload(seed, rows, shape, expiry);
   }
 }

@@ -49,7 +49,8 @@ class PathsAndOutputTest {
     for (String line : lines) {
       // The unknown flag keeps a command that took the URL from running.
       Outcome outcome = Outcome.of(Map.of(), (line + " --unknown").split(" "));
-      assertThat(outcome.err()).as(line).contains("://bucket/x' is a URL");
+      String url = line.substring(line.lastIndexOf(' ') + 1);
+      assertThat(outcome.err()).as(line).contains("'" + url + "' is a URL");
       assertThat(outcome.code()).isEqualTo(2);
     }
   }

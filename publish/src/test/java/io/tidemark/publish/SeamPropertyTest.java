@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -68,6 +69,9 @@ class SeamPropertyTest {
   private final List<Model> models = new ArrayList<>();
 
   private final List<Long> positions = new ArrayList<>();
+
+  /** Each version's model at a position between its build and its commit. */
+  private final List<LongFunction<Model>> drafts = new ArrayList<>();
 
   static LongStream fewerSeeds() {
     return seeds().limit(seeds().count() / 3);
@@ -173,13 +177,15 @@ class SeamPropertyTest {
             TestOrigin.request(
                 new Stamp(at, byOffsets ? offsets : null),
                 corrects ? EnumSet.allOf(Guess.class) : Set.of(Guess.SIZE)));
-    List<Logged> since = log.subList((int) start, log.size());
-    Model expected = before.after(since, _ -> true);
-    if (corrects) {
-      addCorrections(expected, build, since, read);
-    }
-    expect(expected);
-    assertThat(result.rows()).isEqualTo(export(result.position()).rows().size());
+    expect(position -> {
+      List<Logged> since = log.subList((int) start, (int) position);
+      Model expected = before.after(since, _ -> true);
+      if (corrects) {
+        addCorrections(expected, build, since, read);
+      }
+      return expected;
+    });
+    assertThat(result.rows()).isEqualTo(drafts.getLast().apply(result.position()).rows().size());
   }
 
   /** The job drops rows, and removes and adds tags. Its stamp may lie before earlier versions. */
@@ -216,7 +222,8 @@ class SeamPropertyTest {
     alter(build, 3);
     if (cut.version() == models.size() && at == cut.position() && random.nextBoolean()) {
       origin.publishChanges(read, build, at);
-      expect(build.rolled(log, change -> change.position() > at));
+      expect(position ->
+          build.rolled(log.subList(0, (int) position), change -> change.position() > at));
     } else {
       publishAnyhow(build, at);
     }
@@ -230,14 +237,14 @@ class SeamPropertyTest {
     PublishResult result =
         origin.publish(
             build, TestOrigin.request(new Stamp(at, byOffsets ? offsets : null), true, false));
-    expect(
+    expect(position ->
         build.rolled(
-            log,
+            log.subList(0, (int) position),
             change ->
                 (byOffsets && !change.source().isEmpty())
                     ? change.offset() > offsets.getOrDefault(change.source(), -1L)
                     : change.position() > at));
-    assertThat(result.rows()).isEqualTo(export(result.position()).rows().size());
+    assertThat(result.rows()).isEqualTo(drafts.getLast().apply(result.position()).rows().size());
   }
 
   /** Rows that no change names, which make a delta pay. */
@@ -286,16 +293,22 @@ class SeamPropertyTest {
     origin.keepsPrevious = chained && random.nextBoolean();
     new Publisher(origin.site)
         .rebuild(models.size() + 1, new Terms("", target, false, false), Consent.ASSUMED);
-    expect(state(target, log.size()));
+    expect(position ->
+        position < positions.get((int) target - 1)
+            ? drafts.get((int) target - 1).apply(position)
+            : state(target, position));
   }
 
-  private void expect(Model model) throws IOException {
+  private void expect(LongFunction<Model> modelAt) throws IOException {
+    Model model = modelAt.apply(log.size());
+    drafts.add(modelAt);
     models.add(model);
     positions.add((long) log.size());
     VersionChain chain = origin.history().live().orElseThrow().chain();
     Manifest.Table stated = origin.chunks.manifests.get(chain.last().manifest()).table();
     assertThat(origin.table(models.size()).digest()).isEqualTo(model.digest());
     assertThat(export(new Export(models.size(), chain, stated.position())).digest())
+        .isEqualTo(modelAt.apply(stated.position()).digest())
         .isEqualTo(stated.digest());
     assertThat(export(log.size())).isEqualTo(model);
     assertThat(stated.chain())

@@ -39,7 +39,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Properties of the compact encoding, in chunks and in memory. {@code -Drounds} runs more. */
 class CompactRowTest {
-  private static final int ROUNDS = Integer.getInteger("rounds", 1500);
+  private static final int ROUNDS = Integer.getInteger("rounds", 2250);
   private static final byte[] KEY = {'k'};
 
   /** A chunk up to this size is compressed both ways. A larger one is judged by a sample. */

@@ -165,9 +165,12 @@ class RotTest {
     var random = new SplittableRandom(Seed.fresh());
     try (Table table = table()) {
       Model truth = model();
-      for (int round = 0; round < Integer.getInteger("rounds", 1500); round++) {
+      for (int outsideBuckets = 0; outsideBuckets < Integer.getInteger("rounds", 1500); ) {
         int shard = random.nextInt(2);
-        rot(table.shards()[shard], random);
+        if (!maybeRotBucket(table.shards()[shard], random)) {
+          rot(table.shards()[shard].index(), random);
+          outsideBuckets++;
+        }
         readEverything(table, truth);
         var changes = new ArrayList<Change>();
         for (int i = random.nextInt(3) * 20; i > 0; i--) {
@@ -190,14 +193,14 @@ class RotTest {
     }
   }
 
-  private static void rot(Shard shard, SplittableRandom random) {
+  private static boolean maybeRotBucket(Shard shard, SplittableRandom random) {
     long buckets = shard.buckets();
     if (buckets != Buckets.NONE && (shard.index() == Index.EMPTY || random.nextInt(4) == 0)) {
       long entry = Buckets.entry(buckets, random.nextInt(Buckets.count(buckets)));
       rotByte(Buckets.address(buckets, entry) + random.nextInt(Buckets.bytes(entry)), random);
-    } else {
-      rot(shard.index(), random);
+      return true;
     }
+    return false;
   }
 
   private static void rot(long index, SplittableRandom random) {

@@ -37,7 +37,7 @@ class TableModelTest {
   @Test
   void everyViewScanAndStageShowsExactlyTheModelsState() {
     long seed = Seed.fresh();
-    for (int i = 0; i < Integer.getInteger("histories", 40); i++) {
+    for (int i = 0; i < Integer.getInteger("histories", 80); i++) {
       try {
         new History(seed + i).run();
       } catch (AssertionError | RuntimeException e) {

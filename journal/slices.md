@@ -47,3 +47,17 @@ Requiring every slice of the roster would let a long-dead one stop all builds.
 
 The simulator's first run found that a checkpoint of another slice left the remaining shards unreplaced, so its stage was never whole.
 A story expected a widened host to wait once the origins were lost. It rightly took the rest from a relay that still had the old log.
+
+## A rehearsal at 20 million rows
+
+`benchmarks/slices.py 20000000` ran three times at aaa1d990, on 32 cores whose host was crowded: they waited 744 to 1,092 s for it in each run. A limit of 110 s cut two runs short.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| A host's memory, disk and download. The whole download is 377 to 380 MB | | 222 to 225, 96 and 94 to 95 MB | 222 to 225, 96 and 94 MB |
+| The publish; a refresh of 1% | Cut short | 49 s; cut short | 33 s; 7.5 s |
+| The quiet table's worst change at rest | 92 ms | 2,666 ms | 60 ms |
+| The same in the publish; in the refresh | | 18,283 ms | 2,292 ms; 113 ms |
+
+In the third run every row was right, and on one host. **The quiet table missed its 100 ms.** These runs cannot say how much of that is the crowded host's.
+The probe also has one change under way at a time, so any round over 50 ms delays those after it, and its figures are upper bounds.

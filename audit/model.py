@@ -78,4 +78,5 @@ def row_hash(key: str, tags: Tags | None) -> int:
 
 
 def log_hash(changes: Iterable[Change]) -> int:
-    return text_hash(json.dumps([{**change, "position": 0} for change in changes], sort_keys=True))
+    """Of what the writers sent. The origins add each change's position and time."""
+    return text_hash(json.dumps([{**change, "position": 0, "time": 0} for change in changes], sort_keys=True))

@@ -14,3 +14,8 @@ These changes to the checkers were read too:
 |---|---|---|
 | `Truth`, `Reader` and `Mismatch` | A row is compared as of its view's time | The same for rows without deadlines. A view's time must also never fall, and the final count of rows must be exact |
 | The history checker's `SavedOnce` | A sweep is no gap between acknowledged writes | Any other gap is still reported |
+
+## The audit's hash of the log
+
+The audit hashes each line of `log --positions`, less its position, and compares that with what the writers sent. Those lines now have the write's `time`, as designed,
+which no writer sends, so every comparison failed. The hash now leaves out `time` too. Every field that it compared before is still compared, and any other new field or line still fails.

@@ -100,7 +100,7 @@ final class ValkeyWriter implements Source.Sink {
         commands.hset(key, tags.isEmpty() ? Map.of(Valkey.BARE, "") : tags);
       }
       case DELETE, ERASE -> commands.del(key);
-      case UNERASE -> {}
+      case UNERASE, SWEEP -> {}
       case SET_TAGS -> commands.hset(key, tags);
       case REMOVE_TAGS -> commands.hdel(key, names);
       case INCREMENT -> commands.hincrBy(key, names[0], change.by());

@@ -32,7 +32,7 @@ class RowEditorTest {
       switch (change.op()) {
         case PUT -> row = given;
         case DELETE, ERASE -> row = null;
-        case UNERASE -> {}
+        case UNERASE, SWEEP -> {}
         case REMOVE_TAGS -> created.keySet().removeAll(given.keySet());
         case SET_TAGS -> {
           row = created;

@@ -92,7 +92,7 @@ record Model(Map<String, Map<String, String>> rows) {
     switch (change.op()) {
       case PUT -> rows.put(key, tags);
       case DELETE, ERASE -> rows.remove(key);
-      case UNERASE -> {}
+      case UNERASE, SWEEP -> {}
       case SET_TAGS -> row(key).putAll(tags);
       case REMOVE_TAGS -> rows.getOrDefault(key, new HashMap<>()).keySet().removeAll(tags.keySet());
       case INCREMENT ->

@@ -35,7 +35,7 @@ final class ExpiryModel {
     switch (change.op()) {
       case PUT -> rows.put(key, given);
       case DELETE, ERASE -> rows.remove(key);
-      case UNERASE -> {}
+      case UNERASE, SWEEP -> {}
       case SET_TAGS -> rows.computeIfAbsent(key, _ -> new TreeMap<>()).putAll(given);
       case REMOVE_TAGS ->
           rows.getOrDefault(key, new TreeMap<>()).keySet().removeAll(given.keySet());

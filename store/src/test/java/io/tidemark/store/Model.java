@@ -36,7 +36,7 @@ final class Model {
       switch (change.op()) {
         case PUT -> rows.put(key, given);
         case DELETE, ERASE -> rows.remove(key);
-        case UNERASE -> {}
+        case UNERASE, SWEEP -> {}
         case SET_TAGS -> {
           row.putAll(given);
           rows.put(key, row);

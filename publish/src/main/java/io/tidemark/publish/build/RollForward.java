@@ -54,7 +54,8 @@ public final class RollForward implements Closeable {
       through = position;
       torn = false;
     }
-    time = site.log().timeAt(through);
+    // An origin that began with an empty disk never held what the others had dropped.
+    time = through > site.catalog().logAfter() ? site.log().timeAt(through) : 0;
   }
 
   /** The time of its last position, as {@link Log#timeAt} gives it. */

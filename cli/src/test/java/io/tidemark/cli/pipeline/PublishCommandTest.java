@@ -205,7 +205,7 @@ class PublishCommandTest {
             "{\"key\":\"u1\",\"tags\":{\"v\":\"cut\"}}",
             "{\"key\":\"u2\",\"tags\":{\"v\":\"old\"}}");
     assertThat(origin.run("log", "--after", 1, "--positions").out())
-        .isEqualTo("{\"op\":\"delete\",\"key\":\"u2\",\"position\":2}\n");
+        .matches("\\{\"op\":\"delete\",\"key\":\"u2\",\"position\":2,\"time\":\\d{10}}\n");
     assertThat(origin.run("rollback", "--wait").code()).isZero();
     assertThat(origin.rows())
         .containsExactlyInAnyOrderElementsOf(

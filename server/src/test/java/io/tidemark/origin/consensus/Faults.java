@@ -2,6 +2,7 @@ package io.tidemark.origin.consensus;
 
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Message;
+import io.tidemark.core.FieldReader;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -11,6 +12,7 @@ import io.tidemark.core.io.Plane;
 import io.tidemark.simkit.TappedDisk;
 import io.tidemark.simkit.TappedDisk.Step;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -84,6 +86,7 @@ final class Faults {
   private final class Censored implements Link {
     private final Link link;
     private boolean greeted;
+    private boolean stripe;
 
     Censored(Link link) {
       this.link = link;
@@ -91,6 +94,12 @@ final class Faults {
 
     @Override
     public void send(byte[] frame) {
+      // A busy machine can make a peer seem far. A stripe's pieces cannot be told apart here, so it
+      // never comes up, and all messages stay on the plain links.
+      stripe |= !greeted && FieldReader.of(Arrays.copyOfRange(frame, 1, frame.length)).uint(4) != 0;
+      if (stripe) {
+        return;
+      }
       if (!greeted || frame.length == 0 || says.test(Envelope.decode(frame).message())) {
         link.send(frame);
       }

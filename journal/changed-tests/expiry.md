@@ -20,3 +20,4 @@ These changes to the checkers were read too:
 The audit hashes each line of `log --positions`, less its position, and compares that with what the writers sent. Those lines now have the write's `time`, as designed,
 which no writer sends, so every comparison failed. The hash now leaves out `time` too. Every field that it compared before is still compared, and any other new field or line still fails.
 `PublishCommandTest` compares one such line whole, and now expects a time in it.
+A second reading found both as strict. Neither checks the value of a time.

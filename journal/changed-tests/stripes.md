@@ -4,3 +4,5 @@
 The tests' network decodes each frame, to drop the messages that a test names, and a stripe's frames are only pieces of messages.
 
 That network now lets no stripe come up. Every message takes the plain links and passes the test's filter, as it did before stripes existed. No test changed.
+
+A second reading found this as strict. Stripes are tested in `consensus`, and by the audit's regions.

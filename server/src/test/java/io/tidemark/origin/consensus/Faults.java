@@ -96,7 +96,7 @@ final class Faults {
     public void send(byte[] frame) {
       // A busy machine can make a peer seem far. A stripe's pieces cannot be told apart here, so it
       // never comes up, and all messages stay on the plain links.
-      stripe |= !greeted && FieldReader.of(Arrays.copyOfRange(frame, 1, frame.length)).uint(4) != 0;
+      stripe = stripe || (!greeted && FieldReader.of(Arrays.copyOfRange(frame, 1, frame.length)).uint(4) != 0);
       if (stripe) {
         return;
       }

@@ -29,6 +29,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Stalls during a publish](origin-stalls.md) | Large files are deleted in steps, and the heap starts at 1 GiB |
 | [Backup](backup.md) | Rows as JSON Lines with the cursors at their position, from the origins or a subscriber |
 | [A captured state](captured-state.md) | An origin reads version and cursors in one step, and a manifest has the cursors that a trial of its commit leaves |
+| [Object storage](object-storage.md) | A bucket is a read-only file system, and an object appears whole or not at all |
 | [Points in backups](points-in-backups.md) | Stamps, backups and lists of erased keys name their history, and no clock compares them |
 | [A source's attempts](source-attempts.md) | A refused record stays refused, in whatever write it comes, until the source raises `attempt` |
 | [Assumptions](assumptions.md) | Seven faults that leave no evidence are stated as assumptions. A committer's `_SUCCESS` was the one new trace found |
@@ -46,6 +47,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Writing once](writing-once.md) | `close()` reports failures that nobody saw, and `write` keeps a bookmark in the ledger |
 | [Named loads](named-loads.md) | The caller names a load, and a follower goes by recorded identity or asks. The tests of likeness are gone |
 | [Wide rows](wide-rows.md) | Each writer has its own queue of checks, and a write rewrites a row once. Large rows have since been [split into pages](compact-rows.md#pages) |
+| [Kafka formats](kafka-formats.md) | Every decoder gives JSON, and a mapping is a change with fields named in it |
 | [The Kafka connector](kafka-connector.md) | Sources carry an identity and a generation. A doubtful start exits, and unusable records are kept at the origins. The consumer protocol works, but is not the default |
 
 ## The stream

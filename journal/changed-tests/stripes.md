@@ -5,4 +5,4 @@ The tests' network decodes each frame, to drop the messages that a test names, a
 
 That network now lets no stripe come up. Every message takes the plain links and passes the test's filter, as it did before stripes existed. No test changed.
 
-A second reading found this as strict. Stripes are tested in `consensus`, and by the audit's regions.
+A second reading found this as strict. The first try only dropped a stripe's frames. With every peer made far, that failed: the peer's pings brought the stripe up, and it swallowed the log. So a stripe is closed.

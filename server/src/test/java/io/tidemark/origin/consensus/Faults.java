@@ -96,8 +96,12 @@ final class Faults {
     public void send(byte[] frame) {
       // A busy machine can make a peer seem far. A stripe's pieces cannot be told apart here, so it
       // never comes up, and all messages stay on the plain links.
-      stripe = stripe || (!greeted && FieldReader.of(Arrays.copyOfRange(frame, 1, frame.length)).uint(4) != 0);
+      stripe =
+          stripe
+              || (!greeted
+                  && FieldReader.of(Arrays.copyOfRange(frame, 1, frame.length)).uint(4) != 0);
       if (stripe) {
+        link.close();
         return;
       }
       if (!greeted || frame.length == 0 || says.test(Envelope.decode(frame).message())) {

@@ -12,3 +12,17 @@
 | A 10% refresh, s | 4.6, 4.3, 5.2 | 4.6, 4.8, 4.6 |
 
 The worst second is about 20 ms longer. We have not profiled it. One suspect is that each election now sends the fleet a catalog, ahead of the new epoch's ticks.
+
+## With tables, chains, slices, expiry and regions
+
+357d3ec4 against 0.3.0, in turn on an idle machine of 32 cores: `bin/rig fleet --subscribers 16 --tls --kill-relay --freeze-relay --kill-leader`. Every run passed its checks.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| The worst second, ms | 139, 149, 132 | 182, 176, 158 |
+| The median second, ms | 36, 31, 32 | 35, 34, 32 |
+| An origin, % of a core | 48, 41, 43 | 51, 58, 49 |
+| A subscriber, % of a core | 7.3, 6.4, 6.8 | 7.8, 8.4, 7.5 |
+| Sent by the origins for the refresh, median MB | 27.7 | 0.4 |
+
+The worst second and the processor time are worse. Neither has been profiled.

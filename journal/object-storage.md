@@ -13,3 +13,6 @@
 **A trap.** `Files.exists` answers false on any error. A store that did not answer would have hidden a `_SUCCESS` or a stamp, so the provider throws there.
 
 **Not tried:** AWS itself, roles, and buckets in another region. Nothing was timed.
+
+**A test that failed now and then.** Its set-up put 1,100 parts on all cores at once. In 3 runs of 12, SeaweedFS answered 500, and logged that the gRPC connection
+which its requests share was closing. The product had not been called yet. The parts are now put one at a time.

@@ -82,7 +82,6 @@ class ObjectStorageNightsTest {
     List<String> rows = IntStream.range(0, 1100).mapToObj(ObjectStorageNightsTest::row).toList();
     String build = "day=1/a b+é";
     IntStream.range(0, rows.size())
-        .parallel()
         .forEach(
             i -> store.put("%s/part-%05d.jsonl".formatted(build, i), rows.get(i).getBytes(UTF_8)));
     store.put(build + "-old/part-00000.jsonl", "not a row".getBytes(UTF_8));

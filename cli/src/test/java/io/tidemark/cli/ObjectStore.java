@@ -99,6 +99,7 @@ final class ObjectStore implements AutoCloseable {
     patiently.untilAsserted(() -> put("ready", new byte[1 << 20]));
   }
 
+  /** One at a time: many at once can make SeaweedFS close its own connections, and answer 500. */
   void put(String key, byte[] bytes) {
     direct.putObject(ask -> ask.bucket(BUCKET).key(key), RequestBody.fromBytes(bytes));
   }

@@ -110,7 +110,9 @@ class WarehouseNightsTest {
         .until(() ->
             head(cluster) >= start + 2 * RECORDS_A_NIGHT
                 && kills.get() > killsBefore
-                && saved(cluster).size() == PARTITIONS);
+                && saved(cluster).size() == PARTITIONS
+                // Or there would be nothing of it for the wrong stamp to leave out.
+                && saved(cluster).get("tags-" + night) >= 100);
     var counts = new long[PARTITIONS];
     var offsets = new HashMap<String, Long>();
     var lags = new ArrayList<Long>();

@@ -47,13 +47,6 @@ record Job(TestModule module, List<String> classes, int part, int parts, long se
     return jobs;
   }
 
-  /**
-   * This story's connectors live for seconds, and on shared cores they hardly start in that time.
-   */
-  boolean runsAlone() {
-    return classes.contains("io.tidemark.cli.WarehouseNightsTest");
-  }
-
   /** Unique among the jobs of a plan. */
   String name() {
     return classes.getFirst().replace("io.tidemark.", "")

@@ -40,16 +40,9 @@ public final class Suite {
                 lanes.shutdownNow();
                 stop.run();
               }));
-      for (var job :
-          suite.jobs.stream()
-              .filter(job -> !job.runsAlone())
-              .map(job -> lanes.submit(() -> suite.run(job)))
-              .toList()) {
+      for (var job : suite.jobs.stream().map(job -> lanes.submit(() -> suite.run(job))).toList()) {
         results.addAll(job.get());
       }
-    }
-    for (Job job : suite.jobs.stream().filter(Job::runsAlone).toList()) {
-      results.addAll(suite.run(job));
     }
     Files.write(out.resolve("results.tsv"), results.stream().map(Result::line).toList());
     Files.write(out.resolve("times.tsv"), Times.of(results));

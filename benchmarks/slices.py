@@ -20,7 +20,7 @@ import threading
 import time
 import urllib.error
 from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -29,6 +29,7 @@ from refresh import ORIGINS, Fleet, call, retry
 
 HOSTS = [f"quarter-{index}" for index in range(4)]
 FILES = 64
+QUIET_RATE = 20
 # Multiplying by an odd number shuffles the rows' numbers into keys, and can be undone.
 SHUFFLE = 0x9E3779B97F4A7C15
 UNSHUFFLE = pow(SHUFFLE, -1, 1 << 64)
@@ -68,26 +69,37 @@ def check_dump(every: int, address: str) -> tuple[int, int]:
     return count, total
 
 
+def watch_host(address: str, shown: list[float]) -> None:
+    """Appends the time at which the host first shows each position of the quiet table."""
+    connection = http.client.HTTPConnection(address)
+    while True:
+        connection.request("POST", "/v1/read?table=quiet", b'{"keys":["k"]}', {"Content-Type": "application/json"})
+        position = json.loads(connection.getresponse().read()).get("position", 0)
+        shown.extend([time.monotonic()] * (position - len(shown)))
+        time.sleep(0.002)
+
+
 def time_quiet_table(origin: str, hosts: list[str], out: Path) -> None:
-    connections = {address: http.client.HTTPConnection(address) for address in [origin, *hosts]}
+    shown: dict[str, list[float]] = {host: [] for host in hosts}
+    for host in hosts:
+        threading.Thread(target=watch_host, args=(host, shown[host]), daemon=True).start()
+    writer = threading.local()
 
-    def post(address: str, path: str, body: object, field: str) -> int:
-        headers = {"Content-Type": "application/json"}
-        connections[address].request("POST", path + "?table=quiet", json.dumps(body).encode(), headers)
-        return int(json.loads(connections[address].getresponse().read()).get(field, 0))
+    def time_change(due: float) -> None:
+        writer.seq = getattr(writer, "seq", 0) + 1
+        change = {"op": "increment", "key": "k", "name": "n", "by": 1}
+        write = {"writer": threading.current_thread().name, "seq": writer.seq, "changes": [change]}
+        position = json.loads(retry(f"http://{origin}/v1/changes?table=quiet", write))["last"]
+        while any(len(at) < position for at in shown.values()):
+            time.sleep(0.05)
+        os.write(times, f"{due} {max(at[position - 1] for at in shown.values()) - due}\n".encode())
 
-    start = time.monotonic()
-    with out.open("w", buffering=1) as times:
-        for seq in range(1, sys.maxsize):
-            due = start + seq / 20
-            time.sleep(max(0, due - time.monotonic()))
-            write = {"writer": "quiet", "seq": seq, "changes": [{"op": "increment", "key": "k", "name": "n", "by": 1}]}
-            while post(origin, "/v1/changes", write, "last") < seq:
-                time.sleep(0.001)
-            for host in hosts:
-                while post(host, "/v1/read", {"keys": ["k"]}, "position") < seq:
-                    time.sleep(0.001)
-            print(due, time.monotonic() - due, file=times)
+    # Each thread is a writer of its own, so a change is sent when it is due, whatever became of those before it.
+    times, start = os.open(out, os.O_WRONLY | os.O_CREAT | os.O_APPEND), time.monotonic()
+    with ThreadPoolExecutor(400, "quiet") as pool:
+        for number in range(1, sys.maxsize):
+            time.sleep(max(0, start + number / QUIET_RATE - time.monotonic()))
+            pool.submit(time_change, start + number / QUIET_RATE)
 
 
 @contextmanager
@@ -97,7 +109,8 @@ def phase(name: str, times: Path) -> Iterator[None]:
     end = time.monotonic()
     for _ in range(600):
         samples = [[float(word) for word in text.split()] for text in times.read_text().splitlines()]
-        if samples and samples[-1][0] > end:
+        dues = [due for due, _ in samples if due <= end]
+        if dues and len(dues) > (end - min(dues)) * QUIET_RATE:
             break
         time.sleep(0.1)
     else:

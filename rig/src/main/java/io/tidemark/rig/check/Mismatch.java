@@ -1,10 +1,13 @@
 package io.tidemark.rig.check;
 
+import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.History;
+import io.tidemark.rig.history.Trace;
 import io.tidemark.rig.model.Model;
 import io.tidemark.rig.model.RowHash;
 import io.tidemark.rig.model.TimedState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -36,17 +39,24 @@ public final class Mismatch {
 
   /** Compares every answer in the history, replaying each key only once. */
   static List<Mismatch> find(History history, Model model) {
-    Map<Integer, List<Answer>> byKey =
-        history.subscribers().stream()
-            .flatMap(Answer::of)
-            .collect(Collectors.groupingBy(Answer::key));
-    return byKey.entrySet().parallelStream()
-        .flatMap(entry -> compare(model, entry.getKey(), entry.getValue()).stream())
+    return history.subscribers().stream()
+        .collect(Collectors.groupingBy(Holding::of))
+        .entrySet()
+        .stream()
+        .flatMap(alike -> find(alike.getValue(), alike.getKey(), model).stream())
         .sorted(Comparator.comparingLong(mismatch -> mismatch.answer.askedMicros()))
         .toList();
   }
 
-  private static List<Mismatch> compare(Model model, int key, List<Answer> answers) {
+  private static List<Mismatch> find(List<Trace> subscribers, Holding held, Model model) {
+    Map<Integer, List<Answer>> byKey =
+        subscribers.stream().flatMap(Answer::of).collect(Collectors.groupingBy(Answer::key));
+    return byKey.entrySet().parallelStream()
+        .flatMap(entry -> compare(model, held, entry.getKey(), entry.getValue()).stream())
+        .toList();
+  }
+
+  private static List<Mismatch> compare(Model model, Holding held, int key, List<Answer> answers) {
     List<TimedState> states =
         answers.stream()
             .map(Answer::view)
@@ -56,8 +66,11 @@ public final class Mismatch {
             .toList();
     long[] expected =
         key == Answer.TABLE
-            ? model.tableHashes(states)
+            ? model.tableHashes(states, each -> held.has(model.workload().key(each)))
             : LongStream.of(model.hashes(key, states)).map(RowHash::shortened).toArray();
+    if (key != Answer.TABLE && !held.has(model.workload().key(key))) {
+      Arrays.fill(expected, Event.NOT_HELD);
+    }
     var mismatches = new ArrayList<Mismatch>();
     for (Answer answer : answers) {
       int index = Collections.binarySearch(states, answer.view());

@@ -54,7 +54,13 @@ final class Campaign {
 
   /** What a campaign is made of. */
   record Plan(
-      long seed, int rounds, int rate, List<FaultKind> kinds, Duration patience, boolean expiry) {}
+      long seed,
+      int rounds,
+      int rate,
+      boolean slices,
+      List<FaultKind> kinds,
+      Duration patience,
+      boolean expiry) {}
 
   /** When a round's faults strike. */
   private enum Moment {
@@ -100,7 +106,7 @@ final class Campaign {
                 Kind.ORIGIN,
                 originFlags,
                 Kind.EMBEDDED,
-                List.of("--read-every=10ms", "--scan-every=1s")),
+                List.of("--read-every=10ms", "--scan-every=1s", "--slices=" + plan.slices())),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)),
             Cores.SHARED);
     var settings =

@@ -68,6 +68,11 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Give segments and counters lifetimes of a few seconds.")
   private boolean expiry;
 
+  @Option(
+      names = "--slices",
+      description = "The embedded subscribers hold slices, and change them.")
+  private boolean slices;
+
   private final Tally tally = new Tally();
 
   @Override
@@ -88,6 +93,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 seed + done / roundsPerCluster,
                 Math.min(roundsPerCluster, rounds - done),
                 rate,
+                slices,
                 possible,
                 patience,
                 expiry);
@@ -129,6 +135,6 @@ public final class FaultsCommand implements Callable<Integer> {
         plan.rounds(),
         network,
         plan.kinds().stream().map(FaultKind::name).collect(Collectors.joining(",")),
-        plan.expiry() ? " --expiry" : "");
+        (plan.expiry() ? " --expiry" : "") + (slices ? " --slices" : ""));
   }
 }

@@ -8,6 +8,9 @@ public sealed interface Event {
   /** Stands for a staleness that was reported as unknown. */
   long UNKNOWN = -1;
 
+  /** The hash of a read that was answered "not held". */
+  long NOT_HELD = -1;
+
   long micros();
 
   /** This machine's monotonic time, which all its processes share. */
@@ -89,6 +92,9 @@ public sealed interface Event {
 
   /** A subscriber said that it was ready. */
   record Ready(long micros) implements Event {}
+
+  /** This process was told to hold one slice of the table. */
+  record Holds(long micros, long slice, long slices) implements Event {}
 
   /** A subscriber's reads began to show this position. */
   record Visible(long micros, long position) implements Event {}

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,10 +95,11 @@ public final class Model {
     return views.stream().mapToLong(replay::hashAt).toArray();
   }
 
-  /** The whole table's hash in each of these views, whose states exist and are in order. */
-  public long[] tableHashes(List<TimedState> states) {
+  /** The hash of all held keys in each of these views, whose states exist and are in order. */
+  public long[] tableHashes(List<TimedState> states, IntPredicate held) {
     return IntStream.range(0, states.isEmpty() ? 0 : workload.keys())
         .parallel()
+        .filter(held)
         .mapToObj(key -> hashes(key, states))
         .collect(() -> new long[states.size()], Model::add, Model::add);
   }

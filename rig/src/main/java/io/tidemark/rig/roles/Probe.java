@@ -14,6 +14,7 @@ import io.tidemark.rig.history.Event.Switched;
 import io.tidemark.rig.history.Recorder;
 import io.tidemark.rig.model.RowHash;
 import io.tidemark.rig.workload.Workload;
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.Row;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -90,7 +91,7 @@ final class Probe implements Listener {
     long asked = Event.now();
     try (View view = from.view()) {
       long staleness = view.staleness().known() ? view.staleness().millis() : Event.UNKNOWN;
-      long hash = RowHash.shortened(hash(view, key));
+      long hash = answer(view, key);
       recordTime(asked, view);
       recorder.add(
           new Read(
@@ -103,7 +104,7 @@ final class Probe implements Listener {
   void scan(Subscriber from) {
     long asked = Event.now();
     try (View view = from.view()) {
-      long sum = IntStream.range(0, workload.keys()).mapToLong(key -> hash(view, key)).sum();
+      long sum = IntStream.range(0, workload.keys()).mapToLong(key -> hashIfHeld(view, key)).sum();
       recordTable(asked, view, sum);
     }
   }
@@ -115,7 +116,7 @@ final class Probe implements Listener {
     long strangers = from.status().rows();
     try (View view = from.view()) {
       for (int key = 0; key < workload.keys(); key++) {
-        long hash = hash(key % KEYS_PER_VIEW == 0 ? view.reopen() : view, key);
+        long hash = hashIfHeld(key % KEYS_PER_VIEW == 0 ? view.reopen() : view, key);
         sum += hash;
         strangers -= hash == 0 ? 0 : 1;
       }
@@ -134,6 +135,22 @@ final class Probe implements Listener {
     recorder.add(
         new Contents(
             askedMicros, Event.now() - askedMicros, view.version(), view.position(), hash));
+  }
+
+  private long answer(View view, int key) {
+    try {
+      return RowHash.shortened(hash(view, key));
+    } catch (NotHeldException _) {
+      return Event.NOT_HELD;
+    }
+  }
+
+  private long hashIfHeld(View view, int key) {
+    try {
+      return hash(view, key);
+    } catch (NotHeldException _) {
+      return 0;
+    }
   }
 
   private long hash(View view, int number) {

@@ -6,10 +6,12 @@ import io.tidemark.client.Status;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
 import io.tidemark.core.Node;
+import io.tidemark.core.Slice;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Refused;
 import io.tidemark.rig.history.Recorder;
 import io.tidemark.rig.history.Trace;
+import io.tidemark.rig.workload.Workload;
 import io.tidemark.rig.workload.WorkloadOptions;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
@@ -98,6 +100,9 @@ public final class SubscriberCommand implements Callable<Integer> {
       description = "Leave after this long even if the run has not ended.")
   private Duration leaveAfter = Duration.ofHours(24);
 
+  @Option(names = "--slices", description = "Hold one of 2 to 6 slices, drawn at each start.")
+  private boolean slices;
+
   private volatile boolean terminated;
 
   @Override
@@ -112,7 +117,12 @@ public final class SubscriberCommand implements Callable<Integer> {
     try (Recorder recorder = trace.open(Trace.SUBSCRIBER)) {
       var probe =
           new Probe(workload.workload(), recorder, new VisibleLog(recorder::add, stride, rate));
-      try (Subscriber table = builder().listener(probe).start()) {
+      // It must hold the row that ends the run.
+      Workload rows = workload.workload();
+      Slice slice =
+          Slice.holding(rows.key(rows.endKey()), slices ? new SplittableRandom().nextInt(2, 7) : 1);
+      recorder.add(new Event.Holds(Event.now(), slice.index(), slice.count()));
+      try (Subscriber table = builder().tables("default:" + slice).listener(probe).start()) {
         run(table, probe, recorder);
         probe.unwatch();
       }

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
-import io.tidemark.core.Shards;
 import io.tidemark.core.Slice;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.Staleness;
+import io.tidemark.rig.check.Holding;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotHeldException;
@@ -247,10 +247,8 @@ final class Reader {
     }
   }
 
-  /** By the manual's formula. */
   private boolean holds(String key) {
-    long group = Shards.KEY_HASHER.hashBytesToLong(key.getBytes(UTF_8)) >>> 58;
-    return group * slice.count() / 64 == slice.index();
+    return new Holding(slice.index(), slice.count()).has(key);
   }
 
   /** Checks every row, with no excuse for spoiled ones. */

@@ -49,6 +49,8 @@ final class ImaginedRun {
   LongUnaryOperator reportedStaleness = truth -> truth;
   int replayedAfter = CUT;
   int halfLoadedUntil;
+  IntPredicate keeps = _ -> true;
+  long answerForOthers = Event.NOT_HELD;
   long delayMicros = 5000;
 
   static long due(long position) {
@@ -112,7 +114,13 @@ final class ImaginedRun {
       events.add(new Visible(now, position));
       events.add(
           new Read(
-              now, 0, version, position, staleness, key, RowHash.shortened(hash(served, key))));
+              now,
+              0,
+              version,
+              position,
+              staleness,
+              key,
+              keeps.test(key) ? RowHash.shortened(hash(served, key)) : answerForOthers));
       if (position == HEAD) {
         events.add(
             new Contents(
@@ -120,7 +128,10 @@ final class ImaginedRun {
                 0,
                 version,
                 position,
-                IntStream.range(0, served.length).mapToLong(each -> hash(served, each)).sum()));
+                IntStream.range(0, served.length)
+                    .filter(keeps)
+                    .mapToLong(each -> hash(served, each))
+                    .sum()));
       }
     }
     events.addAll(subscriberAlsoSaw);

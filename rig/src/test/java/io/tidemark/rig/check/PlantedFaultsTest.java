@@ -2,6 +2,7 @@ package io.tidemark.rig.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Slice;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Contents;
 import io.tidemark.rig.history.Event.Fault;
@@ -22,6 +23,27 @@ class PlantedFaultsTest {
   @Test
   void aFaultlessRunBreaksNoPromise() {
     assertThat(run.broken()).isEmpty();
+  }
+
+  private void holdSecondHalf(int kept) {
+    run.subscriberAlsoSaw.add(new Event.Holds(0, 1, 2));
+    run.keeps = key -> Slice.holding(run.workload.key(key), 2).index() == kept;
+  }
+
+  @Test
+  void aSliceThatSaysNoRowForTheKeysOfAnother() {
+    holdSecondHalf(1);
+    assertThat(run.broken()).isEmpty();
+
+    run.answerForOthers = 0;
+    assertThat(run.broken()).containsExactly(Promise.WHOLE_STATES);
+  }
+
+  @Test
+  void theWrongSlice() {
+    holdSecondHalf(0);
+
+    assertThat(run.broken()).containsExactly(Promise.SAVED_ONCE, Promise.WHOLE_STATES);
   }
 
   @Test

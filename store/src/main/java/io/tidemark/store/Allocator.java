@@ -130,8 +130,16 @@ final class Allocator {
     if (slab.full()) {
       sizeClass.withRoom.remove(slab);
     }
+    preferFreedCells(sizeClass);
     residentBytes += slab.residentBytes();
     return block;
+  }
+
+  /** Untouched cells come last, or a table at its cap could not use the ones that it has freed. */
+  private static void preferFreedCells(SizeClass sizeClass) {
+    if (sizeClass.withRoom.size() > 1 && sizeClass.withRoom.getFirst().growth() > 0) {
+      sizeClass.withRoom.addLast(sizeClass.withRoom.removeFirst());
+    }
   }
 
   private Slab open(Slab slab) {
@@ -255,6 +263,7 @@ final class Allocator {
       sizeClass.freeCells++;
       if (slab.used() == slab.cells - 1) {
         sizeClass.withRoom.add(slab);
+        preferFreedCells(sizeClass);
       }
       if (slab.used() == 0) {
         withdraw(sizeClass, slab);

@@ -25,5 +25,10 @@
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-simkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -16,6 +16,7 @@ import io.tidemark.cli.fleet.SliceCommand;
 import io.tidemark.cli.fleet.StatusCommand;
 import io.tidemark.cli.fleet.TableCommand;
 import io.tidemark.cli.fleet.VersionsCommand;
+import io.tidemark.cli.fleet.WatchCommand;
 import io.tidemark.cli.follow.FollowCommand;
 import io.tidemark.cli.ingest.IngestCommand;
 import io.tidemark.cli.ingest.SetAsideCommand;
@@ -98,6 +99,7 @@ public final class Main {
     commands.put("status", StatusCommand.class);
     commands.put("check", CheckCommand.class);
     commands.put("get", GetCommand.class);
+    commands.put("watch", WatchCommand.class);
     commands.put("slice", SliceCommand.class);
     commands.put("versions", VersionsCommand.class);
     commands.put("rollout", RolloutCommand.class);

@@ -11,6 +11,9 @@ public final class Text {
 
   /** Escapes what could break a line, steer a terminal or reorder the text around it. */
   public static String printable(String text) {
+    if (isPlainAscii(text)) {
+      return text;
+    }
     var safe = new StringBuilder(text.length());
     text.codePoints()
         .forEach(point -> {
@@ -26,6 +29,15 @@ public final class Text {
           }
         });
     return safe.toString();
+  }
+
+  private static boolean isPlainAscii(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A map, record or tree as one line of JSON, without a line break. */

@@ -2,6 +2,8 @@ package io.tidemark.client;
 
 import static io.tidemark.core.Health.NONE;
 
+import io.tidemark.client.watch.Watch;
+import io.tidemark.client.watch.WatchOptions;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -156,6 +158,12 @@ final class AttachedSubscriber extends TableSubscriber {
   @Override
   public Scan scan() {
     return capture().scan();
+  }
+
+  @Override
+  public Watch watch(WatchOptions options) {
+    throw new UnsupportedOperationException(
+        "only the agent sees each change, so ask it: GET /v1/watch");
   }
 
   @Override

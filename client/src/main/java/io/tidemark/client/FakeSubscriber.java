@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.client.watch.WatchSource;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A subscriber for tests of code that reads from one. It has the real table and no network, disk or
@@ -181,6 +183,15 @@ public final class FakeSubscriber extends StoreSubscriber {
   @Override
   Table store() {
     return table;
+  }
+
+  @Override
+  WatchSource.@Nullable Written written() {
+    return isReady() ? new WatchSource.Written(table, this::runAsWriter) : null;
+  }
+
+  private synchronized void runAsWriter(Runnable task) {
+    task.run();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import static io.tidemark.client.Supervisor.LEAVE_TIME;
 
+import io.tidemark.client.watch.WatchSource;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Health;
@@ -79,6 +80,12 @@ final class HeldTable extends StoreSubscriber {
   @Override
   Table store() {
     return supervisor.shown().table;
+  }
+
+  @Override
+  WatchSource.@Nullable Written written() {
+    Incarnation life = supervisor.shown();
+    return life.isReady() ? new WatchSource.Written(life.table, life.loop) : null;
   }
 
   Supervisor supervisor() {

@@ -1,15 +1,50 @@
 package io.tidemark.client;
 
+import io.tidemark.client.watch.Watch;
+import io.tidemark.client.watch.WatchOptions;
+import io.tidemark.client.watch.WatchSource;
+import io.tidemark.core.io.Clock;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Views of a table that this process writes. */
 abstract sealed class StoreSubscriber extends TableSubscriber permits HeldTable, FakeSubscriber {
   private final UnaryOperator<TableView> reopening = this::reopen;
 
   abstract Table store();
+
+  /** The same table, with its writer; null while it is not ready. */
+  abstract WatchSource.@Nullable Written written();
+
+  @Override
+  public Watch watch(WatchOptions options) {
+    requireHeld();
+    return new Watch(new Watched(), options);
+  }
+
+  private final class Watched implements WatchSource {
+    @Override
+    public @Nullable Written served() {
+      if (isClosed()) {
+        throw new IllegalStateException("the subscriber is closed");
+      }
+      requireHeld();
+      return written();
+    }
+
+    @Override
+    public String reason() {
+      return status().health().reason();
+    }
+
+    @Override
+    public Clock clock() {
+      return StoreSubscriber.this.clock();
+    }
+  }
 
   @Override
   public View view() {

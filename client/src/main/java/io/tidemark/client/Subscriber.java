@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import io.tidemark.client.watch.Watch;
+import io.tidemark.client.watch.WatchOptions;
 import io.tidemark.core.TableName;
 import io.tidemark.store.NotHeldException;
 import io.tidemark.store.Scan;
@@ -36,7 +38,8 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
   /**
    * Reads in place the tables that an agent on this machine {@linkplain SubscriberBuilder#share
    * shares} in a folder, with no thread, socket or copy. Each table is ready once the agent has
-   * served it, and stays so while the agent is down or is replaced. It cannot be scanned.
+   * served it, and stays so while the agent is down or is replaced. It cannot be scanned or
+   * watched.
    *
    * <p>The agent cannot see its views. So one expires when the agent's view lifetime has passed, or
    * a second while memory is short, even if no row has changed.
@@ -116,6 +119,19 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
    * @throws NotHeldException if it holds only a slice of the table
    */
   Capture capture();
+
+  /**
+   * Watches the rows whose keys start with this text: all of one state, and then each that changes.
+   * It may be called before the table is ready. On a slice it covers the rows that are held.
+   *
+   * @throws UnsupportedOperationException if it is {@linkplain #attach attached}: ask the agent
+   */
+  default Watch watch(String keyPrefix) {
+    return watch(WatchOptions.prefix(keyPrefix));
+  }
+
+  /** As {@link #watch(String)}, with more choices. */
+  Watch watch(WatchOptions options);
 
   /** That of {@code default}, or of its only table. */
   Status status();

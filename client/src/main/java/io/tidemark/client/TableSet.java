@@ -1,5 +1,7 @@
 package io.tidemark.client;
 
+import io.tidemark.client.watch.Watch;
+import io.tidemark.client.watch.WatchOptions;
 import io.tidemark.core.TableName;
 import io.tidemark.store.NotHeldException;
 import io.tidemark.store.Scan;
@@ -74,6 +76,11 @@ sealed class TableSet<T extends TableSubscriber> implements Subscriber permits F
   @Override
   public Capture capture() {
     return defaultTable().capture();
+  }
+
+  @Override
+  public Watch watch(WatchOptions options) {
+    return defaultTable().watch(options);
   }
 
   @Override

@@ -21,12 +21,14 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.concurrent.Semaphore;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a subscriber and puts its HTTP interface in front of it. */
 public final class SidecarNode implements RunningNode {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final Semaphore watches = new Semaphore(HttpWatch.LIMIT);
   private final Subscriber subscriber;
   private @Nullable String respAddress;
 
@@ -58,6 +60,7 @@ public final class SidecarNode implements RunningNode {
       http.server().onUnknownTable(this::held);
       if (!subscriber.tables().contains(TableName.DEFAULT.value())) {
         new HttpReads(subscriber).addTo(http.server());
+        new HttpWatch(subscriber, watches).addTo(http.server());
       }
       http.metrics()
           .bulkBytes(() -> sum(Status::bulkBytesSent), () -> sum(Status::bulkBytesReceived));
@@ -89,6 +92,7 @@ public final class SidecarNode implements RunningNode {
   private void serve(NodeHttp http, TableName name) {
     Subscriber table = held(name);
     new HttpReads(table).addTo(http.server().table(name));
+    new HttpWatch(table, watches).addTo(http.server().table(name));
     SidecarMetrics.register(http.metrics().table(name), table);
   }
 

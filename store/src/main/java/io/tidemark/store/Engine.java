@@ -29,6 +29,7 @@ final class Engine {
   final Allocator allocator;
   final Pins pins = new Pins();
   final Dictionary dictionary = new Dictionary();
+  final Clock clock;
   final Pauses pauses;
   final ViewClock viewClock;
   final Prefetch prefetch;
@@ -84,6 +85,7 @@ final class Engine {
     this.settings = settings;
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
     allocator = new Allocator(slabs, settings.memoryCapBytes());
+    this.clock = clock;
     pauses = new Pauses(clock);
     viewClock = new ViewClock(clock);
     prefetch = new Prefetch(allocator, dictionary);

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +39,11 @@ public final class Scan implements AutoCloseable {
 
   private final State state;
   private final Totals totals;
-  private final ShardRows[] contents = new ShardRows[Shards.COUNT];
-  private final long[] sizes = new long[Shards.COUNT];
-  private final Digest[] digests = new Digest[Shards.COUNT];
-  private final BitSet refused = new BitSet();
+  private final ShardRows[] contents;
+  private final int[] rowCounts;
+  private final long[] sizes;
+  private final Digest[] digests;
+  private final BitSet refused;
   private final AtomicIntegerArray progress = new AtomicIntegerArray(Shards.COUNT);
   private final AtomicInteger unpassed = new AtomicInteger(Shards.COUNT);
   private final AtomicInteger furthest = new AtomicInteger();
@@ -54,12 +56,36 @@ public final class Scan implements AutoCloseable {
     this.engine = engine;
     this.state = state;
     this.totals = totals;
+    contents = new ShardRows[Shards.COUNT];
+    rowCounts = new int[Shards.COUNT];
+    sizes = new long[Shards.COUNT];
+    digests = new Digest[Shards.COUNT];
+    refused = new BitSet();
     for (Shard shard : state.shards()) {
+      rowCounts[shard.number] = shard.rows;
       contents[shard.number] = shard.content();
       sizes[shard.number] = shard.rowBytes + (long) shard.rows * ENTRY_BYTES;
       digests[shard.number] = shard.digest();
       refused.set(shard.number, shard.refusesReads());
     }
+  }
+
+  private Scan(Scan original) {
+    engine = original.engine;
+    state = original.state;
+    totals = original.totals;
+    contents = original.contents;
+    rowCounts = original.rowCounts;
+    sizes = original.sizes;
+    digests = original.digests;
+    refused = original.refused;
+  }
+
+  /** Another scan of the same state, for a writer that has only just made this one. */
+  Scan duplicate() {
+    var other = new Scan(this);
+    engine.reclaimer.hold(other);
+    return other;
   }
 
   public long version() {
@@ -213,13 +239,55 @@ public final class Scan implements AutoCloseable {
       if (!sound) {
         throw distrusted(shard);
       }
-      progress.set(shard, PASSED);
+      leave(shard);
+    }
+  }
+
+  /** Lets go of a shard's memory. */
+  void leave(int shard) {
+    if (progress.getAndSet(shard, PASSED) != PASSED) {
       furthest.accumulateAndGet(shard + 1, Math::max);
       unpassed.decrementAndGet();
     }
   }
 
-  private void requireOpen() {
+  Digest digest(int shard) {
+    return digests[shard];
+  }
+
+  /**
+   * Visits a shard's rows, within {@link #guard}. They are checked by their seals and their number,
+   * and are given even if the shard is distrusted.
+   */
+  void forEachImage(int shard, LongConsumer visitor) {
+    var count = new int[1];
+    contents[shard].forEach(slot -> {
+      if (Slot.live(slot)) {
+        count[0]++;
+        visitor.accept(Slot.address(slot));
+      }
+    });
+    if (count[0] != rowCounts[shard]) {
+      throw Block.damaged(shard);
+    }
+  }
+
+  /** Runs a read of a shard's memory. Throws unless that was sound, and still the scan's. */
+  void guard(int shard, Runnable read) {
+    requireOpen();
+    Table.require(progress.get(shard) != PASSED, "a shard is scanned twice");
+    try {
+      read.run();
+    } catch (DivergedException | MalformedException e) {
+      requireOpen();
+      engine.suspects.add(shard);
+      throw Block.damaged(shard);
+    } finally {
+      requireOpen();
+    }
+  }
+
+  void requireOpen() {
     VarHandle.loadLoadFence();
     if (closed) {
       throw new ViewExpiredException("the scan was closed, or the table needed its memory");

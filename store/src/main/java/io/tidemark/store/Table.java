@@ -42,6 +42,7 @@ public final class Table implements AutoCloseable {
   private final ShardReader scrubber;
   private final Shrinking shrinking = new Shrinking();
   private final Steps steps = new Steps();
+  private final Taps taps;
   private Shard[] shards = new Shard[Shards.COUNT];
   private @Nullable AtomicLongArray directory;
   private Totals totals = Totals.NONE;
@@ -57,6 +58,9 @@ public final class Table implements AutoCloseable {
   private long freshAsOfNanos = UNKNOWN;
   private long anomalies;
 
+  /** The last position at which a step did not fit while the table was tapped. */
+  private long fullAt = -1;
+
   public Table(TableSettings settings, Clock clock) {
     this(new Engine(settings, clock), settings);
   }
@@ -65,6 +69,7 @@ public final class Table implements AutoCloseable {
     this.settings = settings;
     this.engine = engine;
     scrubber = new ShardReader(engine.dictionary);
+    taps = new Taps(this, engine.clock);
     Arrays.setAll(shards, Shard::new);
   }
 
@@ -228,6 +233,18 @@ public final class Table implements AutoCloseable {
   }
 
   /**
+   * Starts to queue what happens to some rows, once the table is loaded and sound. Safe on any
+   * thread.
+   *
+   * @param writer runs tasks on the table's writer
+   */
+  public Tap tap(Tap.Request request, Executor writer) {
+    var tap = new Tap(engine, published, taps, request, writer);
+    tap.onWriter(() -> taps.add(tap));
+    return tap;
+  }
+
+  /**
    * Shows all the changes at once. A sealed stage at the table's position takes them too.
    *
    * @throws TableFullException if they do not fit; neither table nor stage has then changed
@@ -240,6 +257,28 @@ public final class Table implements AutoCloseable {
     noteTime(changes);
     Shard[] staged = stage != null && stage.followsTable() ? stage.shards() : shards;
     List<Change> keyed = Sweep.expand(changes, shards, staged);
+    if (taps.isEmpty()) {
+      applyKeyed(keyed, through);
+    } else {
+      taps.around(keyed, () -> applyTapped(keyed, through));
+    }
+  }
+
+  /** A scan makes a step copy indexes, and a watcher's must never be why the step does not fit. */
+  private void applyTapped(List<Change> keyed, long through) {
+    try {
+      applyKeyed(keyed, through);
+    } catch (TableFullException e) {
+      if (fullAt == position) {
+        throw e;
+      }
+      fullAt = position;
+      taps.closeScans();
+      applyKeyed(keyed, through);
+    }
+  }
+
+  private void applyKeyed(List<Change> keyed, long through) {
     Stage spare = stage != null && stage.kept() ? stage : null;
     if (spare != null) {
       try {
@@ -370,8 +409,12 @@ public final class Table implements AutoCloseable {
 
   /** Makes reads in these shards throw {@link DivergedException}, and allows them in the others. */
   public void distrust(BitSet which) {
+    if (!which.isEmpty() && !torn) {
+      taps.endRuns();
+    }
     distrusted = (BitSet) which.clone();
     markDistrusted();
+    taps.tend();
   }
 
   private void markDistrusted() {
@@ -410,6 +453,7 @@ public final class Table implements AutoCloseable {
   public Stage stageInPlaceOf(BitSet damaged, long stagedPosition) {
     require(!folding(), "an earlier stage has yet to be folded away");
     Stage started = stageCheckpoint(version, stagedPosition);
+    taps.closeScans();
     damaged.stream().forEach(number -> engine.shards.clear(shards[number]));
     publish();
     return started;
@@ -480,6 +524,7 @@ public final class Table implements AutoCloseable {
       scrub(shards[suspects.next()], true);
       suspects.remove();
     }
+    taps.tend();
     torn = true;
     int left = tidy(engine.reclaim(budget));
     torn = false;
@@ -549,6 +594,7 @@ public final class Table implements AutoCloseable {
   public boolean withdraw() {
     loaded = false;
     published.current = null;
+    taps.close();
     return engine.pins.oldest(Long.MAX_VALUE) != Long.MAX_VALUE;
   }
 
@@ -576,6 +622,16 @@ public final class Table implements AutoCloseable {
 
   private void requireWhole() {
     require(!torn, "an earlier change to the table failed part-way");
+  }
+
+  /** Whether no shard refuses reads, or is suspected of damage. */
+  boolean isSound() {
+    return distrusted.isEmpty() && engine.suspects.isEmpty() && damagedShards().isEmpty();
+  }
+
+  /** What views that open now show. */
+  @Nullable State state() {
+    return published.current;
   }
 
   Engine engine() {
@@ -609,11 +665,16 @@ public final class Table implements AutoCloseable {
 
   void switchTo(Shard[] staged, long stagedVersion, long stagedPosition, boolean otherLog) {
     requireWhole();
+    taps.endRuns();
     torn = true;
     if (otherLog || stagedPosition < position) {
       freshAsOfNanos = UNKNOWN;
     }
     serve(staged, stagedVersion, stagedPosition, true);
+    if (!distrusted.isEmpty() && rows() == 0) {
+      taps.closeScans(); // The rows were dropped to make room.
+    }
+    taps.tend();
   }
 
   /** Serves the last state of a shared file's writer before. */

@@ -190,7 +190,7 @@ final class TagFinder {
   }
 
   /** Whether some tag's deadline is after one time, and no later than another. */
-  private boolean any(long tags, long end, long after, long through) {
+  boolean any(long tags, long end, long after, long through) {
     if (!Pages.paged(tags, end)) {
       return anyInPage(tags, end, after, through);
     }

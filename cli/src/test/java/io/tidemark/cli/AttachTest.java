@@ -88,6 +88,7 @@ class AttachTest extends AgentStory {
   void aSuccessorKeepsATableOfAnotherHistoryAndCallsItStaleUntilItIsAdopted() throws Exception {
     run("publish", build("only copy"), "--at", 0);
     ready(agent("default")).close();
+    long stoppedNanos = System.nanoTime();
     origin.close();
     origin = origin.replacedBy(dir.resolve("other"));
     run("publish", build("other"), "--at", 0);
@@ -97,7 +98,9 @@ class AttachTest extends AgentStory {
           .until(() -> run("adopt", "--dry-run", "--json").json().path("subscribers").asInt() == 1);
       assertThat(next.status().health().state()).isEqualTo(Health.State.CUT_OFF);
       assertThat(value(reader)).isEqualTo("only copy");
-      assertThat(reader.status().health().state()).isEqualTo(Health.State.BEHIND);
+      long downMillis = Duration.ofNanos(System.nanoTime() - stoppedNanos).toMillis();
+      assertThat(reader.status().health().stalenessMillis()).isGreaterThanOrEqualTo(downMillis);
+      await().atMost(LIMIT).until(() -> reader.status().health().state() == Health.State.BEHIND);
 
       run("adopt");
       await().atMost(LIMIT).until(() -> value(reader).equals("other"));

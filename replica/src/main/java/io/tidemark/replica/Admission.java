@@ -33,6 +33,7 @@ final class Admission {
   private @Nullable UUID logId;
   private boolean foreign;
   private boolean serving;
+  private boolean tookOver;
 
   Admission(ReplicaParts parts, LastServed lastServed, Target target) {
     this.target = target;
@@ -71,6 +72,25 @@ final class Admission {
     return serving;
   }
 
+  /** Whether any process may be reading the table, as attached ones do before it is let in. */
+  boolean hasReaders() {
+    return serving || tookOver;
+  }
+
+  /** The table is a shared one that was taken over. */
+  void tookOver() {
+    tookOver = true;
+    // Only after a reload has this very process been serving it.
+    if (target.inherited(null) == parts.table().version()) {
+      startServing();
+    }
+  }
+
+  /** Whether attached readers are on a version that the host may not start on. */
+  boolean showsUnadmittedTable() {
+    return tookOver && !serving && !admitsTable();
+  }
+
   void startServing() {
     serving = true;
     parts.table().showToReaders();
@@ -101,7 +121,7 @@ final class Admission {
   }
 
   /**
-   * Whether the table may switch by this step. Until the host is let in, it may pass through any
+   * Whether the table may switch by this step. While it has no readers, it may pass through any
    * version on its way to one that can be served, starting with the checkpoint's.
    */
   boolean admits(@Nullable Catalog catalog, Step step) {
@@ -114,8 +134,8 @@ final class Admission {
     }
     return (!step.isLostIn(catalog) && admits(catalog, step.version()))
         || lastServed.steps().stream()
-            .filter(
-                end -> serving ? end.version() == step.version() : end.version() >= step.version())
+            .filter(end ->
+                hasReaders() ? end.version() == step.version() : end.version() >= step.version())
             .anyMatch(end -> permitsNoted(catalog, end));
   }
 

@@ -72,6 +72,14 @@ final class Checkpoints implements Keeper {
    */
   private static final long SETTLE_BYTES = 32 << 20;
 
+  /**
+   * What the file says. A replica that takes over a shared table never loads the manifest, and
+   * learns here which state that has.
+   *
+   * @param logId null if an earlier release wrote the file
+   */
+  private record Saved(Step step, @Nullable UUID logId, long version, long position) {}
+
   private final ReplicaParts parts;
   private final Table table;
   private final Disk disk;
@@ -98,6 +106,7 @@ final class Checkpoints implements Keeper {
   /** What that process left with chunks outside this one's slice. None is kept without need. */
   private Set<ChunkId> strays = Set.of();
 
+  private Optional<Saved> found = Optional.empty();
   private long position = Health.NONE;
   private long keptVersion;
 
@@ -150,14 +159,15 @@ final class Checkpoints implements Keeper {
         })
         .thenCombine(
             lastServed.load().thenCompose(_ -> findStrays()),
-            (found, _) -> {
+            (saved, _) -> {
+              found = saved;
               // A first snapshot is noted before it is durable, and so before it is the checkpoint.
               Optional<Step> first =
                   lastServed.steps().stream()
                       .filter(Step::whole)
                       .map(step -> Step.checkpoint(step.manifests()).committedIn(step.commit()))
                       .findFirst();
-              Optional<Step> kept = found.or(() -> first);
+              Optional<Step> kept = saved.map(Saved::step).or(() -> first);
               manifests = kept.map(Step::manifests).orElse(List.of());
               keptGroups = kept.map(step -> Groups.of(step.shards())).orElse(Groups.ALL);
               busy = false;
@@ -179,7 +189,7 @@ final class Checkpoints implements Keeper {
             .thenAccept(found -> strays = found);
   }
 
-  private static Step decode(byte[] bytes) {
+  private static Saved decode(byte[] bytes) {
     return Decoder.whole(
         bytes,
         in -> {
@@ -188,11 +198,15 @@ final class Checkpoints implements Keeper {
             FieldReader fields = in.fields();
             var links = new ArrayList<>(List.of(fields.value(1, ChunkId::decode)));
             links.addAll(fields.messages(3, delta -> delta.value(1, ChunkId::decode)));
-            return Step.checkpoint(links, Groups.read(fields, 4))
-                .committedIn(fields.message(2, EpochHistory::read));
+            Step step =
+                Step.checkpoint(links, Groups.read(fields, 4))
+                    .committedIn(fields.message(2, EpochHistory::read));
+            return new Saved(step, fields.optionalUuid(5), fields.uint(6), fields.uint(7));
           }
-          return Step.checkpoint(List.of(ChunkId.decode(in)))
-              .committedIn(Step.publishedAt(format == 1 ? 0 : in.varint()));
+          Step step =
+              Step.checkpoint(List.of(ChunkId.decode(in)))
+                  .committedIn(Step.publishedAt(format == 1 ? 0 : in.varint()));
+          return new Saved(step, null, 0, 0);
         });
   }
 
@@ -275,12 +289,24 @@ final class Checkpoints implements Keeper {
     }
   }
 
-  /** The checkpoint stays for a reboot until the next is written, as after a delta. */
+  /** A checkpoint that the log alone does not carry to the table is replaced, as after a delta. */
   @Override
   public void resumed() {
-    lastServed.serving();
-    obsolete = true;
-    postpone(manifests.isEmpty() ? 1 : 1 + table.rowBytes() / SETTLE_BYTES);
+    Served served = parts.served();
+    found
+        .filter(saved -> Objects.equals(saved.logId(), served.logId()))
+        .filter(saved -> !saved.step().commit().forksFrom(served.history()))
+        .ifPresent(saved -> {
+          position = saved.position();
+          keptVersion = saved.version();
+          keptAtNanos = parts.env().clock().nanos();
+          appliedBytes = -served.logBytes(position, table.position());
+          keepLogFor(position);
+        });
+    obsolete =
+        checkpointOf(table.version()) == null
+            || parts.feed().heldThrough(position) < parts.feed().restoredHead();
+    postpone(obsolete && !manifests.isEmpty() ? 1 + table.rowBytes() / SETTLE_BYTES : 1);
   }
 
   private boolean holdsLogWithin(VersionChain chain) {
@@ -445,7 +471,9 @@ final class Checkpoints implements Keeper {
     keptAtNanos = parts.env().clock().nanos();
     retain();
     durable
-        .thenCompose(links -> parts.env().offload(() -> save(links, commit, begunIn)))
+        .thenApply(
+            links -> new Saved(Step.checkpoint(links).committedIn(commit), logId, version, at))
+        .thenCompose(saved -> parts.env().offload(() -> save(saved, begunIn)))
         .whenCompleteAsync(
             (links, error) -> {
               busy = false;
@@ -486,15 +514,16 @@ final class Checkpoints implements Keeper {
             .reduce(checkpointAt, Math::min));
   }
 
-  private List<ChunkId> save(List<ChunkId> links, EpochHistory commit, int begunIn)
-      throws IOException {
+  private List<ChunkId> save(Saved saved, int begunIn) throws IOException {
+    List<ChunkId> links = saved.step().manifests();
     var out = new Encoder().u8(FORMAT);
     var fields = new FieldWriter(out);
     fields
         .value(1, links.getFirst(), ChunkId::encode)
-        .message(2, commit::write)
+        .message(2, saved.step().commit()::write)
         .messages(3, links.subList(1, links.size()), (id, to) -> to.value(1, id, ChunkId::encode));
     table.groups().write(fields, 4);
+    fields.uuid(5, saved.logId()).uint(6, saved.version()).uint(7, saved.position());
     synchronized (fileLock) {
       if (begunIn == era) {
         disk.save(FILE, out.toBytes());

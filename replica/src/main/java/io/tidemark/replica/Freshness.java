@@ -16,15 +16,21 @@ final class Freshness {
   /** The last tick at which no newer version was due. */
   private long versionNanos = Table.UNKNOWN;
 
+  /** What the last writer of a shared table told its views, which holds until the first tick. */
+  private long inheritedNanos;
+
+  private boolean withheld;
   private boolean outdated;
   private volatile boolean leftBehind;
 
   Freshness(Table table) {
     this.table = table;
+    inheritedNanos = table.freshAsOfNanos();
   }
 
   /** Takes a tick that the table has reached, and that is later than the last. */
   void accept(Tick tick) {
+    inheritedNanos = Table.UNKNOWN;
     logNanos = tick.atNanos();
     feedLagNanos = tick.feedLagNanos();
     versionNanos = outdated ? versionNanos : logNanos;
@@ -51,8 +57,17 @@ final class Freshness {
     }
   }
 
+  /** While this is on, views are told that their staleness is unknown. */
+  void withhold(boolean on) {
+    if (on != withheld) {
+      withheld = on;
+      publish();
+    }
+  }
+
   /** The table has moved to another history, of which nothing is known yet. */
   void forget() {
+    inheritedNanos = Table.UNKNOWN;
     logNanos = Table.UNKNOWN;
     versionNanos = Table.UNKNOWN;
     publish();
@@ -60,7 +75,7 @@ final class Freshness {
 
   private void publish() {
     boolean known = logNanos != Table.UNKNOWN && feedLagNanos != Tick.UNPROVED;
-    long fedNanos = known ? logNanos - feedLagNanos : Table.UNKNOWN;
+    long fedNanos = withheld ? Table.UNKNOWN : known ? logNanos - feedLagNanos : inheritedNanos;
     table.freshAsOf(leftBehind ? Math.min(fedNanos, versionNanos) : fedNanos);
   }
 

@@ -182,14 +182,14 @@ public final class Replica {
   }
 
   /**
-   * Goes on with a shared table that was taken over. The host's readers have been served from it
-   * all along, so it is judged like the table of a process that was paused.
+   * Goes on with a shared table that was taken over. It is judged as one from the disk is, though
+   * attached readers are answered from it meanwhile.
    */
   private void resume() {
     log.info("took over version {} at position {}", table.version(), table.position());
     parts.served().resume();
     keeper.resumed();
-    planner.admission().startServing();
+    planner.admission().tookOver();
     rebuilding.end();
   }
 
@@ -252,12 +252,15 @@ public final class Replica {
     // applies the log for a table that stands still, and applying the log is never held back.
     Staging staging = planner.staging();
     boolean adopting = staging != null && staging.adopting();
-    parts.budget().lift(!readiness.ready() || parts.integrity().diverged() || adopting);
+    parts
+        .budget()
+        .lift(!planner.admission().hasReaders() || parts.integrity().diverged() || adopting);
     judgeVersion(!planner.switching());
     post();
   }
 
   private void judgeVersion(boolean noSwitchUnderWay) {
+    parts.served().freshness().withhold(planner.admission().showsUnadmittedTable());
     Catalog catalog = parts.feed().catalog();
     if (catalog != null && table.loaded() && !parts.served().foreign()) {
       boolean due = table.version() < target.wanted(catalog);

@@ -80,7 +80,7 @@ final class Room {
    * @param due whether it is this version's turn to be served
    */
   Answer makeFor(boolean due, Admission admission) {
-    boolean serving = admission.serving();
+    boolean serving = admission.hasReaders();
     Manifest manifest = download.forecast();
     Manifest.Table snapshot = Objects.requireNonNull(manifest.table());
     if (failedBeside
@@ -89,8 +89,8 @@ final class Room {
       empty(); // It answers no read as it is.
       return Answer.WAIT;
     }
-    if (due && !serving && !admission.admitsTable()) {
-      return inPlaceOfUnservable(manifest);
+    if (due && !admission.serving() && !admission.admitsTable()) {
+      return serving && !failedBeside ? Answer.GO : inPlaceOfUnservable(manifest);
     }
     boolean worthTrying = wayBack.worthTrying(step.manifests(), manifest);
     if (due && hasLostItsLog() && (!serving || worthTrying)) {

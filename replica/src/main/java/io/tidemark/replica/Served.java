@@ -111,7 +111,8 @@ final class Served {
   void resume() {
     Bookmark left = Objects.requireNonNull(bookmark);
     Resumption state = Resumption.decode(left.note());
-    switched(state.logId(), left.chain(), false, state.commit());
+    switched(state.logId(), left.chain(), true, state.commit());
+    tickEpoch = left.tickEpoch();
     cursors.loaded(state.cursors(), false, table.position());
     restored();
   }
@@ -347,8 +348,11 @@ final class Served {
     if (wentBack || (same != null && same.chain() != tick.chain())) {
       block = Block.FORKED;
     } else if (passedIt && tick.atNanos() > freshness.logNanos()) {
-      freshness.accept(tick);
       tickEpoch = tick.catalog().epoch();
+      if (bookmark != null) {
+        bookmark.beforeTick(tickEpoch);
+      }
+      freshness.accept(tick);
       block = block == Block.FORKED && next == null ? Block.NONE : block;
     }
   }

@@ -411,7 +411,7 @@ final class Staging implements StageBuilder.Owner {
    * in time without that, and a review would judge an old state. Any other catches up unseen.
    */
   private boolean rolledForward(Stage staged) {
-    boolean serving = admission.serving();
+    boolean serving = admission.hasReaders();
     if (!serving && (outgrown || takenBefore() || !parts.observer().reviews())) {
       return true;
     }
@@ -428,7 +428,7 @@ final class Staging implements StageBuilder.Owner {
     try {
       return builder.replay(staged, parts.feed().head());
     } catch (TableFullException e) {
-      if (admission.serving()) {
+      if (admission.hasReaders()) {
         throw e;
       }
       outgrown = true; // A host with nothing else serves as far as its cap allows.

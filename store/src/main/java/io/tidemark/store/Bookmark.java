@@ -10,6 +10,7 @@ public final class Bookmark {
   private final Engine engine;
   private long chain;
   private long note;
+  private long tickEpoch;
 
   private long comingPosition = -1;
   private long comingChain;
@@ -22,6 +23,16 @@ public final class Bookmark {
 
   public long chain() {
     return chain;
+  }
+
+  /** The epoch of the tick that the state's freshness comes from; 0 if none was given. */
+  public long tickEpoch() {
+    return tickEpoch;
+  }
+
+  /** Gives that of the tick which the table is about to be told of. */
+  public void beforeTick(long epoch) {
+    tickEpoch = epoch;
   }
 
   /** Empty if none was given. */
@@ -78,11 +89,12 @@ public final class Bookmark {
   /** What a state at this position is to be published with. */
   FileState.Place placeAt(long position, long origin) {
     chain = position == comingPosition ? comingChain : chain;
-    return new FileState.Place(chain, note == 0 ? 0 : note - origin);
+    return new FileState.Place(chain, note == 0 ? 0 : note - origin, tickEpoch);
   }
 
   void inherit(FileState last) {
     chain = last.place().chain();
+    tickEpoch = last.place().tickEpoch();
     note = last.place().noteOffset() == 0 ? 0 : last.origin() + last.place().noteOffset();
     Decoder.require(
         note == 0

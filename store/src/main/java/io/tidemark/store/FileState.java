@@ -52,7 +52,7 @@ record FileState(
   }
 
   /** The writer's {@link Bookmark}. */
-  record Place(long chain, long noteOffset) {}
+  record Place(long chain, long noteOffset, long tickEpoch) {}
 
   /** Puts it in the ring, and then names it as the newest. */
   void publish() {
@@ -72,7 +72,7 @@ record FileState(
       digest.low(),
       place.chain,
       place.noteOffset,
-      0,
+      place.tickEpoch,
       0
     };
     words[WORDS - 1] = Seal.ofWords(words, WORDS - 1);
@@ -97,7 +97,7 @@ record FileState(
         words[5],
         new Times(words[6], words[7], words[8], words[9]).shifted(TimeNamespace.OFFSET_NANOS),
         new Digest(words[10], words[11]),
-        new Place(words[12], words[13]));
+        new Place(words[12], words[13], words[14]));
   }
 
   @Override

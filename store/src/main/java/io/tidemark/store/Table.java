@@ -370,6 +370,11 @@ public final class Table implements AutoCloseable {
     engine.viewClock.atLeast(seconds);
   }
 
+  /** What {@link #freshAsOf} was last told, also by the writer before. */
+  public long freshAsOfNanos() {
+    return freshAsOfNanos;
+  }
+
   /** Notes that the served state was the head at this time. Later states inherit it. */
   public void freshAsOf(long nanos) {
     engine.pauses.earliest(nanos); // A step that it sees now does not count against later ticks.

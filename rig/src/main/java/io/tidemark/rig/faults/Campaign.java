@@ -3,6 +3,7 @@ package io.tidemark.rig.faults;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Cores;
+import io.tidemark.rig.fleet.Folders;
 import io.tidemark.rig.fleet.Layout;
 import io.tidemark.rig.fleet.Member;
 import io.tidemark.rig.fleet.Member.Kind;
@@ -60,7 +61,8 @@ final class Campaign {
       boolean slices,
       List<FaultKind> kinds,
       Duration patience,
-      boolean expiry) {}
+      boolean expiry,
+      boolean attached) {}
 
   /** When a round's faults strike. */
   private enum Moment {
@@ -102,6 +104,7 @@ final class Campaign {
             out,
             work,
             work,
+            plan.attached() ? Folders.createShared() : null,
             Map.of(
                 Kind.ORIGIN,
                 originFlags,

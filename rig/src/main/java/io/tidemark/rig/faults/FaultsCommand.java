@@ -73,6 +73,11 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "The embedded subscribers hold slices, and change them.")
   private boolean slices;
 
+  @Option(
+      names = "--attached",
+      description = "Make the sidecars agents, and read them from processes that attach.")
+  private boolean attached;
+
   private final Tally tally = new Tally();
 
   @Override
@@ -96,7 +101,8 @@ public final class FaultsCommand implements Callable<Integer> {
                 slices,
                 possible,
                 patience,
-                expiry);
+                expiry,
+                attached);
         pool.execute(() -> runAndCheck(plan, hosts, out.resolve("seed-" + plan.seed())));
       }
     }
@@ -135,6 +141,8 @@ public final class FaultsCommand implements Callable<Integer> {
         plan.rounds(),
         network,
         plan.kinds().stream().map(FaultKind::name).collect(Collectors.joining(",")),
-        (plan.expiry() ? " --expiry" : "") + (slices ? " --slices" : ""));
+        (plan.expiry() ? " --expiry" : "")
+            + (slices ? " --slices" : "")
+            + (attached ? " --attached" : ""));
   }
 }

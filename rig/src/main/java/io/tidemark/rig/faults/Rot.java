@@ -16,9 +16,10 @@ import java.util.regex.Pattern;
  * through {@code /proc}, so the product needs no hook for it and cannot know that it was done.
  */
 final class Rot {
-  /** Anonymous, writable, and far above the Java heap. */
+  /** Anonymous or a shared table, writable, and far above the Java heap. */
   private static final Pattern OFF_HEAP =
-      Pattern.compile("(?m)^(\\p{XDigit}{12})-(\\p{XDigit}{12}) rw-p 0+ 00:00 0 *$");
+      Pattern.compile(
+          "(?m)^(\\p{XDigit}{12})-(\\p{XDigit}{12}) (?:rw-p 0+ 00:00 0 *|rw-s .*\\.table)$");
 
   private static final int WINDOW_BYTES = 4 << 20;
 

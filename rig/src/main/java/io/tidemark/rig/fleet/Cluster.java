@@ -1,5 +1,6 @@
 package io.tidemark.rig.fleet;
 
+import io.tidemark.net.FileTrees;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Host;
@@ -47,6 +48,7 @@ public final class Cluster implements AutoCloseable {
   private final Layout layout;
   private final Network network;
   private final Recorder recorder;
+  private final AttachedReaders readers;
   private final List<Member> members = new ArrayList<>();
   private final Map<String, NodeApi> apis = new HashMap<>();
   private final ExecutorService observers = Executors.newVirtualThreadPerTaskExecutor();
@@ -60,6 +62,7 @@ public final class Cluster implements AutoCloseable {
     this.layout = layout;
     this.network = network;
     this.recorder = recorder;
+    readers = new AttachedReaders(recorder);
     cores = layout.cores();
     if (layout.tls()) {
       var issue =
@@ -182,6 +185,7 @@ public final class Cluster implements AutoCloseable {
         patience,
         () ->
             members(Kind.EMBEDDED).stream().noneMatch(Member::running)
+                && readers.haveEnded()
                 && probes.stream().allMatch(Future::isDone));
   }
 
@@ -194,12 +198,44 @@ public final class Cluster implements AutoCloseable {
       throw new IOException("the run was interrupted");
     }
     List<Place> origins = members(Kind.ORIGIN).stream().map(Member::place).toList();
-    var builder =
-        new ProcessBuilder(new Launcher(layout, origins).command(place, cores.prefix(recovering)))
-            .redirectErrorStream(true);
-    Process process = builder.redirectOutput(Redirect.appendTo(log(place).toFile())).start();
+    var launcher = new Launcher(layout, origins);
+    Process process = logged(launcher.command(place, cores.prefix(recovering)), place).start();
     process.getOutputStream().close();
+    attachReader(place);
     return process;
+  }
+
+  private ProcessBuilder logged(List<String> command, Place place) {
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(log(place).toFile()));
+  }
+
+  private void attachReader(Place place) throws IOException {
+    if (layout.sharedFolder(place) != null) {
+      readers.start(
+          place.name(), logged(new Launcher(layout, List.of()).readerCommand(place), place));
+    }
+  }
+
+  /** The members that share their tables. */
+  public List<Member> agents() {
+    return layout.shared() == null ? List.of() : members(Kind.SIDECAR);
+  }
+
+  /** Replaces an agent's reader, as a deploy of a bidder does. */
+  public void restartReader(Member agent) throws IOException {
+    readers.end(agent.name(), Process::destroy);
+    attachReader(agent.place());
+  }
+
+  /** Takes from a member that is down what a reboot would: an agent's reader and shared tables. */
+  public void loseMemory(Member member) throws IOException {
+    Path shared = layout.sharedFolder(member.place());
+    if (shared != null) {
+      readers.end(member.name(), Process::destroy);
+      FileTrees.delete(shared);
+    }
   }
 
   /** Keeps a trace of a life of one of the product's own processes. */
@@ -208,7 +244,7 @@ public final class Cluster implements AutoCloseable {
       return;
     }
     var trace = new Recorder(layout.traces(), place.kind().role(), place.name());
-    if (place.kind() == Kind.SIDECAR) {
+    if (place.kind() == Kind.SIDECAR && layout.shared() == null) {
       probes.add(
           CompletableFuture.runAsync(
                   new SidecarProbe(layout.workload(), api(place), trace, life::running)::run,
@@ -257,13 +293,15 @@ public final class Cluster implements AutoCloseable {
     // Waiting for each in turn takes minutes when the others keep the cores from it.
     members.reversed().forEach(member -> member.signal(Process::destroyForcibly));
     members.reversed().forEach(member -> member.end(Process::destroyForcibly));
+    readers.killAll();
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     killAll();
     observers.close();
     apis.values().forEach(NodeApi::close);
     Runtime.getRuntime().removeShutdownHook(onShutdown);
+    layout.deleteShared();
   }
 }

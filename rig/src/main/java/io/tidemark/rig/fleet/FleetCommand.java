@@ -51,6 +51,14 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(names = "--relays", description = "How many relays.")
   private int relays = 3;
 
+  @Option(
+      names = "--attached",
+      description = "How many of the subscribers are agents, each read by a process that attaches.")
+  private int attached;
+
+  @Option(names = "--agent-flag", description = "One more flag for each agent. Repeatable.")
+  private List<String> agentFlags = new ArrayList<>();
+
   @Option(names = "--zones", description = "Nodes of each role are dealt round the zones.")
   private int zones = 1;
 
@@ -173,6 +181,10 @@ public final class FleetCommand implements Callable<Integer> {
 
   private void run(Driver.Settings settings, Path out, Path work, Path fleetWork)
       throws IOException {
+    if (attached < 0 || attached > settings.subscribers()) {
+      throw new ParameterException(
+          spec.commandLine(), "--attached must be from 0 to --subscribers");
+    }
     originFlags.add("--wave-interval=" + waveInterval);
     if (scenario == Scenario.DROPPED_OFFSETS || scenario == Scenario.SOAK) {
       originFlags.add("--log-retention=10s");
@@ -180,20 +192,38 @@ public final class FleetCommand implements Callable<Integer> {
     var hosts = new Network(network);
     var layout =
         new Layout(
-            Map.of(Kind.ORIGIN, origins, Kind.RELAY, relays, Kind.EMBEDDED, settings.subscribers()),
+            Map.of(
+                Kind.ORIGIN,
+                origins,
+                Kind.RELAY,
+                relays,
+                Kind.SIDECAR,
+                attached,
+                Kind.EMBEDDED,
+                settings.subscribers() - attached),
             zones,
             tls,
             settings.workload(),
             out,
             work,
             fleetWork,
+            attached == 0 ? null : Folders.createShared(),
             Map.of(
-                Kind.ORIGIN, originFlags, Kind.RELAY, relayFlags, Kind.EMBEDDED, subscriberFlags),
+                Kind.ORIGIN,
+                originFlags,
+                Kind.RELAY,
+                relayFlags,
+                Kind.SIDECAR,
+                agentFlags,
+                Kind.EMBEDDED,
+                subscriberFlags),
             Map.of(
                 Kind.ORIGIN,
                 Jvms.flags("origin"),
                 Kind.RELAY,
                 Jvms.flags("relay"),
+                Kind.SIDECAR,
+                subscriberJvm(),
                 Kind.EMBEDDED,
                 subscriberJvm(settings.subscribers(), fleetWork)),
             new Cores(subscriberCpus, null, fairShares));
@@ -219,10 +249,15 @@ public final class FleetCommand implements Callable<Integer> {
     }
   }
 
-  private List<String> subscriberJvm(int subscribers, Path fleetWork) throws IOException {
+  private List<String> subscriberJvm() {
     var flags =
         new ArrayList<>(fullJvms ? Jvms.flags("subscriber") : Jvms.flags("subscriber", "crowded"));
     flags.addAll(subscriberJvmFlags);
+    return flags;
+  }
+
+  private List<String> subscriberJvm(int subscribers, Path fleetWork) throws IOException {
+    List<String> flags = subscriberJvm();
     if (fullJvms || subscribers < SharedCode.FROM_SUBSCRIBERS) {
       return flags;
     }

@@ -38,6 +38,11 @@ public final class Folders {
     return createIn(work);
   }
 
+  /** Makes a folder for agents' tables, which their cluster deletes. */
+  public static Path createShared() throws IOException {
+    return createIn(Path.of("/dev/shm"));
+  }
+
   static Path createIn(Path parent) throws IOException {
     return Files.createTempDirectory(Files.createDirectories(parent).toAbsolutePath(), "rig-data-");
   }

@@ -28,31 +28,49 @@ record Launcher(Layout layout, List<Place> origins) {
     List<String> jvm = layout.jvmFlags().getOrDefault(place.kind(), List.of());
     List<String> command;
     if (place.kind() == Kind.EMBEDDED) {
-      Workload workload = layout.workload();
-      arguments.addAll(
-          List.of(
-              "--out",
-              layout.traces().toString(),
-              "--seed=" + workload.seed(),
-              "--rows=" + workload.rows(),
-              "--shape=" + workload.shape(),
-              "--expiry=" + workload.expiring()));
+      arguments.addAll(recording());
       command = new ArrayList<>(subscriberPrefix);
       command.addAll(Jvms.java(jvm, SubscriberMain.class.getName(), arguments));
     } else {
       arguments.addFirst(place.kind().role());
       arguments.addAll(List.of("--http", place.host().address() + ":" + Member.HTTP_PORT));
+      Path shared = layout.sharedFolder(place);
+      if (shared != null) {
+        arguments.add("--share=" + shared);
+      }
       command = Jvms.tidemark(jvm, arguments);
     }
-    return place.host().command(withOwnClock(place, command));
+    return place.host().command(withOwnClock(place.name(), command));
+  }
+
+  /** That of the reader which attaches to an agent, and records under the agent's name. */
+  List<String> readerCommand(Place agent) {
+    var arguments =
+        new ArrayList<>(
+            List.of("--name", agent.name(), "--attach", "--dir=" + layout.sharedFolder(agent)));
+    arguments.addAll(recording());
+    arguments.addAll(layout.flags().getOrDefault(Kind.EMBEDDED, List.of()));
+    List<String> jvm = layout.jvmFlags().getOrDefault(Kind.EMBEDDED, List.of());
+    return withOwnClock(
+        agent.name() + " reader", Jvms.java(jvm, SubscriberMain.class.getName(), arguments));
+  }
+
+  private List<String> recording() {
+    Workload workload = layout.workload();
+    return List.of(
+        "--out=" + layout.traces(),
+        "--seed=" + workload.seed(),
+        "--rows=" + workload.rows(),
+        "--shape=" + workload.shape(),
+        "--expiry=" + workload.expiring());
   }
 
   /**
    * Processes of one machine share a clock, which would hide any comparison of one node's time with
    * another's. The rig's own clock is a different one, and stays shared.
    */
-  private static List<String> withOwnClock(Place place, List<String> command) {
-    int seconds = new SplittableRandom(place.name().hashCode()).nextInt(24 * 3600);
+  private static List<String> withOwnClock(String name, List<String> command) {
+    int seconds = new SplittableRandom(name.hashCode()).nextInt(24 * 3600);
     var shifted = Stream.of("unshare", "--time", "--boottime", Integer.toString(seconds));
     return Isolation.inside() ? Stream.concat(shifted, command.stream()).toList() : command;
   }

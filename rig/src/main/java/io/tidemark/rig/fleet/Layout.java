@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param out the folder for traces and logs
  * @param work the folder for the origins' data and the credentials
  * @param fleetWork the folder for the other nodes' data
+ * @param shared a folder on a tmpfs. With one, the sidecars are agents, each with an attached
+ *     reader
  * @param flags more flags for each kind of member
  * @param jvmFlags the JVM flags for each kind of member
  * @param cores where embedded subscribers run at first
@@ -26,6 +28,7 @@ public record Layout(
     Path out,
     Path work,
     Path fleetWork,
+    @Nullable Path shared,
     Map<Member.Kind, List<String>> flags,
     Map<Member.Kind, List<String>> jvmFlags,
     Cores cores) {
@@ -46,10 +49,24 @@ public record Layout(
     return (kind == Member.Kind.ORIGIN ? work : fleetWork).resolve(name).resolve("data");
   }
 
+  /** Where a member shares its tables; null unless it is an agent. */
+  @Nullable Path sharedFolder(Member.Place place) {
+    return shared == null || place.kind() != Member.Kind.SIDECAR
+        ? null
+        : shared.resolve(place.name());
+  }
+
+  void deleteShared() throws IOException {
+    if (shared != null) {
+      FileTrees.delete(shared);
+    }
+  }
+
   /** Deletes all the nodes' data. */
   void deleteData() throws IOException {
     FileTrees.delete(work);
     FileTrees.delete(fleetWork);
+    deleteShared();
   }
 
   int count(Member.Kind kind) {

@@ -47,6 +47,7 @@ final class Mishaps {
     for (Ailments.Ailment ailment : Ailments.Ailment.values()) {
       actions.put(ailment.action(), number -> ailments.inflict(ailment, strike(origin(number))));
     }
+    actions.put("kill-agents", _ -> cluster.agents().forEach(agent -> strike(agent).kill()));
     actions.put("restart-relays", _ -> restartRelays());
     actions.put("cap-origins", mbit -> capOrigins(Integer.parseInt(mbit.getFirst())));
     actions.put("cut-zone", _ -> cutZone());
@@ -150,9 +151,16 @@ final class Mishaps {
       if (members.isEmpty()) {
         continue;
       }
-      members.parallelStream().forEach(Member::stop);
-      for (Member member : members) {
+      var restarted = new ArrayList<>(members);
+      for (Member agent : cluster.agents()) {
+        if (!emptyDisks && restarted.remove(agent)) {
+          cluster.restartReader(agent);
+        }
+      }
+      restarted.parallelStream().forEach(Member::stop);
+      for (Member member : restarted) {
         if (emptyDisks) {
+          cluster.loseMemory(member);
           member.wipe();
         }
         member.recovering(true);

@@ -14,8 +14,11 @@ import io.tidemark.rig.history.Event.Switched;
 import io.tidemark.rig.history.Recorder;
 import io.tidemark.rig.model.RowHash;
 import io.tidemark.rig.workload.Workload;
+import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotHeldException;
+import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Row;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Probe implements Listener {
   private static final int KEYS_PER_VIEW = 10_000;
+
+  /** An attached reader's freshness comes out too high by up to this much. */
+  private static final Duration POLL_EVERY = Duration.ofMillis(2);
 
   private final Workload workload;
   private final Recorder recorder;
@@ -47,6 +53,17 @@ final class Probe implements Listener {
     table = ready;
     look();
     recorder.add(new Ready(Event.now()));
+  }
+
+  /** Keeps looking, for a reader that has no listener. */
+  void poll() {
+    for (; table != null; Waits.sleep(POLL_EVERY)) {
+      try {
+        look();
+      } catch (NotReadyException | DivergedException e) {
+        recorder.add(new Event.Refused(Event.now(), String.valueOf(e.getMessage())));
+      }
+    }
   }
 
   /** Stops looking, as the subscriber is about to close. */

@@ -46,6 +46,11 @@ public final class SubscriberCommand implements Callable<Integer> {
   @Option(names = "--dir", required = true, description = "The subscriber's folder.")
   private Path dir;
 
+  @Option(
+      names = "--attach",
+      description = "Embed nothing, and read the table that an agent shares in --dir.")
+  private boolean attach;
+
   @Option(names = "--region", description = "A group of zones that are near each other.")
   private String region = Node.DEFAULT_REGION;
 
@@ -117,12 +122,19 @@ public final class SubscriberCommand implements Callable<Integer> {
     try (Recorder recorder = trace.open(Trace.SUBSCRIBER)) {
       var probe =
           new Probe(workload.workload(), recorder, new VisibleLog(recorder::add, stride, rate));
+
       // It must hold the row that ends the run.
       Workload rows = workload.workload();
       Slice slice =
-          Slice.holding(rows.key(rows.endKey()), slices ? new SplittableRandom().nextInt(2, 7) : 1);
+          Slice.holding(
+              rows.key(rows.endKey()),
+              slices && !attach ? new SplittableRandom().nextInt(2, 7) : 1);
       recorder.add(new Event.Holds(Event.now(), slice.index(), slice.count()));
-      try (Subscriber table = builder().tables("default:" + slice).listener(probe).start()) {
+      try (Subscriber table =
+          attach
+              ? Subscriber.attach(dir)
+              : builder().tables("default:" + slice).listener(probe).start()) {
+
         run(table, probe, recorder);
         probe.unwatch();
       }
@@ -167,6 +179,9 @@ public final class SubscriberCommand implements Callable<Integer> {
         } else {
           table.awaitReady(Duration.ofSeconds(1));
           probe.watch(table);
+          if (attach) {
+            Thread.ofPlatform().daemon().start(probe::poll);
+          }
           ready = true;
         }
         if (over) {
@@ -193,7 +208,10 @@ public final class SubscriberCommand implements Callable<Integer> {
     }
   }
 
-  private static void recordUsage(Subscriber table, UsageMeter meter) throws IOException {
+  private void recordUsage(Subscriber table, UsageMeter meter) throws IOException {
+    if (attach) {
+      return; // The host's usage is its agent's.
+    }
     Status status = table.status();
     meter.record(status.bulkBytesSent(), status.bulkBytesReceived(), status.snapshotLoads());
   }

@@ -465,6 +465,10 @@ final class Fleet {
     return eras.stream().filter(era -> era.truth.isNamed(logId)).toList();
   }
 
+  List<Era> eras() {
+    return eras;
+  }
+
   private Era era() {
     return eras.getLast();
   }

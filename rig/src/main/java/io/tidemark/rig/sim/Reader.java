@@ -55,8 +55,10 @@ final class Reader {
   /** Whether its disk may be of another slice, so that it has rows to load beside a checkpoint. */
   boolean gainsGroups;
 
+  /** Whether a row was made to rot, which a table that is taken over keeps. */
+  boolean everSpoiled;
+
   private boolean started;
-  private boolean everSpoiled;
   private @Nullable UUID logId;
 
   /** What it last showed. There are several only if two histories happened to have equal rows. */
@@ -82,7 +84,7 @@ final class Reader {
   /** Called after every event. */
   void check() {
     long now = fleet.sim().nanos();
-    if (!table.loaded()) {
+    if (!table.loaded() || (logId == null && replica.health().logId() == null)) {
       return;
     }
     try (TableView open = view.open()) {

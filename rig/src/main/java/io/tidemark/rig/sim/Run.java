@@ -46,7 +46,7 @@ final class Run {
   private final Consumer<String> story;
   private final boolean relayFaultsOnly;
   private final boolean oldCopies;
-  private boolean sliced;
+  private boolean restartsHosts;
 
   /** Tells the story of each fault as it happens. */
   Run(long seed, Consumer<String> listener) {
@@ -85,8 +85,18 @@ final class Run {
 
   /** Has the subscribers hold slices, and often restart with others. */
   Run sliced() {
-    sliced = true;
+    restartsHosts = true;
     fleet.subscribers().forEach(host -> host.drawsSlices = true);
+    return this;
+  }
+
+  /** Makes the subscribers agents with attached readers, and restarts them often. */
+  Run attached() {
+    restartsHosts = true;
+    for (SimSubscriber host : fleet.subscribers()) {
+      host.shares = true;
+      host.drawsReboots = true;
+    }
     return this;
   }
 
@@ -102,7 +112,8 @@ final class Run {
               Duration.ofNanos(random.nextLong(50_000, 5_000_000)),
               Duration.ofNanos(random.nextLong(1, 5_000_000)));
       fleet.start();
-      sim.afterEachEvent(() -> forEachReader(Reader::check));
+      sim.afterEachEvent(
+          () -> fleets().forEach(each -> each.subscribers().forEach(SimSubscriber::check)));
       if (relayFaultsOnly) {
         await("START", this::allLive);
       }
@@ -156,7 +167,7 @@ final class Run {
         tables.beginAny();
         tables.fleets().forEach(faults::disturbTable);
       }
-      if (sliced && !relayFaultsOnly && random.nextInt(3) == 0) {
+      if (restartsHosts && !relayFaultsOnly && random.nextInt(3) == 0) {
         faults.inject(
             Faults.Kind.KILL, fleet.subscribers().get(random.nextInt(fleet.subscribers().size())));
       }

@@ -44,6 +44,11 @@ public final class SimCommand implements Callable<Integer> {
       description = "With any of those: hosts hold slices, and change them.")
   private boolean slices;
 
+  @Option(
+      names = "--attached",
+      description = "With any of those: hosts are agents with attached readers.")
+  private boolean attached;
+
   @Option(names = "--expiry", description = "Instead, publish often, and let tags expire.")
   private boolean expiry;
 
@@ -71,6 +76,7 @@ public final class SimCommand implements Callable<Integer> {
     Run.Mix mix = mix();
     try {
       var run = new Run(seed, mix, seeds == 1 ? System.out::println : _ -> {});
+      run = attached ? run.attached() : run;
       (slices ? run.sliced() : run).execute();
       return false;
     } catch (AssertionError | RuntimeException e) {
@@ -78,7 +84,7 @@ public final class SimCommand implements Callable<Integer> {
           "FAILED %s%n  replay: bin/rig sim --seed %d%s%s%n",
           Failures.describe(e),
           seed,
-          slices ? " --slices" : "",
+          (slices ? " --slices" : "") + (attached ? " --attached" : ""),
           mix == Run.Mix.USUAL
               ? ""
               : " --" + mix.name().toLowerCase(Locale.ROOT).replace('_', '-'));

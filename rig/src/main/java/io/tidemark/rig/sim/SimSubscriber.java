@@ -9,11 +9,13 @@ import io.tidemark.core.io.TableScope;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.replica.Subscription;
+import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,13 @@ final class SimSubscriber extends Member {
   /** Whether its first process, and every second or so after that, draws another slice. */
   boolean drawsSlices;
 
+  /** Whether it is an agent, each of whose processes takes the table over from the last. */
+  boolean shares;
+
+  /** Whether every fourth start of an agent or so follows a reboot. */
+  boolean drawsReboots;
+
+  private @Nullable AttachedReader attached;
   private @Nullable Subscription subscription;
   private @Nullable Reader reader;
   private final Set<Slice> everHeld = new HashSet<>();
@@ -52,12 +61,21 @@ final class SimSubscriber extends Member {
   SimSubscriber(Fleet fleet, SimSubscriber original) {
     super(fleet, original);
     drawsSlices = original.drawsSlices;
+    shares = original.shares;
+    drawsReboots = original.drawsReboots;
   }
 
   @Override
   void boot() {
-    freeMemory();
     RandomGenerator random = fleet.sim().random();
+    if (!shares || (drawsReboots && random.nextInt(4) == 0)) {
+      freeMemory();
+    } else {
+      closeTable();
+    }
+    if (shares && attached == null) {
+      attached = new AttachedReader(this);
+    }
     if (drawsSlices && (subscription == null || random.nextBoolean())) {
       int count = random.nextInt(8) == 0 ? random.nextInt(1, 65) : random.nextInt(1, 5);
       slice = new Slice(random.nextInt(count), count);
@@ -65,7 +83,13 @@ final class SimSubscriber extends Member {
     TableScope scope = openScope();
     Env env = scope.env(host.env());
     var settings =
-        new Subscription.Settings(table, BulkSettings.defaults(), fleet.streamSettings(), REPLICA);
+        new Subscription.Settings(
+            table,
+            BulkSettings.defaults(),
+            fleet.streamSettings(),
+            REPLICA,
+            new AtomicLong(),
+            attached == null ? Table::new : attached::openToWrite);
     Observer noted =
         verdicts.noting(
             observer, () -> Objects.requireNonNull(subscription().replica().catalog()).logId());
@@ -81,10 +105,38 @@ final class SimSubscriber extends Member {
     reader = new Reader(fleet, host, subscription.replica(), slice, verdicts);
     everHeld.add(slice);
     reader.gainsGroups = everHeld.size() > 1;
+    reader.everSpoiled = attached != null && attached.mayRefuse;
+  }
+
+  /** Holds its readers to the invariants. Called after every event. */
+  void check() {
+    if (reader != null && host.isUp()) {
+      reader.check();
+    }
+    if (reader != null && attached != null) {
+      attached.mayRefuse |= reader.wasSpoiled();
+      attached.check();
+    }
+  }
+
+  AttachedReader attached() {
+    return Objects.requireNonNull(attached);
+  }
+
+  boolean hasHeldASlice() {
+    return !Set.of(Slice.WHOLE).containsAll(everHeld);
   }
 
   @Override
   void freeMemory() {
+    closeTable();
+    if (attached != null) {
+      attached.close();
+      attached = null;
+    }
+  }
+
+  private void closeTable() {
     if (subscription != null) {
       subscription.replica().table().close();
     }

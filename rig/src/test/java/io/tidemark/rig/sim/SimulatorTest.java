@@ -78,4 +78,16 @@ class SimulatorTest {
   void aSeedReplaysEventForEvent() {
     assertThat(new Run(77, _ -> {}).execute()).isEqualTo(new Run(77, _ -> {}).execute());
   }
+
+  @Test
+  void soDoesEachMixWithAgentsThatTakeOverFromEachOther() {
+    Stream.of(Run.Mix.values())
+        .parallel()
+        .forEach(mix -> {
+          Run run = new Run(11 + mix.ordinal(), mix, _ -> {}).attached();
+          assertThat((mix.ordinal() % 3 == 0 ? run.sliced() : run).execute())
+              .as("%s", mix)
+              .isPositive();
+        });
+  }
 }

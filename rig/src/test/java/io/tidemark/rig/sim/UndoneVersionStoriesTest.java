@@ -70,7 +70,7 @@ class UndoneVersionStoriesTest {
   void downDuringAHaltItStartsOnTheLiveVersion(boolean checkpointed) {
     takeARollingVersion(checkpointed);
     host.host.kill();
-    haltWithNothingToReplaceIt();
+    haltWithNothingToReplaceIt(fleet);
     restart();
     sim.runFor(ofSeconds(10));
     assertThat(served).containsExactly(1L);
@@ -89,7 +89,7 @@ class UndoneVersionStoriesTest {
     takeARollingVersion(checkpointed);
     byte[] older = host.host.disk().load("log/catalog");
     assertThat(older).as("%s", host.host.disk().paths()).isNotNull();
-    haltWithNothingToReplaceIt();
+    haltWithNothingToReplaceIt(fleet);
     assertThat(host.health().version()).as("a running host keeps what it serves").isEqualTo(2);
     assertThat(host.subscription().replica().ready()).isTrue();
     host.host.kill();
@@ -116,7 +116,7 @@ class UndoneVersionStoriesTest {
     bad.clear();
     takeARollingVersion(true);
     host.host.kill();
-    haltWithNothingToReplaceIt();
+    haltWithNothingToReplaceIt(fleet);
     restart();
     sim.runFor(ofSeconds(10));
     fleet.command(new Command.Steer(4, false));
@@ -165,7 +165,7 @@ class UndoneVersionStoriesTest {
     takeARollingVersion(true);
     sim.runFor(ofSeconds(3));
     host.host.kill();
-    haltWithNothingToReplaceIt();
+    haltWithNothingToReplaceIt(fleet);
     loseEveryOrigin();
     restart();
     until(() -> !served.isEmpty());
@@ -176,7 +176,7 @@ class UndoneVersionStoriesTest {
   void aHaltThatItHeardOfWhileStartingOutlastsAnotherRestart() {
     takeARollingVersion(true);
     host.host.kill();
-    haltWithNothingToReplaceIt();
+    haltWithNothingToReplaceIt(fleet);
     loseEveryOrigin();
     bad.add(1L);
     restart();
@@ -267,14 +267,15 @@ class UndoneVersionStoriesTest {
   }
 
   /** A queued build goes out in its place, and is paused before it reaches the host. */
-  private void haltWithNothingToReplaceIt() {
+  static void haltWithNothingToReplaceIt(Fleet fleet) {
+    Simulation sim = fleet.sim();
     long version = fleet.control().rollingVersion();
     fleet.refresh(0.1);
-    until(() -> !fleet.control().releases().queued().isEmpty());
+    sim.runUntil(() -> !fleet.control().releases().queued().isEmpty(), ofSeconds(90));
     fleet.command(new Command.Draft(version, List.of(fleet.subscribers().getFirst().node.name())));
     sim.runFor(ofMillis(100));
     fleet.command(new Command.Halt(version, "another host vetoed it", false));
-    until(() -> fleet.control().rollingVersion() > version);
+    sim.runUntil(() -> fleet.control().rollingVersion() > version, ofSeconds(90));
     fleet.command(new Command.Steer(version + 1, true));
     sim.runFor(ofMillis(500));
   }

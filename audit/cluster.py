@@ -38,6 +38,7 @@ class Node:
     disk: Disk | None = None
     region: str = ""
     suffix: str = ""  # Of the name that the fleet knows it by.
+    reboots: bool = True  # At each start, as far as its clocks can tell.
     process: "subprocess.Popen[str] | None" = None
     life: int = 0  # Rises as a process is started and as it is stopped, so that it tells who answered.
 
@@ -55,6 +56,7 @@ class Traits:
 
     origins: int = ROLES["origin"]
     relays: int = ROLES["relay"]
+    sidecars: int = ROLES["sidecar"]
     spares: int = 0  # Machines for origins that are added later.
     crowds: int = 0  # Processes with 40 subscribers each.
     names_relays: bool = False  # Nodes are given `--relay`.
@@ -76,7 +78,7 @@ class Cluster:
         self.erased: list[str] = []
         sh("mount -t tmpfs tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
         counts = {"origin": traits.origins + traits.spares, "relay": traits.relays, "crowd": traits.crowds}
-        for role, count in (ROLES | counts).items():
+        for role, count in (ROLES | counts | {"sidecar": traits.sidecars}).items():
             for number in range(1, count + 1):
                 name, net = f"{role}-{number}", f"10.0.{len(self.nodes)}"
                 node = Node(name, role, f"z{number % 2}", f"{net}.2", Path("/run/disks", name), checkout)
@@ -155,7 +157,7 @@ class Cluster:
     def start(self, node: Node, urls: str | None = None) -> None:
         """It is told of the present origins, or else of `urls`."""
         # Each start is a reboot, to its clocks. The application stamps its events, so it keeps the monotonic one.
-        skew = random.randrange(86400)
+        skew = random.randrange(86400) if node.reboots else 0
         clocks = [f"--boottime={skew}", f"--monotonic={0 if node.role in APPLICATIONS else skew}"]
         command = ["nsenter", f"--net=/run/netns/{node.name}", "unshare", "--time", *clocks]
         command += self.command(node, urls or self.urls)

@@ -5,7 +5,7 @@ import subprocess
 import sys
 import time
 
-from .cluster import sh
+from .cluster import Cluster, sh
 from .distance import DEVICE
 from .members import Members
 from .record import now
@@ -15,22 +15,26 @@ from .wire import HTTP_PORT, request
 OUTAGE_S = 12
 
 
+def set_apart(cluster: Cluster, seed: int) -> None:
+    sh(
+        f"""ip tuntap add {DEVICE} mode tun; ip link set {DEVICE} txqueuelen 20000 up
+        sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.{DEVICE}.rp_filter=0
+        ip route add default dev {DEVICE} table 7"""
+    )
+    for sender, receiver in itertools.permutations(cluster.nodes, 2):
+        if sender.region != receiver.region:
+            sh(f"ip rule add iif {sender.name} to {receiver.host} table 7")
+    for region in cluster.traits.regions:
+        hosts = ",".join(node.host for node in cluster.nodes if node.region == region)
+        # Tables travel between nodes, and in full packets. Pulses and most of the log do not.
+        rule = f"iif {DEVICE} ip daddr {{{hosts}}} th sport != {HTTP_PORT} th dport != {HTTP_PORT} ip length > 1200"
+        sh(f"nft 'table ip to_{region} {{ chain c {{ type filter hook forward priority 0; {rule} counter; }}; }}'")
+    subprocess.Popen([sys.executable, "-m", "audit.distance", str(seed)], start_new_session=True)
+
+
 class Regions(Story):
     def stages(self) -> None:
-        sh(
-            f"""ip tuntap add {DEVICE} mode tun; ip link set {DEVICE} txqueuelen 20000 up
-            sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.{DEVICE}.rp_filter=0
-            ip route add default dev {DEVICE} table 7"""
-        )
-        for sender, receiver in itertools.permutations(self.cluster.nodes, 2):
-            if sender.region != receiver.region:
-                sh(f"ip rule add iif {sender.name} to {receiver.host} table 7")
-        for region in self.cluster.traits.regions:
-            hosts = ",".join(node.host for node in self.cluster.nodes if node.region == region)
-            # Tables travel between nodes, and in full packets. Pulses and most of the log do not.
-            rule = f"iif {DEVICE} ip daddr {{{hosts}}} th sport != {HTTP_PORT} th dport != {HTTP_PORT} ip length > 1200"
-            sh(f"nft 'table ip to_{region} {{ chain c {{ type filter hook forward priority 0; {rule} counter; }}; }}'")
-        subprocess.Popen([sys.executable, "-m", "audit.distance", str(self.seed)], start_new_session=True)
+        set_apart(self.cluster, self.seed)
         super().stages()
 
     def await_preferred_leader(self) -> None:

@@ -22,6 +22,8 @@ from .writers import NAMED, SOURCES, Writer
 RECOVERY_S = 60
 ALL = PROCESS + DISK + NETWORK
 THREE_REGIONS = Traits(origins=5, relays=3, regions=("default", "east", "west"))
+FOUR_HOSTS = Traits(sidecars=4)
+OF_HOSTS = ["reslice", "reslice", "reboot", "fill_share"]
 
 
 @dataclass(frozen=True)
@@ -79,6 +81,24 @@ SCENARIOS = {
         traits=Traits(crowds=3),
     ),
     "no-origins": Scenario([], step=Pipeline.step_with_vetoes, seconds=120, traits=Traits(names_relays=True)),
+    "tables-calm": Scenario([], seconds=45, traits=FOUR_HOSTS),
+    "tables": Scenario(ALL + OF_HOSTS, seconds=120, traits=FOUR_HOSTS),
+    "tables-hosts": Scenario(
+        [*PROCESS, *OF_HOSTS, "wipe", "old_disk", "isolate"], ("sidecar",), seconds=120, traits=FOUR_HOSTS
+    ),
+    "tables-short-log": Scenario(
+        ["kill", "freeze", "wipe", "old_disk", "isolate", *OF_HOSTS],
+        ("sidecar", "sidecar", "relay"),
+        seconds=120,
+        outages=(2, 12, 25),
+        flags={"origin": "--log-retention 10s"},
+        traits=FOUR_HOSTS,
+    ),
+    "tables-regions": Scenario(
+        [*PROCESS, *CUTS, *OF_HOSTS, *["wipe", "old_disk", "cut_region", "kill_region"] * 2],
+        seconds=120,
+        traits=replace(THREE_REGIONS, sidecars=4),
+    ),
     # The table is larger than the log that a subscriber misses meanwhile, or else it might rightly load a snapshot.
     "upgrade": Scenario(ALL, seconds=20, rows=40_000, upgrade=signal.SIGTERM),
     "upgrade-killed": Scenario(ALL, seconds=30, rows=40_000, upgrade=signal.SIGKILL),
@@ -87,14 +107,17 @@ SCENARIOS = {
 
 
 class Run:
+    cluster_type = Cluster
+
     def __init__(self, name: str, seed: int, folder: Path, tested: Path, first: Path) -> None:
         self.scenario, self.seed = SCENARIOS[name], seed
         flags = {"writer": "4"} | self.scenario.flags
-        self.cluster = Cluster(folder, first, tested, self.scenario.rows, flags, self.scenario.traits)
+        self.cluster = self.cluster_type(folder, first, tested, self.scenario.rows, flags, self.scenario.traits)
         self.record = self.cluster.record
         self.faults, self.pipeline = Faults(self.cluster, seed), Pipeline(self.cluster, seed)
         self.stop_pipeline, self.stop_writers, self.stop_readers = (threading.Event() for _ in range(3))
-        self.record.add("run", scenario=name, seed=seed, subscribers=[node.name for node in self.cluster.subscribers])
+        subscribers = [node.name for node in self.cluster.subscribers]
+        self.record.add("run", scenario=name, seed=seed, subscribers=subscribers, unix=time.time())
 
     def guarded(self, job: Callable[..., None], *args: object) -> None:
         try:
@@ -111,9 +134,11 @@ class Run:
         deadline = now() + seconds
         while what := missing():
             if now() > deadline:
-                statuses = [request(node.host, "GET /v1/status")[1] for node in self.cluster.servers]
-                raise TimeoutError(f"after {seconds} s, still waiting for {what}. Statuses: {statuses}")
+                raise TimeoutError(f"after {seconds} s, still waiting for {what}. Statuses: {self.statuses()}")
             time.sleep(0.1)
+
+    def statuses(self) -> list[object]:
+        return [request(node.host, "GET /v1/status")[1] for node in self.cluster.servers]
 
     def unready(self, *roles: str) -> list[str]:
         return [node.name for node in self.cluster.of(*roles) if request(node.host, "GET /readyz")[0] != 200]
@@ -153,7 +178,7 @@ class Run:
             if kind == "amnesia" and len(cluster.origins) < 3:
                 kind = "wipe"
             needs = set() if kind in CUTS else set(cluster.of(node.role)) if kind in OF_MANY else {node}
-            needs = set(cluster.servers) if kind == "blackout" else needs
+            needs = set(cluster.servers) if kind in ("blackout", "kill_region") else needs
             if needs & taken or (kind in LOSE_A_DISK and any(earlier in LOSE_A_DISK for earlier, _ in struck)):
                 continue
             if rng.random() < 0.5 and self.pipeline.publishing.wait(2):

@@ -1,0 +1,1 @@
+"""Several tables, grants, slices, deadlines, chains and attached readers, all in one cluster."""

@@ -1,0 +1,97 @@
+"""What each table must have held, worked out from a record."""
+
+import math
+from bisect import bisect_right
+from collections import defaultdict
+
+from ..model import MARK, Change
+from ..record import Event, Events
+from .model import Row, changed, visible
+
+
+class Log:
+    """One table, until it is dropped. Its changes are the origins', which `saved_once` holds against those sent."""
+
+    def __init__(self, events: Events) -> None:
+        self.events = events
+        self.changes: list[Change] = [change for part in events["log"] for change in part["changes"]]
+        self.by_key: dict[str, list[Change]] = defaultdict(list)
+        for change in self.changes:
+            if change["op"] != "sweep":
+                self.by_key[change["key"]].append(change)
+        self.versions = {v["version"]: v for listing in events["versions"] for v in listing["versions"]}
+        self.builds = {build["id"]: build for build in events["build"]}
+        self.keys = set(self.by_key).union(*(build["rows"] for build in events["build"]))
+        self.timelines: dict[tuple[int | None, str], tuple[list[int], list[Row]]] = {}
+
+        # saved_by[p] is the first time at which a client knew that a write past position p was saved.
+        self.saved_by = [math.inf] * (len(self.changes) + 1)
+        seen = [(write["answer"].get("last", 0), write["t1"]) for write in events["write"]]
+        for position, time in seen + [(read["position"], read["t1"]) for read in events["read"]]:
+            if 0 < position <= len(self.changes):
+                self.saved_by[position - 1] = min(self.saved_by[position - 1], time)
+        for position in reversed(range(len(self.changes))):
+            self.saved_by[position] = min(self.saved_by[position : position + 2])
+
+    def age(self, position: int, time: float) -> float:
+        return max(0, time - self.saved_by[min(position, len(self.changes))])
+
+    def time_at(self, position: int) -> int:
+        return int(self.changes[min(position, len(self.changes)) - 1]["time"]) if position and self.changes else 0
+
+    def timeline(self, version: int | None, key: str) -> tuple[list[int], list[Row]]:
+        """The positions at which a version's row changes, and what it is from each on."""
+        if (version, key) not in self.timelines:
+            self.timelines[version, key] = self._timeline(version, key)
+        return self.timelines[version, key]
+
+    def _timeline(self, version: int | None, key: str) -> tuple[list[int], list[Row]]:
+        entry, changes = self.versions.get(version, {}), self.by_key[key]
+        if entry.get("rollback_of"):
+            return self.timeline(entry["rollback_of"], key)
+        build = self.builds.get(entry.get("id"), {"at": 0, "rows": {key: None}})
+        if key not in build["rows"] or any(c["op"] == "erase" and c["position"] <= build["at"] for c in changes):
+            return self.timeline(build["base"], key)
+        positions, rows = [0], [build["rows"][key]]
+        for change in changes:
+            if change["position"] > build["at"]:
+                positions.append(change["position"])
+                rows.append(changed(rows[-1], change))
+        return positions, rows
+
+    def row(self, version: int, position: int, time: int, key: str) -> Row:
+        positions, rows = self.timeline(version, key)
+        return visible(rows[bisect_right(positions, position) - 1], time)
+
+
+def log_of(event: Event) -> str:
+    """A read of `temp` shows by its last write which table of that name it is of, unless that is empty."""
+    if event["kind"] == "read" and event["table"] == "temp" and (mark := event["rows"].get(MARK)):
+        return str(mark["id"][0].split()[0])
+    return str(event.get("log", event["table"]))
+
+
+class History:
+    def __init__(self, events: Events) -> None:
+        self.events = events
+        parts: dict[str, Events] = defaultdict(lambda: defaultdict(list))
+        for kind in ("write", "log", "read", "export", "versions", "build", "publish", "rollback", "dropped"):
+            for event in events[kind]:
+                parts[log_of(event)][kind].append(event)
+        self.logs = {name: Log(part) for name, part in parts.items()}
+
+    def of(self, *kinds: str) -> list[tuple[Log, Event]]:
+        return [(log, event) for log in self.logs.values() for kind in kinds for event in log.events[kind]]
+
+    def unix(self, time: float) -> float:
+        (run,) = self.events["run"]
+        return float(time + run["unix"] - run["t1"])
+
+    def slices(self, event: Event) -> list[str | None]:
+        """What the host may have held of the table. Attached readers keep a slice until an agent serves the next."""
+        node, table, since = event["node"], event["table"], event["t0"]
+        if event["via"] not in ("http", "dump"):
+            since = max((level["t0"] for level in self.events["level"] if level["t1"] < since), default=0)
+        starts = [start for start in self.events["holding"] if start["node"] == node and start["t1"] < event["t1"]]
+        first = max(0, sum(start["t1"] < since for start in starts) - 1)
+        return [start["tables"].get(table) for start in starts[first:]]

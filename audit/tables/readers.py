@@ -1,0 +1,87 @@
+"""What reads the tables: HTTP callers, attached processes in four languages, and a caller that lacks the grant."""
+
+import json
+import random
+import subprocess
+import threading
+
+from ..cluster import Node
+from ..model import BUILD, MARK
+from ..record import Event, now
+from .fleet import ROWS, WHOLE, Fleet, call, share
+from .model import holds, row_of
+from .writers import draw_key, rows_of
+
+
+class Reader:
+    def __init__(self, fleet: Fleet, node: Node, via: str) -> None:
+        self.fleet, self.node, self.via, self.rng = fleet, node, via, random.Random()
+        self.held = fleet.holdings.get(node.name, dict.fromkeys(ROWS, WHOLE))
+        self.latest: dict[str, Event] = {}
+
+    @property
+    def tables(self) -> list[str]:
+        return list(self.held)
+
+    def draw(self) -> tuple[str, list[str]]:
+        """One read in ten is of any one key, of any table."""
+        if self.rng.random() < 0.1:
+            table = self.rng.choice(list(ROWS))
+            return table, [MARK if table == "temp" else draw_key(self.rng, table)]
+        table = self.rng.choice(self.tables)
+        keys = dict.fromkeys([MARK, BUILD, *(draw_key(self.rng, table) for _ in range(60))])
+        return table, [key for key in keys if holds(self.held[table], key)][:16] or [MARK]
+
+    def note(self, table: str, t0: float, life: int | None, answer: Event) -> None:
+        event = answer | {"node": self.node.name, "via": self.via, "table": table, "t0": t0, "life": life}
+        self.fleet.record.add("refusal" if "error" in answer else "read", **event)
+        if "error" not in answer:
+            self.latest[table] = event
+
+    def poll(self, done: threading.Event) -> None:
+        while not done.wait(0.1 if self.node.role == "origin" else 0.02):
+            (table, keys), t0, life = self.draw(), now(), self.node.life
+            status, (answer,) = call(self.node, f"POST /v1/read?table={table}", {"keys": keys, "expires": True})
+            if status:
+                answer |= {"rows": rows_of(keys, answer), "expires": None} if status == 200 else {"keys": keys}
+                self.note(table, t0, life if life == self.node.life else None, answer)
+
+    def dump(self, table: str) -> bool:
+        t0 = now()
+        status, (head, *lines) = call(self.node, f"GET /v1/dump?table={table}", timeout=10)
+        if status == 200:
+            rows = {line["key"]: row_of(line) for line in lines}
+            self.note(table, t0, None, head | {"rows": rows, "lines": len(lines)})
+        return status == 200
+
+    def keep_dumping(self, done: threading.Event) -> None:
+        while not done.wait(3):
+            self.dump(self.rng.choice(self.tables))
+
+    def attach(self, done: threading.Event) -> None:
+        """One process for each boot of the machine: it outlives the agents. Some views are held before they are read."""
+        name, command = self.node.name, [*self.fleet.readers[self.via], str(share(self.node))]
+        while not done.is_set():
+            boot = self.fleet.boots[name]
+            with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+                assert process.stdin and process.stdout
+                while not done.wait(0.03) and boot == self.fleet.boots[name]:
+                    (table, keys), hold = self.draw(), self.rng.choices([0, 50, 1500, 11_000], [900, 90, 5, 0.3])[0]
+                    t0 = now()
+                    print(table, hold, *keys, file=process.stdin, flush=True)
+                    if not (line := process.stdout.readline()):
+                        raise RuntimeError(f"the {self.via} reader of {name} ended with {process.wait()}")
+                    if boot == self.fleet.boots[name]:
+                        self.note(table, t0, boot, json.loads(line) | {"keys": keys, "asked": t0 + hold / 1000})
+
+
+def overreach(fleet: Fleet, done: threading.Event) -> None:
+    """With a certificate for `ids` alone."""
+    write = {"writer": "narrow", "seq": 1, "changes": [{"op": "delete", "key": "u0"}]}
+    of_origins = {"POST /v1/changes?": write, "GET /v1/log?after=0&": None, "POST /v1/cuts?": None}
+    while not done.wait(0.2):
+        node, table = random.choice(fleet.of("origin", "sidecar")), random.choice(["default", "spend", "temp"])
+        others = of_origins if node.role == "origin" else {"GET /v1/dump?": None}
+        line, body = random.choice([("POST /v1/read?", {"keys": ["u0"]}), *others.items()])
+        if status := call(node, f"{line}table={table}", body, holder="narrow")[0]:
+            fleet.record.add("overreach", node=node.name, table=table, line=line, status=status)

@@ -1,0 +1,115 @@
+"""One run: four tables under load, through rounds of faults."""
+
+import itertools
+import threading
+import uuid
+from pathlib import Path
+
+from ..record import now
+from ..regions import set_apart
+from ..scenarios import Run
+from ..writers import SOURCES
+from .fleet import BUILT, Fleet, FleetFaults, call
+from .readers import Reader, overreach
+from .writers import Client, Pipeline, Writer
+
+LASTING = [*BUILT, "spend"]
+
+
+class Tables(Run):
+    cluster_type = Fleet
+    cluster: Fleet
+
+    def __init__(self, name: str, seed: int, folder: Path, tested: Path, first: Path) -> None:
+        super().__init__(name, seed, folder, tested, first)
+        fleet = self.cluster
+        fleet.prepare()
+        self.faults = FleetFaults(fleet, seed)
+        self.pipelines = {table: Pipeline(fleet, table, "pipeline", seed) for table in LASTING}
+        self.callers = [Reader(fleet, node, "http") for node in fleet.of("origin", "sidecar")]
+        self.attached = [Reader(fleet, node, via) for node in fleet.agents for via in fleet.readers]
+
+    def create(self, client: Client) -> str:
+        builds = str(client.table in BUILT).lower()
+        (answer,) = client.ask(f"POST /v1/tables/{client.table}?builds={builds}&id={uuid.uuid4()}")
+        client.note("created")
+        return str(answer["log_id"])
+
+    def keep_dropping(self) -> None:
+        """The last table of the name stays."""
+        for number in itertools.count(1):
+            writer = Writer(self.cluster, f"temp#{number}", "http", self.seed)
+            log_id, written, tailed = self.create(writer), threading.Event(), threading.Event()
+            writing, tailing = self.spawn(writer.write, written), self.spawn(writer.tail, tailed)
+            last = self.stop_writers.wait(writer.rng.uniform(3, 25))
+            self.finish(written, [writing])
+            self.finish(tailed, [tailing])
+            if last:
+                return
+            t0 = now()
+            writer.ask(f"DELETE /v1/tables/temp?log_id={log_id}", final=(200, 404))
+            writer.note("dropped", t0=t0)
+
+    def level(self, tables: list[str] = LASTING) -> None:
+        """Waits until every reader has the live version and the head of each table, and says that it is fresh."""
+        t0 = now()
+        heads = {table: Client(self.cluster, table, "level", self.seed).head() for table in tables}
+
+        def lags(reader: Reader, table: str) -> bool:
+            read = reader.latest.get(table)
+            if not read or read["t0"] < t0 or read.get("staleness_ms", 0) not in range(5000):
+                return True
+            return any(read[field] < heads[table][field] for field in ("version", "position"))
+
+        pairs = [(each, table) for each in self.callers + self.attached for table in each.tables if table in tables]
+        self.wait(lambda: [(each.node.name, each.via, table) for each, table in pairs if lags(each, table)])
+        for node in self.cluster.subscribers:
+            self.record.add("status", node=node.name, tables=call(node, "GET /v1/status")[1][0].get("tables", {}))
+        self.record.add("level", t0=t0)
+
+    def statuses(self) -> list[object]:
+        return [call(node, "GET /v1/status")[1][0] for node in self.cluster.servers]
+
+    def play(self) -> None:
+        fleet, stop_tails = self.cluster, threading.Event()
+        if fleet.traits.regions:
+            set_apart(fleet, self.seed)
+        for node in fleet.servers:
+            fleet.start(node)
+        for table in LASTING[1:]:
+            self.create(self.pipelines[table])
+        dumpers = [Reader(fleet, node, "dump") for node in fleet.subscribers]
+        jobs = [each.poll for each in self.callers] + [each.attach for each in self.attached]
+        readers = [self.spawn(job, self.stop_readers) for job in jobs + [each.keep_dumping for each in dumpers]]
+        readers.append(self.spawn(overreach, fleet, self.stop_readers))
+        for table in BUILT:
+            self.pipelines[table].first()
+        tails = [self.spawn(pipeline.tail, stop_tails) for pipeline in self.pipelines.values()]
+        senders = [Writer(fleet, table, name, self.seed) for table in LASTING for name in ("http", *SOURCES)]
+        writers = [self.spawn(each.write, self.stop_writers) for each in senders] + [self.spawn(self.keep_dropping)]
+        try:
+            self.level()
+            publishers = [self.spawn(self.keep_refreshing, self.pipelines[table]) for table in BUILT]
+            for node in fleet.servers if self.scenario.faults else []:
+                self.faults.copy_disk(node)
+            self.rounds()
+            self.finish(self.stop_pipeline, publishers)
+            self.finish(self.stop_writers, writers)
+            for pipeline in self.pipelines.values():
+                self.wait(lambda: [v for v in pipeline.versions() if v["state"] in ("queued", "rolling")], 150)
+                pipeline.export(pipeline.ask("POST /v1/cuts")[0]["position"])
+            self.level([*LASTING, "temp"])
+            for dumper in dumpers:
+                self.wait(lambda: [table for table in dumper.tables if not dumper.dump(table)])
+            self.record.add("end")
+        finally:  # So that the record of a run that has stalled can be checked too.
+            self.stop_pipeline.set()
+            self.finish(self.stop_readers, readers)
+            self.finish(self.stop_writers, writers)
+            self.finish(stop_tails, tails)
+            for pipeline in self.pipelines.values():
+                pipeline.versions()
+
+    def keep_refreshing(self, pipeline: Pipeline) -> None:
+        while not self.stop_pipeline.wait(0.2):
+            pipeline.step()

@@ -22,7 +22,7 @@ from .regions import CalmRegions, FarMembers, LostRegion, Regions
 from .scenarios import SCENARIOS, Run
 from .stories import STORIES
 from .tables import checker as tables_checker
-from .tables.run import Tables
+from .tables.run import SCRIPTED, Tables
 
 HOME = Path(__file__).resolve().parent.parent
 WITH_KAFKA = {KAFKA: Kafka, IN_PLACE: InPlace} | dict.fromkeys(move.NAMES, move.Move)
@@ -32,7 +32,7 @@ RUNS |= {name: Members for name in SCENARIOS if SCENARIOS[name].traits.spares}
 RUNS |= {"no-relays": NoRelays, "stand-ins": StandIns, "no-origins": NoOrigins}
 RUNS |= {"regions": LostRegion, "regions-calm": CalmRegions, "regions-mixed": Regions}
 RUNS |= {"regions-members": FarMembers}
-RUNS |= {name: Tables for name in SCENARIOS if name.startswith("tables")}
+RUNS |= {name: SCRIPTED.get(name, Tables) for name in SCENARIOS if name.startswith("tables")}
 UPGRADES = [*(name for name in SCENARIOS if SCENARIOS[name].upgrade), IN_PLACE, *move.NAMES]
 
 
@@ -49,7 +49,7 @@ def check(folder: Path) -> tuple[bool, Counter[str]]:
             failures = list(move_model.missed_plants(events))
     elif scenario == rerun.NAME:
         failures, counts = rerun.check(events)
-    elif RUNS.get(scenario) is Tables:
+    elif scenario.startswith("tables"):
         failures, counts = tables_checker.check(events)
     else:
         history = History(events)

@@ -61,6 +61,7 @@ class Traits:
     crowds: int = 0  # Processes with 40 subscribers each.
     names_relays: bool = False  # Nodes are given `--relay`.
     regions: tuple[str, ...] = ()  # Each role is spread over them. Applications and the recorder are in the first.
+    fast_clocks: tuple[str, ...] = ()  # These nodes' wall clocks are an hour ahead.
     real_disks: bool = False
     paced_origins: bool = False
     erasures: bool = False

@@ -26,7 +26,7 @@ SICKNESS = ["hang", "stall", "full", "lose_packets", "choke"]
 class Faults:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self.cluster, self.rng = cluster, random.Random(f"{seed} faults")
-        self.tables = (f"cut{number}" for number in itertools.count())
+        self.tables = map("cut{}".format, itertools.count())
 
     def pause(self, low: float, high: float) -> None:
         time.sleep(self.rng.uniform(low, high))

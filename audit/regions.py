@@ -12,15 +12,22 @@ from .record import now
 from .stories import Story
 from .wire import HTTP_PORT, request
 
+ONE_WAY_S = 0.1
 OUTAGE_S = 12
 
 
-def set_apart(cluster: Cluster, seed: int) -> None:
+def start_delaying(seed: int, seconds: float) -> None:
+    """Delays the packets that a rule sends to routing table 7."""
     sh(
         f"""ip tuntap add {DEVICE} mode tun; ip link set {DEVICE} txqueuelen 20000 up
         sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.{DEVICE}.rp_filter=0
         ip route add default dev {DEVICE} table 7"""
     )
+    subprocess.Popen([sys.executable, "-m", "audit.distance", str(seed), str(seconds)], start_new_session=True)
+
+
+def set_apart(cluster: Cluster, seed: int) -> None:
+    start_delaying(seed, ONE_WAY_S)
     for sender, receiver in itertools.permutations(cluster.nodes, 2):
         if sender.region != receiver.region:
             sh(f"ip rule add iif {sender.name} to {receiver.host} table 7")
@@ -29,7 +36,6 @@ def set_apart(cluster: Cluster, seed: int) -> None:
         # Tables travel between nodes, and in full packets. Pulses and most of the log do not.
         rule = f"iif {DEVICE} ip daddr {{{hosts}}} th sport != {HTTP_PORT} th dport != {HTTP_PORT} ip length > 1200"
         sh(f"nft 'table ip to_{region} {{ chain c {{ type filter hook forward priority 0; {rule} counter; }}; }}'")
-    subprocess.Popen([sys.executable, "-m", "audit.distance", str(seed)], start_new_session=True)
 
 
 class Regions(Story):

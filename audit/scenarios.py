@@ -23,7 +23,7 @@ RECOVERY_S = 60
 ALL = PROCESS + DISK + NETWORK
 THREE_REGIONS = Traits(origins=5, relays=3, regions=("default", "east", "west"))
 FOUR_HOSTS = Traits(sidecars=4)
-OF_HOSTS = ["reslice", "reslice", "reboot", "fill_share"]
+OF_HOSTS = ["reslice", "reslice", "reboot", "fill_share", "give_up_table"]
 
 
 @dataclass(frozen=True)
@@ -84,8 +84,19 @@ SCENARIOS = {
     "tables-calm": Scenario([], seconds=45, traits=FOUR_HOSTS),
     "tables": Scenario(ALL + OF_HOSTS, seconds=120, traits=FOUR_HOSTS),
     "tables-hosts": Scenario(
-        [*PROCESS, *OF_HOSTS, "wipe", "old_disk", "isolate"], ("sidecar",), seconds=120, traits=FOUR_HOSTS
+        [*OF_HOSTS, "kill", "terminate", "freeze", "kill_starting", "wipe", "old_disk", "damage", "full", "isolate"],
+        seconds=120,
+        traits=FOUR_HOSTS,
     ),
+    "tables-alone": Scenario(["kill", "reslice", "reboot", "wipe", "old_disk"], seconds=150, traits=FOUR_HOSTS),
+    "tables-chains": Scenario(["kill", "wipe", "wipe", "old_disk", *OF_HOSTS], seconds=180, traits=FOUR_HOSTS),
+    "tables-clocks": Scenario(
+        [*PROCESS, "kill_all", "isolate", "wipe", "old_disk"],
+        ("leader", "leader", "origin", "sidecar"),
+        seconds=120,
+        traits=replace(FOUR_HOSTS, fast_clocks=("origin-1", "relay-1", "sidecar-2", "sidecar-3")),
+    ),
+    "tables-uplinks": Scenario([], seconds=20, traits=FOUR_HOSTS),
     "tables-short-log": Scenario(
         ["kill", "freeze", "wipe", "old_disk", "isolate", *OF_HOSTS],
         ("sidecar", "sidecar", "relay"),

@@ -174,6 +174,7 @@ def never_diverges(history: History) -> Iterator[str]:
     """No memory is damaged and nothing is vetoed, so a repair or a halt shows that two nodes computed other rows."""
     for status in history.events["status"]:
         yield from (f"{status['node']} repaired {name}" for name, table in status["tables"].items() if table["repairs"])
+    yield from (f"{event['node']} logged {event['line']}" for event in history.events["mismatch"])
     halted = {
         (e["log"], v["version"]) for e in history.events["versions"] for v in e["versions"] if v["state"] == "halted"
     }

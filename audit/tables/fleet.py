@@ -81,6 +81,7 @@ class Fleet(Cluster):
             f"""'{self.tested}/bin/tidemark' credentials --out /run/pki admin {holders}
             cp -r '{self.tested}/clients' /run; cd /run/clients; make -sj4 -C c
             cc -Ic '{SOURCES}/reader.c' c/libtidemark.a -pthread -o /run/app/c
+            cc -shared -fPIC '{SOURCES.parent}/clock.c' -o /run/app/clock.so
             mkdir go/audit; cp '{SOURCES}/reader.go' go/audit; (cd go; go build -o /run/app/go ./audit)
             '{self.jdk}/bin/javac' -cp '{jars}' -d /run/app '{SOURCES}/Reader.java'"""
         )
@@ -108,6 +109,13 @@ class Fleet(Cluster):
 
     def command(self, node: Node, urls: str) -> list[str]:
         command = [word for word in super().command(node, urls) if word != "--insecure"]
+        if node.name in self.traits.fast_clocks:
+            command = [
+                "env",
+                "LD_PRELOAD=/run/app/clock.so",
+                *command,
+                *["--preferred-leader"] * (node in self.origins),
+            ]
         for table, part in self.holdings.get(node.name, {}).items():
             command += ["--table", table if part == WHOLE else f"{table}:{part}"]
         return [*command, f"--credentials=/run/pki/{node.name}", *[f"--share={share(node)}"] * (node in self.agents)]
@@ -139,6 +147,16 @@ class FleetFaults(Faults):
                 count = self.rng.choice([1, 2, 2, 3, 4, 7])
                 held[table] = f"{self.rng.randrange(count)}/{count}"
             yield
+
+    def give_up_table(self, node: Node) -> Fault:
+        """It runs without `ids` for a while, and is perhaps killed as it deletes that."""
+        held = self.cluster.holdings.get(node.name, {})
+        with self.down(node):
+            given_up = {"ids": held.pop("ids")} if len(held) > 1 else {}
+        self.pause(2, 8)
+        yield
+        with self.down(node):
+            held |= given_up
 
     def reboot(self, node: Node) -> Fault:
         """An agent loses its shared folder, and its readers start again."""

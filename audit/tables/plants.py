@@ -72,5 +72,6 @@ def plants(events: Events) -> Iterator[tuple[str, Callable[[History], Iterator[s
     yield "a table without its grant", checks.keeps_to_grants, alter(pick("overreach"), status=200)
     yield "an id published twice", checks.published_once, add(listing | {"versions": [first | {"version": 999}]})
     yield "a repair", checks.never_diverges, alter(status, tables={"ids": {"repairs": 1}})
+    yield "a wrong stage", checks.never_diverges, add({"kind": "mismatch", "node": "sidecar-1", "line": ""})
     yield "a halt", checks.never_diverges, alter(listing, versions=[first | {"state": "halted"}])
     yield "no end", checks.recovers, few | {"end": []}

@@ -28,9 +28,9 @@ class Reader:
         if self.rng.random() < 0.1:
             table = self.rng.choice(list(ROWS))
             return table, [MARK if table == "temp" else draw_key(self.rng, table)]
-        table = self.rng.choice(self.tables)
+        table, part = self.rng.choice(list(self.held.items()))
         keys = dict.fromkeys([MARK, BUILD, *(draw_key(self.rng, table) for _ in range(60))])
-        return table, [key for key in keys if holds(self.held[table], key)][:16] or [MARK]
+        return table, [key for key in keys if holds(part, key)][:16] or [MARK]
 
     def note(self, table: str, t0: float, life: int | None, answer: Event) -> None:
         event = answer | {"node": self.node.name, "via": self.via, "table": table, "t0": t0, "life": life}
@@ -43,7 +43,8 @@ class Reader:
             (table, keys), t0, life = self.draw(), now(), self.node.life
             status, (answer,) = call(self.node, f"POST /v1/read?table={table}", {"keys": keys, "expires": True})
             if status:
-                answer |= {"rows": rows_of(keys, answer), "expires": None} if status == 200 else {"keys": keys}
+                answer |= {"keys": keys, "rows": rows_of(keys, answer) if status == 200 else None}
+                answer.pop("expires", None)
                 self.note(table, t0, life if life == self.node.life else None, answer)
 
     def dump(self, table: str) -> bool:

@@ -2,11 +2,14 @@
 
 import itertools
 import threading
+import time
 import uuid
 from pathlib import Path
 
+from ..check_time import ALONE_S
+from ..cluster import Node, sh
 from ..record import now
-from ..regions import set_apart
+from ..regions import set_apart, start_delaying
 from ..scenarios import Run
 from ..writers import SOURCES
 from .fleet import BUILT, Fleet, FleetFaults, call
@@ -19,6 +22,8 @@ LASTING = [*BUILT, "spend"]
 class Tables(Run):
     cluster_type = Fleet
     cluster: Fleet
+    faults: FleetFaults
+    chained = False
 
     def __init__(self, name: str, seed: int, folder: Path, tested: Path, first: Path) -> None:
         super().__init__(name, seed, folder, tested, first)
@@ -101,6 +106,10 @@ class Tables(Run):
             self.level([*LASTING, "temp"])
             for dumper in dumpers:
                 self.wait(lambda: [table for table in dumper.tables if not dumper.dump(table)])
+            for node in fleet.subscribers:  # Its status says so only until it has loaded the version another way.
+                for line in (fleet.folder / f"{node.name}.log").read_text().splitlines():
+                    if "digest does not match" in line:
+                        self.record.add("mismatch", node=node.name, line=line)
             self.record.add("end")
         finally:  # So that the record of a run that has stalled can be checked too.
             self.stop_pipeline.set()
@@ -112,4 +121,73 @@ class Tables(Run):
 
     def keep_refreshing(self, pipeline: Pipeline) -> None:
         while not self.stop_pipeline.wait(0.2):
-            pipeline.step()
+            pipeline.step(self.chained)
+
+    def hit(self, node: Node, faults: FleetFaults, outage: float) -> None:
+        kind = faults.rng.choice(self.scenario.faults)
+        self.record.add("fault", fault=kind, node=node.name)
+        for _ in getattr(faults, kind)(node):
+            time.sleep(outage)
+
+
+class Chains(Tables):
+    chained = True
+
+
+class Hosts(Tables):
+    """Every host has one fault after another, and has often not recovered from the last."""
+
+    def torment(self, node: Node, seed: int) -> None:
+        faults, until = FleetFaults(self.cluster, seed), now() + 40
+        faults.tables = self.faults.tables
+        while now() < until:
+            self.hit(node, faults, faults.rng.choice([0, 0, 1, 4]))
+            faults.pause(1, 12)
+
+    def round(self) -> None:
+        for each in [self.spawn(self.torment, n, self.faults.rng.getrandbits(32)) for n in self.cluster.subscribers]:
+            each.join()
+        self.level()
+
+
+class Alone(Tables):
+    """Every host has two faults while it is cut off, or while all origins are down, and waits until it may serve."""
+
+    def round(self) -> None:
+        fleet, faults = self.cluster, self.faults
+        time.sleep(10)
+        links = (fleet.subscribers, fleet.nodes), (fleet.nodes, fleet.subscribers)
+        with faults.dropping(*links) if faults.rng.random() < 0.6 else faults.down(*fleet.origins):
+            for node in fleet.subscribers * 2:
+                self.hit(node, faults, 0)
+            time.sleep(ALONE_S + 12)
+        self.level()
+
+
+class SlowUplinks(Tables):
+    """Every host restarts while what it sends takes long to arrive, and what it is sent does not."""
+
+    def round(self) -> None:
+        hosts = self.cluster.subscribers
+        self.record.add("fault", fault="slow_uplink", node=hosts[0].name)
+        with self.faults.down(*hosts):
+            sh(
+                ";".join(
+                    f"ip rule add iif {node.name} to {n.host} table 7" for node in hosts for n in self.cluster.servers
+                )
+            )
+        time.sleep(30)
+        sh("ip rule flush table 7")
+        self.level()
+
+    def rounds(self) -> None:
+        start_delaying(self.seed, 0.6)
+        super().rounds()
+
+
+SCRIPTED: dict[str, type[Tables]] = {
+    "tables-chains": Chains,
+    "tables-hosts": Hosts,
+    "tables-alone": Alone,
+    "tables-uplinks": SlowUplinks,
+}

@@ -5,6 +5,7 @@ import json
 import random
 import threading
 import time
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -133,16 +134,20 @@ class Pipeline(Client):
             edits[key] = rng.choice([*kinds, {name: [tag[0], deadline] for name, tag in row.items()}])
         return edits
 
-    def step(self) -> None:
+    def step(self, chained: bool) -> None:
+        """If `chained`, each version is one more delta on the last."""
         rng = self.rng
-        kind = rng.choices(["changed-only", "whole", "offsets", "rollback"], [10, 2, 2, 4])[0]
+        kind = rng.choices(["changed-only", "whole", "offsets", "rollback"], [1, 0, 0, 0] if chained else [8, 2, 3, 4])[
+            0
+        ]
         if kind == "rollback":
             self.rollback()
             return
         (cut,) = self.ask("POST /v1/cuts")
         at, base = cut["position"], cut["version"]
         flags = rng.choice(["--wait", "--wait --one-wave", "--one-wave", "--one-wave", ""]).split()
-        time.sleep(rng.choice([0.3, 0.3, 1, 3]))
+        flags = ["--one-wave", "--wait"] if chained else flags
+        time.sleep(0 if chained else rng.choice([0.3, 0.3, 1, 3]))
         if kind == "changed-only":
             keys = [f"u{number}" for number in range(600)]
             (read,) = self.ask("POST /v1/read", {"keys": keys, "expires": True})
@@ -165,10 +170,17 @@ class Pipeline(Client):
         if not all(seen.values()):
             return at
         offsets = {name: self.rng.choice(seen[name]) - 1 for name in SOURCES}
+        awaited: dict[str, set[str]] = defaultdict(set)  # A job must not drop a counter that lacks an increment.
         for change in log:
-            edits.pop(change["key"], None)
-            if not lacks({"at": at, "offsets": offsets}, change["position"], change):
-                rows[change["key"]] = changed(rows.get(change["key"]), change)
+            key, old = change["key"], rows.get(change["key"])
+            edits.pop(key, None)
+            if lacks({"at": at, "offsets": offsets}, change["position"], change):
+                awaited[key].add(change.get("name", ""))
+                continue
+            rows[key] = changed(old, change)
+            if old and change["op"] in ("set_tags", "increment", "remove_tags"):
+                for name in (old.keys() & awaited[key]) - set(change.get("names", ())):
+                    rows[key] = {name: old[name]} | (rows[key] or {})
         Path(f"/run/{self.table}.offsets").write_text(json.dumps(offsets))
         flags.append(f"--at-offsets=/run/{self.table}.offsets")
         return end

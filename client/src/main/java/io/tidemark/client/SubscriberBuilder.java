@@ -38,6 +38,7 @@ public final class SubscriberBuilder {
   private final Map<TableName, List<Listener>> listeners = new HashMap<>();
   private final Map<TableName, Review> reviews = new HashMap<>();
   private final Map<TableName, Long> caps = new HashMap<>();
+  private final Map<TableName, StreamSettings> streams = new HashMap<>();
   private List<TableName> tables = List.of(TableName.DEFAULT);
   private Map<TableName, Slice> slices = Map.of();
   private List<String> origins = List.of();
@@ -54,6 +55,7 @@ public final class SubscriberBuilder {
   private @Nullable Credentials shared;
   private boolean insecure;
   private TableSettings table = TableSettings.defaults();
+  private StreamSettings stream = StreamSettings.defaults();
   private BulkSettings bulk = BulkSettings.defaults();
   private ReplicaSettings replica = ReplicaSettings.defaults();
 
@@ -225,6 +227,21 @@ public final class SubscriberBuilder {
     return this;
   }
 
+  /**
+   * Asks that a busy table's changes be held back no longer than this, from 1 to 50 ms, to go
+   * together. Each delivery costs processor time. By default the relays decide, and take 20 ms.
+   */
+  public SubscriberBuilder frameInterval(Duration interval) {
+    stream = stream.asking(interval);
+    return this;
+  }
+
+  /** The same for one table alone. */
+  public SubscriberBuilder frameInterval(String table, Duration interval) {
+    streams.put(new TableName(table), stream.asking(interval));
+    return this;
+  }
+
   /** The staleness past which it reports {@code behind}. 5 seconds by default. */
   public SubscriberBuilder behindAfter(Duration staleness) {
     replica = replica.withBehindAfter(staleness);
@@ -301,11 +318,11 @@ public final class SubscriberBuilder {
   }
 
   private List<HeldTable.Options> eachTable() {
-    for (Map<TableName, ?> byTable : List.of(listeners, reviews, caps)) {
+    for (Map<TableName, ?> byTable : List.of(listeners, reviews, caps, streams)) {
       for (TableName named : byTable.keySet()) {
         if (!tables.contains(named)) {
           throw new IllegalArgumentException(
-              "a listener, review or memory cap is for the table %s, which is not among %s"
+              "a listener, review, frame interval or memory cap is for the table %s, which is not among %s"
                   .formatted(named, tables));
         }
       }
@@ -321,7 +338,7 @@ public final class SubscriberBuilder {
                 new Subscription.Settings(
                     memory.apply(each),
                     transfers,
-                    StreamSettings.defaults(),
+                    streams.getOrDefault(each, stream),
                     replica,
                     staging,
                     share == null ? Table::new : share.opener(each, sliceOf(each).groups().bits())),

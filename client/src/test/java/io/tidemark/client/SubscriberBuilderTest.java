@@ -5,12 +5,32 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.tidemark.net.Address;
 import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SubscriberBuilderTest {
   /** No machine has this interface, so the host fails to resolve without a name server. */
   private static final URI GONE = URI.create("http://[::1%gone]:7402");
+
+  @Test
+  void aFrameIntervalMustBeInRangeAndForATableThatIsHeld() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Subscriber.builder().frameInterval(Duration.ofNanos(999_999)))
+        .withMessageContaining("from 1ms to 50ms");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Subscriber.builder().frameInterval("spend", Duration.ofSeconds(5)))
+        .withMessageContaining("from 1ms to 50ms");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() ->
+            Subscriber.builder()
+                .origins("http://127.0.0.1:1")
+                .directory(Path.of("unused"))
+                .frameInterval("spend", Duration.ofMillis(5))
+                .start())
+        .withMessageContaining("for the table spend");
+  }
 
   @Test
   void anOriginWhoseNameIsGoneDoesNotKeepASubscriberFromChoosingItsPort() {

@@ -23,6 +23,7 @@ import java.util.function.LongSupplier;
  * @param askedBytesPerSecond what a standby spends on children whose primary is late
  * @param historyBytesPerSecond what a parent spends on children that are catching up
  * @param sealedChanges the length of a stretch of log that is sealed for the bulk plane
+ * @param askedInterval the shorter time between frames that a subscriber asks for; zero for none
  * @param heapShareBytes the most that a window may take of a heap that other tables share
  */
 public record StreamSettings(
@@ -35,6 +36,7 @@ public record StreamSettings(
     long askedBytesPerSecond,
     long historyBytesPerSecond,
     long sealedChanges,
+    Duration askedInterval,
     LongSupplier heapShareBytes) {
   private static final int HEAP_PARTS = 8;
 
@@ -58,6 +60,7 @@ public record StreamSettings(
         askedBytesPerSecond,
         historyBytesPerSecond,
         sealedChanges,
+        Duration.ZERO,
         () -> Long.MAX_VALUE);
   }
 
@@ -73,6 +76,7 @@ public record StreamSettings(
         askedBytesPerSecond,
         historyBytesPerSecond,
         sealedChanges,
+        askedInterval,
         () -> {
           int count = tables.getAsInt();
           return count > 1 ? heapBytes / HEAP_PARTS / count : Long.MAX_VALUE;
@@ -104,6 +108,7 @@ public record StreamSettings(
         askedBytesPerSecond,
         historyBytesPerSecond,
         sealedChanges,
+        askedInterval,
         heapShareBytes);
   }
 
@@ -123,6 +128,29 @@ public record StreamSettings(
         askedBytesPerSecond,
         historyBytesPerSecond,
         sealedChanges,
+        askedInterval,
+        heapShareBytes);
+  }
+
+  /** The same, for a subscriber that asks for frames this often. */
+  public StreamSettings asking(Duration interval) {
+    if (interval.compareTo(Duration.ofMillis(1)) < 0
+        || interval.compareTo(longestFrameInterval()) > 0) {
+      throw new IllegalArgumentException(
+          "the frame interval must be from 1ms to %dms"
+              .formatted(longestFrameInterval().toMillis()));
+    }
+    return new StreamSettings(
+        windowBytes,
+        segmentBytes,
+        diskBytes,
+        frameInterval,
+        frameTimePerChild,
+        patience,
+        askedBytesPerSecond,
+        historyBytesPerSecond,
+        sealedChanges,
+        interval,
         heapShareBytes);
   }
 

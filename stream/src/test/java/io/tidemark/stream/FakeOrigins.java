@@ -107,6 +107,11 @@ final class FakeOrigins implements Directory {
     return log.isEmpty() ? Batch.FIRST_CHAIN : log.getLast().chain();
   }
 
+  /** The true time. */
+  long unixMillis() {
+    return 1_800_000_000_000L + sim.nanos() / 1_000_000;
+  }
+
   List<Node> members() {
     return catalog().nodes(Role.ORIGIN);
   }
@@ -217,7 +222,9 @@ final class FakeOrigins implements Directory {
           SimHost host = sim.host(name);
           if (Math.floorMod(count + 3 * name.hashCode(), 10) == 0 && !host.isPaused()) {
             long stamp = host.clock().nanos();
-            sim.schedule(COMMIT, () -> feed.tick(new Tick(head(), chain(), stamp)));
+            long millis = unixMillis();
+            sim.schedule(
+                COMMIT, () -> feed.tick(new Tick(head(), chain(), stamp).withTime(millis)));
           }
         });
   }

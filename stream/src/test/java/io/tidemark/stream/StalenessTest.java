@@ -3,6 +3,7 @@ package io.tidemark.stream;
 import static io.tidemark.stream.Tree.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Tick;
 import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.stream.log.Batches;
@@ -34,6 +35,40 @@ class StalenessTest {
       tree.sim.host(name).resume();
       tree.awaitLive();
     }
+  }
+
+  @Test
+  void pingsThatAreSlowToGoUpNeverPutTheLogsTimeAhead() {
+    var tree = new Tree(1, 1);
+    tree.sim
+        .network()
+        .delay(
+            (from, _) -> Duration.ofMillis(from.name().equals("sub-1") ? 200 : 1), Duration.ZERO);
+    Reader reader = tree.startReader("sub-1");
+    tree.await(() -> reader.staleness() != null, seconds(20));
+
+    for (int look = 0; look < 50; look++) {
+      assertThat(millisAhead(tree, reader)).isBetween(-15L, 0L);
+      tree.sim.runFor(seconds(0.1));
+    }
+  }
+
+  @Test
+  void ticksThatWaitedThroughAPauseDoNotPutTheLogsTimeBack() {
+    var tree = new Tree(1, 1);
+    Reader reader = tree.readers.get("sub-0");
+    reader.host.pause();
+    tree.sim.runFor(seconds(1.5));
+    reader.host.resume();
+
+    tree.sim.afterEachEvent(() -> assertThat(millisAhead(tree, reader)).isBetween(-15L, 0L));
+    tree.sim.runFor(seconds(0.5));
+  }
+
+  private static long millisAhead(Tree tree, Reader reader) {
+    Tick tick = reader.feed.tickAt(Long.MAX_VALUE);
+    long sinceMillis = (reader.host.clock().nanos() - tick.atNanos()) / 1_000_000;
+    return tick.unixMillis() + sinceMillis - tree.origins.unixMillis();
   }
 
   @Test

@@ -163,6 +163,10 @@ final class Tree {
   }
 
   Reader startReader(String name) {
+    return startReader(name, settings);
+  }
+
+  Reader startReader(String name, StreamSettings own) {
     Node node = node(name, Role.SUBSCRIBER);
     Env answering =
         TappedLink.around(
@@ -179,7 +183,7 @@ final class Tree {
               dials += sent instanceof Up.Hello ? 1 : 0;
               link.send(message);
             });
-    readers.put(name, new Reader(sim, env, origins, node, settings));
+    readers.put(name, new Reader(sim, env, origins, node, own));
     return readers.get(name);
   }
 

@@ -13,6 +13,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,6 +72,13 @@ public final class SubscriberCommand extends NodeCommand {
       description = "The staleness past which it reports `behind`. Default: 5s.")
   @Nullable Duration behindAfter;
 
+  @Option(
+      names = "--frame-interval",
+      paramLabel = "[TABLE=]DURATION",
+      description =
+          "Ask for the changes of all busy tables, or of one, this often, from 1ms to 50ms. Shorter costs more processor time. Repeatable. Default: as the relays send them.")
+  List<String> frameIntervals = List.of();
+
   @Override
   RunningNode start() throws IOException {
     SubscriberBuilder builder = Subscriber.builder().relays(relays.urls(cluster)).share(share);
@@ -77,7 +87,19 @@ public final class SubscriberCommand extends NodeCommand {
       if (!cluster.tablesAndSlices().isEmpty()) {
         builder.tables(cluster.tablesAndSlices());
       }
-      capMemory(builder);
+      builder.memoryCapBytes(TableSettings.sidecarCapBytes());
+      setByTable(
+          "--memory-cap",
+          memoryCaps,
+          Quantities::bytes,
+          builder::memoryCapBytes,
+          builder::memoryCapBytes);
+      setByTable(
+          "--frame-interval",
+          frameIntervals,
+          Quantities::duration,
+          builder::frameInterval,
+          builder::frameInterval);
       Optional.ofNullable(stagingCores).ifPresent(builder::stagingCores);
       Optional.ofNullable(behindAfter).ifPresent(builder::behindAfter);
     } catch (IllegalArgumentException e) {
@@ -87,21 +109,25 @@ public final class SubscriberCommand extends NodeCommand {
         options(Role.SUBSCRIBER, cluster.urls(), cluster.credentials()), builder, resp);
   }
 
-  private void capMemory(SubscriberBuilder builder) {
-    builder.memoryCapBytes(TableSettings.sidecarCapBytes());
-    for (String given : memoryCaps) {
+  private <T> void setByTable(
+      String flag,
+      List<String> values,
+      Function<String, T> parse,
+      Consumer<T> forAll,
+      BiConsumer<String, T> forOne) {
+    for (String given : values) {
       // A comma inside a number parts nothing.
-      for (String cap : given.split(",(?=[a-z])", -1)) {
-        String[] parts = cap.split("=", 2);
+      for (String each : given.split(",(?=[a-z])", -1)) {
+        String[] parts = each.split("=", 2);
         try {
-          long bytes = Quantities.bytes(parts[parts.length - 1]);
+          T value = parse.apply(parts[parts.length - 1]);
           if (parts.length == 1) {
-            builder.memoryCapBytes(bytes);
+            forAll.accept(value);
           } else {
-            builder.memoryCapBytes(parts[0], bytes);
+            forOne.accept(parts[0], value);
           }
         } catch (IllegalArgumentException e) {
-          throw usage("--memory-cap: " + e.getMessage());
+          throw usage(flag + ": " + e.getMessage());
         }
       }
     }

@@ -95,6 +95,10 @@ public final class Driver implements AutoCloseable {
     return load.rate(changesPerSecond);
   }
 
+  void atRandom(boolean value) {
+    load.atRandom(value);
+  }
+
   /** How long the run has lasted. */
   Duration elapsed() {
     return Duration.ofMillis((Event.now() - startMicros) / 1000);

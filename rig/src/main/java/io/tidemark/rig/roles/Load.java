@@ -7,6 +7,7 @@ import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Workload;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
@@ -25,6 +26,7 @@ final class Load {
   private final AtomicLong unanswered = new AtomicLong();
   private final Thread thread = Thread.ofPlatform().daemon().name("load").unstarted(this::run);
   private volatile int perSecond;
+  private volatile boolean atRandom;
   private volatile boolean stopping;
 
   Load(Outlet outlet, Ledger ledger, int perSecond) {
@@ -44,6 +46,11 @@ final class Load {
     return before;
   }
 
+  /** Sets whether changes fall due one by one at random times, as those of a quiet table do. */
+  void atRandom(boolean value) {
+    atRandom = value;
+  }
+
   /** Stops, and returns whether every write was answered in time. */
   boolean stop(Duration patience) {
     stopping = true;
@@ -57,8 +64,19 @@ final class Load {
 
   private void run() {
     double due = (double) Event.now();
+    var random = new SplittableRandom(ledger.workload().seed());
     while (!stopping) {
       double gap = 1e6 / perSecond;
+      if (atRandom) {
+        long waitMicros = (long) due - Event.now();
+        if (waitMicros > 0) {
+          LockSupport.parkNanos(waitMicros * 1000);
+        } else {
+          send(ledger.take(1), 1, (long) due, (long) due);
+          due += gap * random.nextExponential();
+        }
+        continue;
+      }
       int count = (int) Math.min(MAX_PER_WRITE, Math.floor((Event.now() - due) / gap) + 1);
       if (count > 0) {
         send(ledger.take(count), count, (long) due, (long) (due + (count - 1) * gap));

@@ -30,6 +30,7 @@ public final class Script {
     actions.put("until", this::until);
     actions.put("level", _ -> driver.awaitLevel());
     actions.put("burst", this::burst);
+    actions.put("quiet", this::quiet);
     actions.putAll(more);
   }
 
@@ -62,6 +63,12 @@ public final class Script {
     Waits.sleep(
         Duration.between(
             Instant.now(), Instant.ofEpochSecond(Long.parseLong(epochSecond.getFirst()))));
+  }
+
+  private void quiet(List<String> rateAndTime) {
+    driver.atRandom(true);
+    burst(rateAndTime);
+    driver.atRandom(false);
   }
 
   private void burst(List<String> rateAndTime) {

@@ -40,8 +40,11 @@ final class Child implements Link.Receiver {
   /** Whether it is a new relay that ranks above this one: see {@link Candidates}. */
   boolean outOfOrder;
 
-  /** The time between frames that it asked for. Only a relay has a say. */
-  int wantedMillis;
+  /** A relay's own least time between frames. */
+  int ownMillis;
+
+  /** The shorter time that it has asked for; 0 if none. */
+  int askedMillis;
 
   /** It has, or has been sent, everything through this position. */
   long cursor;
@@ -145,7 +148,7 @@ final class Child implements Link.Receiver {
         Decoder.require(
             link.peerMayBe(hello.node()),
             "its credentials are not those of a " + hello.node().role().word() + " of that name");
-        wantedMillis = hello.intervalMillis();
+        ownMillis = hello.intervalMillis();
         owner.greet(this, hello.node());
       }
       case Up.Ping ping -> {
@@ -168,6 +171,10 @@ final class Child implements Link.Receiver {
       case Up.Ask ask -> {
         cursor = Math.max(cursor, ask.after());
         owner.onAsk(this);
+      }
+      case Up.Pace pace -> {
+        askedMillis = pace.intervalMillis();
+        owner.onPace(this);
       }
       case Up.Vouch asked -> owner.onVouch(this, asked);
       case Up.Reports up -> {

@@ -10,10 +10,8 @@ import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -33,9 +31,6 @@ public final class Children {
   private static final long MIN_ROOM_BYTES = 16 << 10;
   private static final long MAX_ROOM_BYTES = 256 << 10;
 
-  /** An origin's thread also carries the log to its tables, so it sends fewer frames. */
-  private static final int ORIGIN_SLOWDOWN = 2;
-
   private static final Duration SILENT_LIMIT = Duration.ofSeconds(30);
   private static final Duration RETRY_SOON = Duration.ofMillis(100);
   private static final Duration RETRY_LATER = Duration.ofSeconds(3);
@@ -46,12 +41,7 @@ public final class Children {
   private final BooleanSupplier rooted;
   private final Consumer<List<Report>> reports;
   private final Set<Child> all = new LinkedHashSet<>();
-  private final Duration perChild;
-
-  /** By the interval that they asked for, which is usually one. */
-  private final Map<Integer, Lane> relays = new LinkedHashMap<>();
-
-  private final Lane subscribers;
+  private final Lanes lanes;
   private final Frames frames;
   private final Asks asks;
   private final Backlog backlog;
@@ -80,16 +70,7 @@ public final class Children {
     frames = new Frames(env, live, rooted, () -> draining, this::isFullFor);
     asks = new Asks(env, live.window(), frames, settings.askedBytesPerSecond());
     backlog = new Backlog(env.loop(), frames);
-    perChild = settings.frameTimePerChild();
-    subscribers =
-        self.role() == Role.ORIGIN
-            ? new Lane(
-                env,
-                live,
-                settings.frameInterval(),
-                perChild.multipliedBy(ORIGIN_SLOWDOWN),
-                new PacedRound(env.loop(), this::serveRound)::serve)
-            : newLane(settings.frameInterval());
+    lanes = new Lanes(env, self.role(), live, settings, this::serveRound);
   }
 
   /** Starts to take children. */
@@ -107,8 +88,7 @@ public final class Children {
 
   /** Sends the children whatever is new, as soon as their lanes allow. */
   public void wake() {
-    relays.values().forEach(Lane::wake);
-    subscribers.wake();
+    lanes.wake();
     asks.wake();
   }
 
@@ -173,6 +153,19 @@ public final class Children {
     stopFeeding(child);
   }
 
+  void onPace(Child child) {
+    if (child.lane != null) {
+      lanes.remove(child);
+      lanes.add(child);
+      serveNow(child);
+    }
+  }
+
+  /** What this node asks of its own parents, for its children's sake: see {@link Up.Pace}. */
+  int askedMillis() {
+    return lanes.askedMillis();
+  }
+
   void onAsk(Child child) {
     if (child.lane == null && !isFullFor(child) && !admission.isDelayed()) {
       asks.add(child);
@@ -203,19 +196,9 @@ public final class Children {
     standBy(child);
   }
 
-  private Lane newLane(Duration least) {
-    return new Lane(env, live, least, perChild, this::serveRound);
-  }
-
   private void startFeeding(Child child) {
     following.addAndGet(child.primary ? 1 : 0);
-    Lane lane =
-        child.isRelay()
-            ? relays.computeIfAbsent(
-                child.wantedMillis, millis -> newLane(Duration.ofMillis(millis)))
-            : subscribers;
-    child.lane = lane;
-    lane.add(child);
+    lanes.add(child);
     serveNow(child);
   }
 
@@ -225,8 +208,7 @@ public final class Children {
     child.inStep = false;
     if (child.lane != null) {
       following.addAndGet(child.primary ? -1 : 0);
-      child.lane.remove(child);
-      child.lane = null;
+      lanes.remove(child);
     }
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
+import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.List;
@@ -12,21 +13,29 @@ import org.jspecify.annotations.Nullable;
  * Asks the standbys for the next batches as soon as they are late. That is harmless if the log is
  * only idle, so it needs no verdict on the primary, and while frames come on time it sends nothing.
  * See journal/failover.md for the ways that need no timer at all.
+ *
+ * <p>No batch of a quiet table is ever due. One standby is asked as soon as it would be for a busy
+ * table, and the other after the usual gap.
  */
 final class Hedge {
   private static final long SLACK_NANOS = Duration.ofMillis(8).toNanos();
   private static final int GAPS_IN_MEAN = 16;
+
+  /** A frame with no more changes is of a quiet table, and a second copy of it costs little. */
+  private static final int FEW_CHANGES = 8;
 
   private final Env env;
   private final Live live;
   private final Supplier<List<Parent>> standbys;
   private final Supplier<@Nullable Parent> primary;
   private final long mostGapNanos;
+  private final long quietGapNanos;
   private final Runnable onDue = this::onDue;
 
   /** Writes that come in bursts would otherwise be fetched again after every burst. */
   private long usualGapNanos;
 
+  private boolean quiet;
   private long lastSentNanos;
   private Loop.@Nullable Timer timer;
 
@@ -36,12 +45,13 @@ final class Hedge {
       Live live,
       Supplier<@Nullable Parent> primary,
       Supplier<List<Parent>> standbys,
-      Duration longestGap) {
+      StreamSettings settings) {
     this.env = env;
     this.live = live;
     this.primary = primary;
     this.standbys = standbys;
-    this.mostGapNanos = longestGap.toNanos();
+    this.mostGapNanos = settings.patience().toNanos();
+    this.quietGapNanos = settings.frameInterval().toNanos();
   }
 
   /** Notes a frame that has been taken, and where the head was before it. */
@@ -52,15 +62,25 @@ final class Hedge {
       usualGapNanos += (gap - usualGapNanos) / GAPS_IN_MEAN;
       lastSentNanos = frame.sentNanos();
     }
-    if (live.head() > headBefore && timer != null) {
-      timer.cancel();
-      timer = null;
+    if (live.head() > headBefore) {
+      quiet = live.head() - headBefore <= FEW_CHANGES;
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+      }
     }
     if (timer == null && (frame.head() > headBefore || parent.isNew())) {
       timer =
           parent.isFollowed() || live.head() == headBefore
               ? after(waitNanos(), onDue)
               : after(earlyNanos(), this::afterAnswer);
+    }
+  }
+
+  /** The standbys have changed, and a question that stands is put to the new ones too. */
+  void onMove() {
+    if (timer == null) {
+      timer = after(waitNanos(), onDue);
     }
   }
 
@@ -91,7 +111,8 @@ final class Hedge {
 
   private long gapNanos() {
     Parent current = primary.get();
-    return Math.max(usualGapNanos, current == null ? 0 : current.intervalNanos());
+    long usual = quiet ? Math.min(usualGapNanos, quietGapNanos) : usualGapNanos;
+    return Math.max(usual, current == null ? 0 : current.intervalNanos());
   }
 
   /** If it was this node that stood still, the batches are waiting, and cancel the timer. */
@@ -105,6 +126,13 @@ final class Hedge {
     if (current != null && current.isMidFrame()) {
       return;
     }
-    standbys.get().forEach(standby -> standby.ask(live.head()));
+    long earlyByNanos = (usualGapNanos - gapNanos()) * 5 / 4;
+    if (earlyByNanos > SLACK_NANOS) {
+      quiet = false;
+      timer = after(earlyByNanos, onDue);
+      standbys.get().stream().limit(1).forEach(standby -> standby.ask(live.head()));
+    } else {
+      standbys.get().forEach(standby -> standby.ask(live.head()));
+    }
   }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.stream.tree;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.io.Env;
@@ -12,13 +11,16 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Children that get their frames together. The lane has no beat of its own. The log's clock is cut
  * into slots, and a frame leaves with the first batch of each, bringing those held since the last.
  * Every node cuts alike, so what an origin has held passes through the relays with no further wait.
- * See journal/batching.md.
+ *
+ * <p>A slot that had no frame is saved, and lets a later batch go at once. So nothing waits on a
+ * quiet log, or after a stall. See journal/batching.md.
  */
 final class Lane {
   /**
@@ -32,10 +34,13 @@ final class Lane {
   /** How long past a slot the lane waits for the next one's first batch: over a beat. */
   private static final long SLACK_NANOS = Duration.ofMillis(6).toNanos();
 
+  /** No more of unused slots than this is saved. */
+  private static final long SAVED_MILLIS = 320;
+
   private final Env env;
   private final Live live;
-  private final long leastMillis;
-  private final long perChildNanos;
+  private final int leastMillis;
+  private final LongSupplier neededMillis;
   private final Consumer<Collection<Child>> serve;
   private final Set<Child> members = new LinkedHashSet<>();
   private long servedHead;
@@ -52,11 +57,17 @@ final class Lane {
   private boolean sending;
   private boolean beating;
 
-  Lane(Env env, Live live, Duration least, Duration perChild, Consumer<Collection<Child>> serve) {
+  /** {@code neededMillis} is the time between frames that the parent's thread needs. */
+  Lane(
+      Env env,
+      Live live,
+      int leastMillis,
+      LongSupplier neededMillis,
+      Consumer<Collection<Child>> serve) {
     this.env = env;
     this.live = live;
-    this.leastMillis = least.toMillis();
-    this.perChildNanos = perChild.toNanos();
+    this.leastMillis = leastMillis;
+    this.neededMillis = neededMillis;
     this.serve = serve;
   }
 
@@ -65,9 +76,17 @@ final class Lane {
    * children, by whole slots of this node's parents.
    */
   int intervalMillis() {
-    long needed = Math.min(LONGEST_MILLIS, NANOSECONDS.toMillis(members.size() * perChildNanos));
+    long needed = Math.min(LONGEST_MILLIS, neededMillis.getAsLong());
     long step = Math.max(1, leastMillis);
     return (int) Math.max(leastMillis, Math.ceilDiv(needed, step) * step);
+  }
+
+  int leastMillis() {
+    return leastMillis;
+  }
+
+  boolean isEmpty() {
+    return members.isEmpty();
   }
 
   void add(Child child) {
@@ -122,7 +141,11 @@ final class Lane {
     if (newest != null && live.head() != servedHead && interval > 0) {
       // A frame that the timer sent counts as the next slot's, or sparse writes would get two each.
       boolean onTime = opensSlot();
-      nextSlotMillis = (newest.savedAtMillis() / interval + (onTime ? 1 : 2)) * interval;
+      long usedMillis =
+          onTime
+              ? Math.max(nextSlotMillis, newest.savedAtMillis() - SAVED_MILLIS)
+              : newest.savedAtMillis() + interval;
+      nextSlotMillis = (usedMillis / interval + 1) * interval;
       heldUntilNanos = servedNanos + MILLISECONDS.toNanos(interval) + (onTime ? SLACK_NANOS : 0);
     }
     servedHead = live.head();

@@ -65,6 +65,7 @@ final class Parent implements Link.Receiver {
   private final double luck;
 
   private @Nullable Catalog catalog;
+  private List<String> missingFeatures = List.of();
   private Codebook book = Codebook.NONE;
   private @Nullable Encoder parts;
   private @Nullable Tick tick;
@@ -88,6 +89,7 @@ final class Parent implements Link.Receiver {
 
   private long pingedNanos;
   private long askedAfter = NOT_ASKED;
+  private int paceMillis;
   private boolean heardSinceAsk = true;
   private boolean closed;
 
@@ -114,7 +116,7 @@ final class Parent implements Link.Receiver {
    * The features of its catalog that this build lacks. Nothing may be taken from it if it has any.
    */
   List<String> missingFeatures() {
-    return catalog == null ? List.of() : Features.missing(catalog.features());
+    return missingFeatures;
   }
 
   /** Its newest tick, on this node's clock. */
@@ -226,6 +228,14 @@ final class Parent implements Link.Receiver {
     owingSinceNanos = Math.min(owingSinceNanos, now);
     askedAfter = NOT_ASKED;
     send(new Up.Follow(after, asPrimary));
+  }
+
+  /** Asks for frames this often, unless it has been asked the same. */
+  void pace(int intervalMillis) {
+    if (intervalMillis != paceMillis) {
+      paceMillis = intervalMillis;
+      send(new Up.Pace(intervalMillis));
+    }
   }
 
   /** Makes it a standby again. The poll lets it show that it lives, if it does. */
@@ -343,6 +353,7 @@ final class Parent implements Link.Receiver {
       case Down.NewCatalog news -> {
         Decoder.require(link.peerMayBe(node), "its credentials are for another node");
         catalog = news.catalog();
+        missingFeatures = Features.missing(catalog.features());
       }
       case Down.NewCodebook news -> book = news.book();
       case Down.Jump jump -> {
@@ -365,12 +376,14 @@ final class Parent implements Link.Receiver {
 
   private void receive(Down.Frame frame) {
     Decoder.require(catalog != null && clock.isAnchored(), "a frame before the greeting");
+    clock.heard(frame.sentNanos(), heardNanos);
     Tick sent = frame.tick();
     if (sent != null) {
-      long atNanos = clock.earliest(sent.atNanos());
+      Tick converted = clock.convert(sent);
       Decoder.require(
-          atNanos <= heardNanos, "a tick from the future: its clock or this one has jumped");
-      tick = sent.at(atNanos);
+          converted.atNanos() <= heardNanos,
+          "a tick from the future: its clock or this one has jumped");
+      tick = converted;
     }
     full = frame.full();
     owingSinceNanos = isFeeding() ? heardNanos : NOT_OWING;

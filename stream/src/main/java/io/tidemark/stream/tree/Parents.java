@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +36,13 @@ final class Parents implements Parent.Owner {
   private final Hedge hedge;
   private final Watch watch;
   private final StandInIntake standIns;
+  private final Runnable lookForSilence = this::lookForSilence;
 
   /** The last time at which all waiting input had been read, or was about to be. */
   private long readNanos;
 
+  private IntSupplier askedMillis;
+  private boolean awaitingSilence;
   private long nextLeadNanos;
   private long chosenNanos = Live.NEVER;
 
@@ -60,9 +64,10 @@ final class Parents implements Parent.Owner {
     this.onUnfinished = onUnfinished;
     this.habits = Habits.of(self.role());
     this.patience = settings.patience();
+    this.askedMillis = () -> (int) settings.askedInterval().toMillis();
     var hello = new Up.Hello(self, (int) settings.frameInterval().toMillis());
     this.roster = new ParentSet(env, hello, live, this);
-    this.hedge = new Hedge(env, live, roster::primary, this::askable, patience);
+    this.hedge = new Hedge(env, live, roster::primary, this::askable, settings);
     this.standIns = new StandInIntake(env, live, intake, roster::primary);
     this.watch = new Watch(live);
     this.readNanos = env.clock().nanos();
@@ -71,6 +76,11 @@ final class Parents implements Parent.Owner {
 
   ParentSet roster() {
     return roster;
+  }
+
+  /** Sets what it asks of the parents that it follows: see {@link Up.Pace}. */
+  void paceBy(IntSupplier intervalMillis) {
+    askedMillis = intervalMillis;
   }
 
   /** The parents that answer, the primary first. */
@@ -91,6 +101,7 @@ final class Parents implements Parent.Owner {
     for (Parent parent : roster.all()) {
       if (parent.isFeeding()) {
         parent.pingIfDue(now);
+        parent.pace(askedMillis.getAsInt());
       } else if (takesCopyFrom(parent)) {
         parent.follow(live.head(), false, now);
       } else if (pollsDue) {
@@ -101,6 +112,39 @@ final class Parents implements Parent.Owner {
     if (!isSettled(now) || now - chosenNanos >= SETTLED_GAP_NANOS) {
       roster.forgive(now);
       choose();
+    }
+  }
+
+  /** Looks again when the primary will have been silent for too long, unless it speaks. */
+  private void awaitSilence(Parent primary, long now) {
+    long leftNanos = StandbyLead.longestSilenceNanos(primary, patience) - primary.quietNanos(now);
+    awaitingSilence = leftNanos > 0;
+    if (awaitingSilence) {
+      env.loop().schedule(Duration.ofNanos(leftNanos), lookForSilence);
+    } else {
+      env.loop().afterInput(this::pollIfSilent);
+    }
+  }
+
+  private void lookForSilence() {
+    long now = env.clock().nanos();
+    Parent primary = roster.primary();
+    awaitingSilence = false;
+    if (primary != null && primary.isFeeding()) {
+      awaitSilence(primary, now);
+    }
+    if (primary == null || watch.ticksAreOld(primary.intervalNanos(), now)) {
+      env.loop().stir();
+    }
+  }
+
+  private void pollIfSilent() {
+    long now = env.clock().nanos();
+    if (!awaitingSilence) {
+      env.loop().stir();
+      roster.all().stream()
+          .filter(parent -> !parent.isFeeding())
+          .forEach(parent -> parent.poll(now));
     }
   }
 
@@ -150,6 +194,8 @@ final class Parents implements Parent.Owner {
       parent.lead.onFrame(parent, primary, live, now);
     } else if (parent.isFull()) {
       standIns.onHead(parent);
+    } else if (!awaitingSilence) {
+      awaitSilence(parent, now);
     }
     if (primary == null) {
       choose();
@@ -232,6 +278,7 @@ final class Parents implements Parent.Owner {
   private void promote(Parent parent, ParentStep.Follow why) {
     Parent former = roster.primary();
     long now = env.clock().nanos();
+    parent.pace(askedMillis.getAsInt());
     parent.follow(live.head(), true, now);
     LOG.info(
         "primary {} -> {} at position {}: {}",
@@ -244,6 +291,9 @@ final class Parents implements Parent.Owner {
       demote(former, why.overtook(), now);
     }
     roster.all().forEach(Parent::onMove);
+    if (former != null && !habits.takesEveryCopy()) {
+      hedge.onMove();
+    }
     onNewPrimary.run();
   }
 

@@ -17,12 +17,16 @@ final class StandbyLead {
   /** A large frame that keeps coming would take as long from any other parent, from its start. */
   private static final long MID_FRAME_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private static final long TICK_GAP_NANOS = Duration.ofMillis(100).toNanos();
+
   private long head;
   private long tickNanos = Live.NEVER;
   private long sinceNanos;
+  private long heardNanos;
 
   /** Notes a frame from the standby. */
   void onFrame(Parent standby, @Nullable Parent primary, Live live, long now) {
+    heardNanos = now;
     if (primary == null || isMatched(primary, live)) {
       head = standby.head();
       tickNanos = standby.tickNanos();
@@ -36,8 +40,20 @@ final class StandbyLead {
     tickNanos = Live.NEVER;
   }
 
+  /** For how long a primary may send nothing: until a tick is as late as a batch may be. */
+  static long longestSilenceNanos(Parent primary, Duration patience) {
+    return TICK_GAP_NANOS + patience.toNanos() + primary.intervalNanos();
+  }
+
   /** Whether by that time the primary had owed it for the patience, beyond its own interval. */
   boolean isOverdue(Parent primary, Live live, Duration patience, long byNanos) {
+    if (tickNanos > live.newestTickNanos()
+        && byNanos >= heardNanos
+        && primary.isFeeding()
+        && !primary.isMidFrame()
+        && primary.quietNanos(heardNanos) >= longestSilenceNanos(primary, patience)) {
+      return true;
+    }
     boolean coming = primary.isMidFrame() && !primary.isSilent(byNanos);
     long allowedNanos = coming ? MID_FRAME_NANOS : patience.toNanos() + primary.intervalNanos();
     // A large batch that began in time takes as long as the link needs.

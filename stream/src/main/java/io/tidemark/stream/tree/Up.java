@@ -42,6 +42,12 @@ public sealed interface Up {
    */
   record Vouch(long after, boolean maySkip) implements Up {}
 
+  /**
+   * Asks for frames as often as this, where the parent can afford it; 0 ends that. A relay passes
+   * on the least that its children ask for.
+   */
+  record Pace(int intervalMillis) implements Up {}
+
   record Reports(List<Report> reports) implements Up {}
 
   default byte[] toBytes() {
@@ -58,6 +64,7 @@ public sealed interface Up {
       case Reports m -> out.message(5, to -> to.messages(1, m.reports, Report::write));
       case Ask m -> out.message(6, to -> to.uint(1, m.after));
       case Vouch m -> out.message(7, to -> to.uint(1, m.after).bool(2, m.maySkip));
+      case Pace m -> out.message(8, to -> to.uint(1, m.intervalMillis));
     }
   }
 
@@ -75,6 +82,7 @@ public sealed interface Up {
       case 5 -> new Reports(in.messages(1, Report::read));
       case 6 -> new Ask(in.uint(1));
       case 7 -> new Vouch(in.uint(1), in.bool(2));
+      case 8 -> new Pace(in.upTo(1, LONGEST_INTERVAL_MILLIS));
       default -> null;
     };
   }

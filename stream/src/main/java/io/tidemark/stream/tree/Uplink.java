@@ -175,6 +175,7 @@ public final class Uplink {
   public void feed(Children served) {
     children = served::following;
     onReplaced = served::dropAll;
+    parents.paceBy(served::askedMillis);
   }
 
   /** Passes reports from below on. */

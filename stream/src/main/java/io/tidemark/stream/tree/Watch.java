@@ -35,9 +35,13 @@ final class Watch {
     this.live = live;
   }
 
+  boolean ticksAreOld(long intervalNanos, long now) {
+    return now - live.newestTickNanos() > OLD_TICK_NANOS + 2 * intervalNanos;
+  }
+
   /** Asked at every review. Standbys are polled together, so their replies share a wake-up. */
   boolean takeTurn(long intervalNanos, long now) {
-    boolean old = now - live.newestTickNanos() > OLD_TICK_NANOS + 2 * intervalNanos;
+    boolean old = ticksAreOld(intervalNanos, now);
     if (old && !alert) {
       alertSinceNanos = now;
     }

@@ -38,6 +38,7 @@ class MessagesTest {
         random,
         Stream.of(
                 new Up.Hello(NODE, 20),
+                new Up.Pace(5),
                 new Up.Ping(1),
                 new Up.Follow(2, true),
                 new Up.Ask(3),

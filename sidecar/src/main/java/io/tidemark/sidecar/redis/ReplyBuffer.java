@@ -47,7 +47,11 @@ final class ReplyBuffer {
   }
 
   void integer(long value) {
-    header(':', value);
+    if (value < 0) {
+      line(':', Long.toString(value));
+    } else {
+      header(':', value);
+    }
   }
 
   void array(int count) {

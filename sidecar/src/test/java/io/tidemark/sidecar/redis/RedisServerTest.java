@@ -83,6 +83,14 @@ class RedisServerTest {
     }
   }
 
+  /** Jedis takes any byte for a digit, so it cannot show this. */
+  @Test
+  void aNegativeNumberHasItsSign() throws IOException {
+    publish();
+    assertThat(raw("HTTL b FIELDS 2 seen none\r\nQUIT\r\n"))
+        .isEqualTo("*2\r\n:-1\r\n:-2\r\n+OK\r\n");
+  }
+
   @Test
   void jedisReadsRowsAsHashes() {
     try (var redis = new Jedis("127.0.0.1", port)) {

@@ -27,8 +27,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import io.tidemark.core.Deadlines;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -192,6 +197,88 @@ class ExpiringBuildsTest {
     built.put("u", Tags.of(Map.of("b", "corrected")));
     publish(built, new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));
     assertThat(live(now).get("u").deadlines()).isEqualTo(Map.of("a", now + 100));
+  }
+
+  @Test
+  void aRowThatExpiredBeforeItsTagWasRemovedStaysAbsent() throws IOException {
+    publishPlain(10);
+    Map<String, Tags> built = live(now);
+    for (String key : List.of("emptied", "expired")) {
+      feed("slow", Change.setTags(key, Map.of("a", "")).withTtl(ofSeconds(100)));
+    }
+    feed("fast", Change.removeTags("emptied", "a"));
+    now += 200;
+    feed("fast", Change.removeTags("expired", "a"));
+    Map<String, Tags> before = live(now);
+    publish(built, new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));
+    assertThat(live(now)).isEqualTo(before).containsKey("emptied").doesNotContainKey("expired");
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void aJobThatCopiesSourcesWhichLagUnevenlyGivesBackTheLiveTable(long seed) throws IOException {
+    record Tag(long value, long deadline) {
+ boolean livesAt(long time) { return deadline == Deadlines.NEVER || deadline > time; } }
+    var dice = new SplittableRandom(seed);
+    publishPlain(10);
+    Map<String, Tags> built = live(now);
+    var read = new HashMap<String, Map<String, Tag>>();
+    var behind = new HashSet<String>();
+    var offsets = new HashMap<String, Long>();
+    for (int i = 0; i < 6000; i++) {
+      now++;
+      String key = "u" + dice.nextInt(1200);
+      String name = "t" + dice.nextInt(2);
+      long deadline = dice.nextInt(3) == 0 ? Deadlines.NEVER : now + dice.nextInt(-100, 3000);
+      int op = dice.nextInt(10);
+      Change change =
+          switch (op) {
+            case 0 -> Change.delete(key);
+            case 1, 2, 3 -> Change.removeTags(key, name);
+            case 4 -> Change.put(key, Map.of(name, "7"));
+            case 5, 6 -> Change.setTags(key, Map.of(name, "7"));
+            default -> Change.increment(key, name, 1);
+          };
+      int source = dice.nextInt(3);
+      boolean lasts = op < 4 || deadline == Deadlines.NEVER;
+      feed("s" + source, lasts ? change : change.withDeadline(Instant.ofEpochSecond(deadline)));
+      if (i >= 2000 * (source + 1)) {
+        behind.add(key);
+        continue;
+      }
+      offsets.put("s" + source, origin.log.sources.get("s" + source));
+      if (op == 0 || op == 4) {
+        read.remove(key);
+      }
+      if (op < 4) {
+        Map<String, Tag> row = read.getOrDefault(key, new HashMap<>());
+        if (row.values().stream().anyMatch(tag -> tag.livesAt(now))) {
+          row.remove(name);
+          // An expired counter must stay while the job may lack one of its increments.
+          if (!behind.contains(key) && row.values().stream().noneMatch(tag -> tag.livesAt(now))) {
+            row.clear();
+          }
+        }
+      } else {
+        read.computeIfAbsent(key, _ -> new HashMap<>())
+            .merge(
+                name,
+                new Tag(op < 7 ? 7 : 1, deadline),
+                (old, fresh) ->
+                    op >= 7 && old.livesAt(now)
+                        ? new Tag(old.value + 1, old.deadline)
+                        : fresh);
+      }
+    }
+    read.forEach((key, row) -> {
+      var tags = new Tags.Builder();
+      row.forEach((name, tag) ->
+          tags.put(name.getBytes(UTF_8), ("" + tag.value).getBytes(UTF_8), tag.deadline));
+      built.put(key, tags.build());
+    });
+    Map<String, Tags> before = live(now);
+    publish(built, new Stamp(0, offsets));
+    assertThat(live(now)).containsExactlyInAnyOrderEntriesOf(before);
   }
 
   private void publishWithoutTheLastTags(Duration ttl) throws IOException {

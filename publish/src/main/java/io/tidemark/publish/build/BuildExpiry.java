@@ -26,12 +26,30 @@ final class BuildExpiry {
   }
 
   /**
+   * For a row that took its changes out of order. Whether its last tag was removed or expired, and
+   * so whether it is empty or absent, depends on the order too.
+   */
+  void fit(EncodedRow key, Crossing crossing) {
+    takeWindows(key, crossing.reordered());
+    EncodedRow built = shown(next, key);
+    EncodedRow live = shown(base, key);
+    if (crossing.mayEndByExpiry() && isBare(built) && isBare(live) && !same(built, live)) {
+      next.set(key, live);
+      altered = true;
+    }
+  }
+
+  private static boolean isBare(@Nullable EncodedRow row) {
+    return row == null || !row.tags().next();
+  }
+
+  /**
    * Increments with a window do not commute, so a counter that took them out of order gets the
    * base's value and deadline.
    *
    * @param counters as {@link Crossing#reordered} gives them
    */
-  void takeWindows(EncodedRow key, Map<ByteBuffer, Boolean> counters) {
+  private void takeWindows(EncodedRow key, Map<ByteBuffer, Boolean> counters) {
     counters.forEach((name, windowed) -> {
       Tags live = only(base.get(key), name);
       Tags built = only(next.get(key), name);

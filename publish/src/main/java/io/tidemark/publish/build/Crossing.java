@@ -51,6 +51,7 @@ final class Crossing {
 
   private boolean endsDeleted;
   private boolean crossed;
+  private boolean builtWithDeadlines;
 
   /** Starts at the row's first change that the build lacks. */
   Crossing(long firstPosition) {
@@ -105,6 +106,11 @@ final class Crossing {
     return found;
   }
 
+  /** Whether the log has made the row, or the build had it with deadlines, and no delete ends it. */
+  boolean mayEndByExpiry() {
+    return lastMaker.equals(Mark.NONE) ? builtWithDeadlines : !endsDeleted;
+  }
+
   /** Whether the build holds any of the changes that were surveyed. */
   boolean crossed() {
     return crossed;
@@ -136,6 +142,7 @@ final class Crossing {
 
   /** Makes the row exist, and takes from it what a lacking put or delete has ended. */
   private void prepare(byte[] key, @Nullable EncodedRow built, List<Change> needed) {
+    builtWithDeadlines = built != null && tags(built).hasDeadlines();
     if (lastMaker.lacking()) {
       needed.add(Change.setTags(key, Tags.EMPTY));
     }

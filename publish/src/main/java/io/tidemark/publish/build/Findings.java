@@ -31,7 +31,7 @@ public final class Findings {
     if (!restores) {
       var expiry = new BuildExpiry(next, firstBase == null ? new Rows() : firstBase, log.time());
       if (firstBase != null) {
-        misfits.reordered().forEach(expiry::takeWindows);
+        misfits.reordered().forEach(expiry::fit);
       }
       expiry.sweep();
       if (expiry.altered()) {

@@ -21,14 +21,14 @@ public final class Misfits {
 
   private final List<Misfit> found = new ArrayList<>();
 
-  private Map<EncodedRow, Map<ByteBuffer, Boolean>> reordered = Map.of();
+  private Map<EncodedRow, Crossing> reordered = Map.of();
 
-  void reordered(Map<EncodedRow, Map<ByteBuffer, Boolean>> counters) {
-    reordered = counters;
+  void reordered(Map<EncodedRow, Crossing> rows) {
+    reordered = rows;
   }
 
-  /** By key, {@link Crossing#reordered}. */
-  Map<EncodedRow, Map<ByteBuffer, Boolean>> reordered() {
+  /** As {@link Shortfall#reordered} gave them. */
+  Map<EncodedRow, Crossing> reordered() {
     return reordered;
   }
 

@@ -71,11 +71,8 @@ final class Shortfall {
     return needed;
   }
 
-  /** By key, {@link Crossing#reordered}. */
-  Map<EncodedRow, Map<ByteBuffer, Boolean>> reordered() {
-    var found = new HashMap<EncodedRow, Map<ByteBuffer, Boolean>>();
-    crossings.forEach((key, row) -> found.put(key, row.reordered()));
-    found.values().removeIf(Map::isEmpty);
-    return found;
+  /** The rows that took a change after a later one. */
+  Map<EncodedRow, Crossing> reordered() {
+    return crossings;
   }
 }

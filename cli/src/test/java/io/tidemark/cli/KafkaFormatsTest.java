@@ -168,6 +168,33 @@ class KafkaFormatsTest extends WithKafka {
     awaitCount("bare-7", 50);
   }
 
+  @Test
+  void anErasureTakesTheCopyOfARecordWhoseKeyTheMappingMakes() throws Exception {
+    send(
+        "made",
+        "{\"user\": 4711, \"more\": 1}",
+        "{\"uid\": 4711, \"times\": 1}",
+        "{\"user\": 4712, \"more\": 5}");
+    succeed(arguments("made", "--start-at", "earliest").toArray());
+    Outcome load = ingestToEnd("made", "--mapping", mapping("made"));
+    assertThat(load.out()).as(load.err()).contains("set aside 3");
+
+    try (var writer = Writer.connect(List.of(origin.url()))) {
+      writer.write(Change.erase("made-4711")).join();
+    }
+
+    await()
+        .atMost(LIMIT)
+        .untilAsserted(() ->
+            assertThat(setAside("made-0"))
+                .extracting(record -> record.has("value"))
+                .containsExactly(false, false, true));
+    String mended = Files.readString(Path.of(mapping("made"))).replace("times", "more");
+    JsonNode kept = setAside("made-0").getLast();
+    succeed("set-aside", "replay", kept.get("id"), "--mapping", file("mended.json", mended));
+    awaitCount("made-4712", 5);
+  }
+
   /** Reads "user,times", and with the property {@code lenient}, "user;times" too. */
   public static final class Pairs implements Deserializer<Map<String, String>> {
     private String separator = ",";

@@ -23,6 +23,9 @@ public record Unusable(
   /** A binary record, in which no key can be looked for. */
   public static final String UNDECODABLE = "undecodable";
 
+  /** A record of which its mapping could make no key, so that it may be about any. */
+  public static final String NO_KEY = "no_key";
+
   /** The message of {@link #EXPIRED} offsets that lie scattered among saved ones. */
   public static final String COMPACTED =
       "compaction dropped records in this range before they were saved";

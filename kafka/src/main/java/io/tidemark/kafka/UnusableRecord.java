@@ -39,15 +39,32 @@ public record UnusableRecord(
     byte[] value = record.value();
     try {
       return new UnusableRecord(
-          at,
-          at,
-          error,
-          sendable(message),
-          key == null ? null : reader.copyOfKey(key),
-          value == null ? null : reader.copy(value));
+              at,
+              at,
+              error,
+              sendable(message),
+              key == null ? null : reader.copyOfKey(key),
+              value == null ? null : reader.copy(value))
+          .withKeys(record, reader);
     } catch (IllegalArgumentException e) {
       return new UnusableRecord(
           at, at, value == null ? error : Unusable.UNDECODABLE, sendable(message), key, value);
+    }
+  }
+
+  private UnusableRecord withKeys(ConsumerRecord<byte[], byte[]> record, RecordReader reader) {
+    try {
+      return new UnusableRecord(
+          offset,
+          last,
+          error,
+          message,
+          key == null || value != null ? key : reader.withKeys(key, record.key(), null),
+          value == null ? null : reader.withKeys(value, record.key(), record.value()));
+    } catch (IllegalArgumentException e) {
+      return value == null
+          ? this
+          : new UnusableRecord(offset, last, Unusable.NO_KEY, message, key, value);
     }
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Change;
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
@@ -28,9 +29,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import io.tidemark.core.Deadlines;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +42,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Builds of a table whose tags expire while they are made. */
 class ExpiringBuildsTest {
@@ -218,7 +218,10 @@ class ExpiringBuildsTest {
   @ValueSource(longs = {1, 2, 3})
   void aJobThatCopiesSourcesWhichLagUnevenlyGivesBackTheLiveTable(long seed) throws IOException {
     record Tag(long value, long deadline) {
- boolean livesAt(long time) { return deadline == Deadlines.NEVER || deadline > time; } }
+      boolean livesAt(long time) {
+        return deadline == Deadlines.NEVER || deadline > time;
+      }
+    }
     var dice = new SplittableRandom(seed);
     publishPlain(10);
     Map<String, Tags> built = live(now);
@@ -265,9 +268,7 @@ class ExpiringBuildsTest {
                 name,
                 new Tag(op < 7 ? 7 : 1, deadline),
                 (old, fresh) ->
-                    op >= 7 && old.livesAt(now)
-                        ? new Tag(old.value + 1, old.deadline)
-                        : fresh);
+                    op >= 7 && old.livesAt(now) ? new Tag(old.value + 1, old.deadline) : fresh);
       }
     }
     read.forEach((key, row) -> {

@@ -8,6 +8,7 @@ import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.SchemaNode;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Numerals;
+import io.tidemark.formats.FloatingPoint;
 import io.tidemark.formats.FormatException;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
@@ -81,7 +82,7 @@ enum ParquetValues {
       case BigDecimal number -> number.toPlainString();
       // Data frames store whole numbers with gaps as doubles, and a counter must read "3".
       case Number number when this == FLOATING && Double.isFinite(number.doubleValue()) ->
-          new BigDecimal(number.toString()).stripTrailingZeros().toPlainString();
+          FloatingPoint.text(number);
       case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
       case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
       default -> value.toString();

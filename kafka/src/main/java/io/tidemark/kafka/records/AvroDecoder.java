@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Limits;
 import io.tidemark.formats.BytesJson;
+import io.tidemark.formats.FloatingPoint;
 import io.tidemark.formats.FormatException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -54,8 +55,8 @@ final class AvroDecoder implements ValueDecoder {
         case BOOLEAN -> out.writeBoolean(in.readBoolean());
         case INT -> out.writeNumber(in.readInt());
         case LONG -> out.writeNumber(in.readLong());
-        case FLOAT -> out.writeNumber(in.readFloat());
-        case DOUBLE -> out.writeNumber(in.readDouble());
+        case FLOAT -> FloatingPoint.write(out, in.readFloat());
+        case DOUBLE -> FloatingPoint.write(out, in.readDouble());
         case STRING -> out.writeString(text());
         case BYTES -> binary(schema, bytes(in.readLong()));
         case FIXED -> binary(schema, bytes(schema.getFixedSize()));

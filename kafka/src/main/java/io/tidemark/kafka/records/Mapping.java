@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,16 +34,17 @@ public final class Mapping {
     }
   }
 
-  private record Rule(List<Condition> when, Fields.@Nullable Name each, Template change) {
+  private record Rule(
+      List<Condition> when, Fields.@Nullable Name each, Template change, Template key) {
     /** Returns whether the record met the rule's conditions. */
-    boolean apply(Fields fields, Consumer<JsonNode> changes) {
+    boolean fill(Template part, Fields fields, Consumer<JsonNode> filled) {
       if (!when.stream().allMatch(condition -> condition.isOfItem() || condition.holds(fields))) {
         return false;
       }
       for (JsonNode item : items(fields)) {
         Fields one = fields.withItem(item);
         if (when.stream().allMatch(condition -> !condition.isOfItem() || condition.holds(one))) {
-          changes.accept(change.fill(one));
+          filled.accept(part.fill(one));
         }
       }
       return true;
@@ -98,23 +100,38 @@ public final class Mapping {
     return new Rule(
         conditions,
         each == null ? null : Fields.Name.of(each.asString()),
-        Template.of(json, _ -> {}));
+        Template.of(json, _ -> {}),
+        Template.of(json.path("key"), _ -> {}));
   }
 
   /** The changes as a list in JSON, or null if no rule is for this record. */
   byte @Nullable [] apply(Fields fields) {
+    return fill(Rule::change, fields);
+  }
+
+  /** The same with only the key of each. */
+  byte @Nullable [] keysOf(Fields fields) {
+    return fill(Rule::key, fields);
+  }
+
+  /** The same for a record with no value, which any rule may be for. */
+  byte[] keysOfTombstone(Fields fields) {
+    return Json.bytes(rules.stream().map(rule -> rule.key().fill(fields)).distinct().toList());
+  }
+
+  private byte @Nullable [] fill(Function<Rule, Template> part, Fields fields) {
     var matched = new AtomicBoolean();
-    byte[] changes =
+    byte[] list =
         BoundedJson.of(out -> {
           out.writeStartArray();
           for (Rule rule : rules) {
-            if (rule.apply(fields, change -> Json.mapper().writeValue(out, change))) {
+            if (rule.fill(part.apply(rule), fields, item -> Json.mapper().writeValue(out, item))) {
               matched.set(true);
             }
           }
           out.writeEndArray();
         });
-    return matched.get() ? changes : null;
+    return matched.get() ? list : null;
   }
 
   /** The key of the row that a record with no value stands for. */

@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import io.tidemark.formats.BytesJson;
+import io.tidemark.formats.FloatingPoint;
 import java.io.IOException;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
@@ -73,8 +74,8 @@ record ProtobufDecoder(Descriptor type) implements ValueDecoder {
       case EnumValueDescriptor symbol -> out.writeString(symbol.getName());
       case String text -> out.writeString(text);
       case Boolean truth -> out.writeBoolean(truth);
-      case Float number -> out.writeNumber(number);
-      case Double number -> out.writeNumber(number);
+      case Float number -> FloatingPoint.write(out, number);
+      case Double number -> FloatingPoint.write(out, number);
       default -> out.writeNumber(text(field, value));
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.kafka.records;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
@@ -21,6 +22,8 @@ public final class RecordReader {
   static final String NO_RULE = "(no rule matched)";
 
   private static final byte[] DECODED = "{\"tidemark_decoded\":".getBytes(UTF_8);
+
+  private static final byte[] KEYS = "{\"tidemark_keys\":".getBytes(UTF_8);
 
   /** What a record with no value means. */
   public enum Tombstones {
@@ -79,8 +82,9 @@ public final class RecordReader {
     return parsed;
   }
 
-  /** The same for a record that was set aside, with or without {@link #copy}. */
-  public Parsed readCopy(byte @Nullable [] key, byte @Nullable [] copy) {
+  /** The same for a record that was set aside, with or without {@link #copy} and its keys. */
+  public Parsed readCopy(byte @Nullable [] key, byte @Nullable [] kept) {
+    byte[] copy = kept == null ? null : withoutKeys(kept);
     byte[] json = copy == null ? null : decodedIn(copy);
     return json == null ? read(key, copy) : readJson(key, json);
   }
@@ -89,6 +93,31 @@ public final class RecordReader {
     return Arrays.mismatch(copy, DECODED) == DECODED.length
         ? Arrays.copyOfRange(copy, DECODED.length, copy.length - 1)
         : null;
+  }
+
+  /**
+   * Puts a line before a record's copy, with the keys that the mapping makes of it. An erasure
+   * looks for those, and the record may hold only their parts.
+   *
+   * @throws IllegalArgumentException if the mapping cannot make them
+   */
+  public byte[] withKeys(byte[] copy, byte @Nullable [] key, byte @Nullable [] value) {
+    if (mapping == null) {
+      return copy;
+    }
+    byte[] keys =
+        value == null
+            ? mapping.keysOfTombstone(fields(key, Fields.NODES.missingNode()))
+            : mapping.keysOf(fields(key, Fields.parse(toJson(value))));
+    return keys == null
+        ? copy
+        : new Encoder().raw(KEYS).raw(keys).raw("}\n".getBytes(UTF_8)).raw(copy).toBytes();
+  }
+
+  private static byte[] withoutKeys(byte[] copy) {
+    return Arrays.mismatch(copy, KEYS) == KEYS.length
+        ? Arrays.copyOfRange(copy, new String(copy, ISO_8859_1).indexOf('\n') + 1, copy.length)
+        : copy;
   }
 
   public byte[] copyOfKey(byte[] key) {
@@ -124,7 +153,7 @@ public final class RecordReader {
   private Fields fields(byte @Nullable [] key, JsonNode value) {
     return new Fields(
         value,
-        () -> key == null ? Fields.NODES.nullNode() : Fields.parse(keyAsJson(key)),
+        () -> key == null ? Fields.NODES.nullNode() : Fields.parse(keyAsJson(withoutKeys(key))),
         Fields.NODES.missingNode());
   }
 

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** JSON whose strings may hold <code>${field}</code> or <code>${field:-default}</code>. */
 interface Template {
@@ -70,12 +71,21 @@ interface Template {
     named.accept(name);
     String otherwise = part.group(2);
     if (otherwise == null) {
-      return fields -> fields.require(name);
+      return fields -> withoutNulls(fields.require(name));
     }
     return fields -> {
       JsonNode found = fields.find(name);
-      return found.isNull() || found.isMissingNode() ? Fields.NODES.stringNode(otherwise) : found;
+      return found.isNull() || found.isMissingNode()
+          ? Fields.NODES.stringNode(otherwise)
+          : withoutNulls(found);
     };
+  }
+
+  private static JsonNode withoutNulls(JsonNode field) {
+    if (!field.isObject()) {
+      return field;
+    }
+    return Fields.NODES.objectNode().setAll((ObjectNode) field).removeNulls();
   }
 
   private static String text(Template part, Fields fields, String source) {

@@ -95,6 +95,22 @@ class DecodersTest {
   }
 
   @Test
+  void floatingPointIsSpelledAsFromParquet() throws IOException {
+    String doubles = "{\"type\": \"array\", \"items\": \"double\"}";
+    byte[] bytes =
+        avro(new Schema.Parser().parse(doubles), List.of(3.0, 0.0005, 1.25e7, Double.NaN));
+    assertThat(new AvroDecoder(List.of(doubles)).toJson(bytes))
+        .asString(UTF_8)
+        .isEqualTo("[3,0.0005,12500000,\"NaN\"]");
+
+    var files = new ProtobufFiles(List.of(TextFormat.parse(PROTO, FileDescriptorProto.class)));
+    var decoder = (ProtobufDecoder) files.decoder("ads.Outer.Event");
+    var event = DynamicMessage.newBuilder(decoder.type());
+    TextFormat.merge("s { key: 7 value: 0.0005 }", event);
+    assertThat(decoder.toJson(event.build().toByteArray())).asString(UTF_8).contains(":0.0005}");
+  }
+
+  @Test
   void anAvroDecimalIsANumber() {
     var decoder =
         new AvroDecoder(

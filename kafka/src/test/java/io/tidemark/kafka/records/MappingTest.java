@@ -43,6 +43,14 @@ class MappingTest {
   }
 
   @Test
+  void aNullIsLeftOutOfAFieldThatGivesAllTags() {
+    gives(
+        "{'op': 'put', 'key': 'k', 'tags': '${attributes}'}",
+        "{'attributes': {'a': 1.10, 'b': null}}",
+        "{'op': 'put', 'key': 'k', 'tags': {'a': '1.10'}}");
+  }
+
+  @Test
   void aNullTagIsLeftOutUnlessItHasADefault() {
     gives(
         "{'op': 'put', 'key': 'k', 'tags': {'a': '${geo.city}', 'b': '${geo:-none}', 'c': '${absent:-}'}}",

@@ -106,7 +106,9 @@ final class Crossing {
     return found;
   }
 
-  /** Whether the log has made the row, or the build had it with deadlines, and no delete ends it. */
+  /**
+   * Whether the log has made the row, or the build had it with deadlines, and no delete ends it.
+   */
   boolean mayEndByExpiry() {
     return lastMaker.equals(Mark.NONE) ? builtWithDeadlines : !endsDeleted;
   }

@@ -5,7 +5,6 @@ import io.tidemark.core.Limits;
 import io.tidemark.core.RowEditor.Outcome;
 import io.tidemark.core.TagCursor;
 import io.tidemark.formats.BytesJson;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Change;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

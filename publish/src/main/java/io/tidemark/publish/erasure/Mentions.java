@@ -54,7 +54,8 @@ final class Mentions {
 
   /** Whether it could hold any key unseen. */
   static boolean isOpaque(Unusable record) {
-    return record.hasCopy() && record.error().equals(Unusable.UNDECODABLE);
+    return record.hasCopy()
+        && Set.of(Unusable.UNDECODABLE, Unusable.NO_KEY).contains(record.error());
   }
 
   static boolean anyText(Unusable record, Predicate<String> test) {

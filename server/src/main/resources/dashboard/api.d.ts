@@ -8,14 +8,19 @@ export interface Spread {
 
 export interface Member {
   name: string;
+  region: string;
   zone: string;
+  slice: string | null;
   release: string | null;
   state: string;
   version: number | null;
   lag: number | null;
   staleness_ms: number | null;
   log_staleness_ms: number | null;
+  heard_ms: number | null;
   upstream: string | null;
+  memory_bytes: number | null;
+  memory_left_bytes: number | null;
   reason: string;
   problems: string[];
 }
@@ -31,6 +36,38 @@ export interface Rollout {
   note: string;
 }
 
+export interface Totals {
+  subscribers: number;
+  states: Record<string, number>;
+  reported_ms: Spread | null;
+  least_memory_left_bytes: number | null;
+}
+
+export interface Group {
+  name: string;
+  totals: Totals;
+}
+
+export interface Table extends Group {
+  verdict: string;
+  unused: boolean;
+  head: number;
+  version: number;
+}
+
+export interface Versions {
+  now: string;
+  versions: {
+    version: number;
+    state: string;
+    published: string;
+    rows: number;
+    row_bytes: number;
+    rollback_of: number | null;
+    note: string;
+  }[];
+}
+
 export interface Fleet {
   verdict: string;
   problems: { text: string }[];
@@ -39,7 +76,9 @@ export interface Fleet {
   version: number;
   version_age_ms: number | null;
   limit_ms: number;
-  totals: { subscribers: number; states: Record<string, number>; reported_ms: Spread | null };
+  totals: Totals;
+  zones: Group[];
+  slices: Group[];
   releases: Record<string, number>;
   first_expiry: { node: string; at: string } | null;
   rollout: Rollout | null;
@@ -47,11 +86,12 @@ export interface Fleet {
   origins: { name: string; state: string; leader: boolean }[];
   relays: Member[];
   subscribers: Member[];
-  tables: { name: string; verdict: string; unused: boolean; totals: Fleet["totals"] }[];
+  tables: Table[];
 }
 
 export interface Sample {
   at_ms: number;
+  head: number;
   subscribers: number;
   live: number;
   reported_ms: Spread | null;

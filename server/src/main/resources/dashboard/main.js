@@ -1,24 +1,21 @@
-/** @import { Fleet, Rollout, Rows } from "./api.js" */
-import { drawChart } from "./chart.js";
-import { ask, count, make, part, table, time } from "./page.js";
+/** @import { Fleet, Rollout, Rows, Sample } from "./api.js" */
+import { drawChart, drawWrites, writeRate } from "./chart.js";
+import { hostFilter, listGroups, listHosts, listTables, listVersions } from "./lists.js";
+import { ask, bytes, count, make, part, rate, table, time } from "./page.js";
 import { drawTree } from "./tree.js";
 
 const REFRESH_MS = 2000;
-const WORST = 8;
+const VERSIONS = 20;
 
 /** The query that names the table on show. */
 let shown = location.search;
 
-/** @param {Fleet} cluster @param {string} current @returns {void} */
-function drawTables(cluster, current) {
-  const links = cluster.tables
-    .filter((each) => !each.unused)
-    .map(({ name, verdict, totals }) => {
-      const link = make("a", verdict, `${name}: ${count(totals.states.live)} of ${count(totals.subscribers)} live`);
-      return Object.assign(link, { href: `/?table=${name}`, ariaCurrent: name === current ? "page" : null });
-    });
-  part("tables").replaceChildren(...(cluster.tables.length > 1 ? links : []));
-}
+/** @type {Fleet | null} */
+let latest = null;
+
+let awaitsVersions = false;
+
+const search = /** @type {HTMLInputElement} */ (part("search"));
 
 /** The status of all tables, and of the one on show. @returns {Promise<[Fleet, Fleet]>} */
 async function askFleet() {
@@ -40,9 +37,10 @@ function tile(label, figure, note) {
   return make("div", "tile", make("span", "quiet", label), make("b", "", figure), make("span", "quiet", note));
 }
 
-/** @param {Fleet} fleet @returns {void} */
-function drawTiles(fleet) {
-  const { subscribers, states, reported_ms } = fleet.totals;
+/** @param {Fleet} fleet @param {Sample[]} samples @returns {void} */
+function drawTiles(fleet, samples) {
+  const { subscribers, states, reported_ms, least_memory_left_bytes: left } = fleet.totals;
+  const fullest = left === null ? undefined : fleet.subscribers.find((host) => host.memory_left_bytes === left);
   // Rounded down, so that one late subscriber never shows as 100%.
   const share = subscribers ? `${Math.floor((1e4 * states.live) / subscribers) / 100}%` : "none";
   const ready = fleet.origins.filter((origin) => origin.state === "ready").length;
@@ -53,14 +51,15 @@ function drawTiles(fleet) {
   const expiry = fleet.first_expiry;
   part("tiles").replaceChildren(
     tile(`Within ${time(fleet.limit_ms)}`, share, `${count(states.live)} of ${count(subscribers)} subscribers`),
-    tile("Log staleness, 99%", time(reported_ms?.p99 ?? null), `worst ${time(reported_ms?.max ?? null)}`),
+    tile("Staleness, 99%", time(reported_ms?.p99 ?? null), `worst ${time(reported_ms?.max ?? null)}`),
     ...fleet.feeds.map((feed) => tile(`Feed ${feed.name}`, time(feed.lag_ms), "behind at most, in every read")),
-    tile("Head", count(fleet.head), "changes saved"),
+    tile("Writes", rate(writeRate(samples)), `${count(fleet.head)} changes saved`),
+    tile("Memory left", bytes(left) || "unknown", fullest ? `on ${fullest.name}, the fullest` : ""),
     tile("Version", String(fleet.version || "none"), age === null ? "" : `built ${time(age)} ago`),
     tile("Origins ready", `${ready} of ${fleet.origins.length}`, leader ? `${leader.name} leads` : "no leader"),
     tile("Relays live", `${relays} of ${fleet.relays.length}`, ""),
     tile("Release", releases[0]?.[0] ?? "unknown", releases.map(([name, n]) => `${count(n)} on ${name}`).join(", ")),
-    ...(expiry ? [tile("First certificate ends", expiry.at.slice(0, 10), expiry.node)] : []),
+    ...(expiry ? [tile("Certificates", expiry.at.slice(0, 10), `ends first, on ${expiry.node}`)] : []),
   );
 }
 
@@ -82,36 +81,12 @@ function rolloutParts(rollout) {
   ];
 }
 
-/** @param {Fleet} fleet @returns {HTMLElement} */
-function worstNodes(fleet) {
-  const relays = fleet.relays.filter((relay) => relay.state !== "live" || relay.problems.length).slice(0, WORST / 2);
-  const rows = [...relays, ...fleet.subscribers.slice(0, WORST - relays.length)].map((node) => [
-    node.name,
-    node.zone,
-    node.release ?? "",
-    node.state.replace("_", " "),
-    String(node.version ?? ""),
-    count(node.lag),
-    time(node.staleness_ms),
-    time(node.log_staleness_ms),
-    node.upstream ?? "",
-    node.reason,
-  ]);
-  return table(
-    [
-      "Name",
-      "Zone",
-      "Release",
-      "State",
-      "Version",
-      "Changes behind, at most",
-      "Time behind, at most",
-      "After the log",
-      "Parent",
-      "Reason",
-    ],
-    rows,
-  );
+/** @returns {void} */
+function drawHosts() {
+  if (!latest) return;
+  const isSought = hostFilter(latest, search.value);
+  drawTree(latest, isSought ?? (() => true));
+  listHosts(latest, isSought);
 }
 
 /** @param {string} verdict @param {string[]} problems @returns {void} */
@@ -122,21 +97,37 @@ function judge(verdict, problems) {
   part("problems").replaceChildren(...problems.map((text) => make("li", "", text)));
 }
 
+/** Versions need a majority of the origins, so the rest of the page does not wait for them. @returns {Promise<void>} */
+async function refreshVersions() {
+  if (awaitsVersions) return;
+  awaitsVersions = true;
+  try {
+    listVersions(await ask(`/v1/versions${shown}&last=${VERSIONS}`));
+  } catch (error) {
+    part("versions").replaceChildren(String(error));
+  }
+  awaitsVersions = false;
+}
+
 /** @returns {Promise<void>} */
 async function refresh() {
   try {
     const [cluster, fleet] = await askFleet();
+    const { samples } = await ask(`/v1/fleet/timeline${shown}`);
+    latest = fleet;
     judge(
       cluster.verdict,
       cluster.problems.map((problem) => problem.text),
     );
-    drawTables(cluster, fleet.tables[0].name);
+    listTables(cluster, fleet.tables[0].name, samples);
     part("source").textContent = `as ${fleet.origin} saw it at ${new Date().toLocaleTimeString()}`;
-    drawTiles(fleet);
-    drawTree(fleet);
+    drawTiles(fleet, samples);
+    drawHosts();
+    listGroups(fleet);
     part("rollout").replaceChildren(...rolloutParts(fleet.rollout));
-    part("worst").replaceChildren(worstNodes(fleet));
-    drawChart((await ask(`/v1/fleet/timeline${shown}`)).samples);
+    drawChart(samples);
+    drawWrites(samples);
+    refreshVersions();
   } catch (error) {
     judge("unknown", [`This origin gives no status, so what is below is old. Try another. ${error}`]);
   }
@@ -179,5 +170,10 @@ part("lookup").addEventListener("submit", async (event) => {
   part("row").replaceChildren();
   const answer = await lookUp(key);
   if (input.value === key) part("row").replaceChildren(...answer);
+});
+search.addEventListener("input", drawHosts);
+part("tree").addEventListener("click", (event) => {
+  search.value = /** @type {HTMLElement} */ (event.target).dataset.name ?? search.value;
+  drawHosts();
 });
 refresh();

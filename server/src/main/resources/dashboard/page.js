@@ -13,7 +13,7 @@ export function make(tag, className, ...children) {
   return element;
 }
 
-/** @param {string[]} headings @param {string[][]} rows @returns {HTMLElement} */
+/** @param {string[]} headings @param {(Node | string)[][]} rows @returns {HTMLElement} */
 export function table(headings, rows) {
   const result = make("table", "", make("tr", "", ...headings.map((text) => make("th", "", text))));
   for (const row of rows) {
@@ -26,6 +26,26 @@ export function table(headings, rows) {
 export function count(number) {
   return number === null ? "unknown" : number.toLocaleString("en-US");
 }
+
+/** @param {number | null} size @returns {string} */
+export function bytes(size) {
+  if (size === null) return "";
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, size)) / 3));
+  return `${Number((size / 1000 ** power).toFixed(1))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+/** @param {number | null} perSecond @returns {string} */
+export function rate(perSecond) {
+  if (perSecond === null) return "unknown";
+  return `${perSecond.toLocaleString("en-US", { maximumFractionDigits: perSecond < 10 ? 1 : 0 })}/s`;
+}
+
+/** @param {{ region: string, zone: string }} node @returns {string} */
+export function place(node) {
+  return node.region === "default" ? node.zone : `${node.region}/${node.zone}`;
+}
+
+export const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 /** Rounds up, so that a bound stays a bound. @param {number | null} ms @returns {string} */
 export function time(ms) {

@@ -173,6 +173,12 @@ class WatchingTest extends TableStory {
             .containsExactlyInAnyOrderElementsOf(
                 keys.stream().filter(key -> Slice.holding(key, 2).index() == 1).toList());
 
+        await()
+            .atMost(LIMIT)
+            .untilAsserted(() ->
+                assertThat(run("status", "--table", "campaigns").out())
+                    .containsPattern("SLICE .*\n1/2 .*B +1 live"));
+
         run("table", "drop", "campaigns", "--yes");
         var rest = new ArrayList<JsonNode>();
         events.forEachRemaining(rest::add);

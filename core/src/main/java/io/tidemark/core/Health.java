@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param history the point of its latest change or version; with some earlier epochs while the
  *     origins offer another history
  * @param rejectedCommit that of the rejected version, which tells it from others of its number
+ * @param memory null for a node that holds no rows
  */
 public record Health(
     State state,
@@ -44,7 +45,8 @@ public record Health(
     boolean leftBehind,
     List<Problem> problems,
     EpochHistory history,
-    Point rejectedCommit) {
+    Point rejectedCommit,
+    @Nullable MemoryUse memory) {
   public static final long NONE = -1;
 
   public Health {
@@ -80,7 +82,8 @@ public record Health(
         false,
         List.of(),
         EpochHistory.NONE,
-        Point.NONE);
+        Point.NONE,
+        null);
   }
 
   /** The one-word verdict. */
@@ -144,7 +147,8 @@ public record Health(
         leftBehind,
         problems,
         history,
-        next.rejectedCommit);
+        next.rejectedCommit,
+        memory);
   }
 
   private Health saying(String doing, List<Problem> all) {
@@ -164,7 +168,8 @@ public record Health(
         leftBehind,
         all,
         history,
-        rejectedCommit);
+        rejectedCommit,
+        memory);
   }
 
   /** The same after it has waited somewhere, so that its staleness stays an upper bound. */
@@ -185,7 +190,8 @@ public record Health(
         leftBehind,
         problems,
         history,
-        rejectedCommit);
+        rejectedCommit,
+        memory);
   }
 
   public void write(FieldWriter out) {
@@ -197,6 +203,7 @@ public record Health(
     if (!rejectedCommit.equals(Point.NONE)) {
       out.message(17, rejectedCommit::write);
     }
+    out.message(18, memory, MemoryUse::write);
   }
 
   public static Health read(FieldReader in) {
@@ -216,6 +223,7 @@ public record Health(
         in.bool(13),
         in.messages(14, Problem::read),
         in.message(16, EpochHistory::read),
-        Objects.requireNonNullElse(in.optionalMessage(17, Point::read), Point.NONE));
+        Objects.requireNonNullElse(in.optionalMessage(17, Point::read), Point.NONE),
+        in.optionalMessage(18, MemoryUse::read));
   }
 }

@@ -203,7 +203,8 @@ final class Samples {
         random.nextBoolean(),
         pick(Problem.Kind.values()).of(text()),
         history(),
-        point());
+        point(),
+        random.nextBoolean() ? new MemoryUse(position(), position()) : null);
   }
 
   Digest digest() {

@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
+import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Point;
 import io.tidemark.core.Problem;
 import io.tidemark.core.VersionId;
@@ -65,6 +66,7 @@ final class ReplicaHealth {
 
   private final Clock clock;
   private final long behindAfterMillis;
+  private final Table table;
   private final TableView view;
   private final Freshness freshness;
   private volatile Facts facts = Facts.without("starting");
@@ -73,6 +75,7 @@ final class ReplicaHealth {
     this.clock = clock;
     this.behindAfterMillis = behindAfter.toMillis();
     this.freshness = freshness;
+    this.table = table;
     this.view = table.newView();
   }
 
@@ -134,7 +137,8 @@ final class ReplicaHealth {
         outdated && freshness.leftBehind(),
         known.problems(),
         known.history(),
-        known.rejected().commit());
+        known.rejected().commit(),
+        new MemoryUse(known.counts().memoryBytes(), table.memoryCapBytes()));
   }
 
   private Health.State state(Facts known, long stalenessMillis) {

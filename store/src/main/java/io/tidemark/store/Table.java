@@ -154,6 +154,11 @@ public final class Table implements AutoCloseable {
     return taken + engine.allocator.source.spareBytes();
   }
 
+  /** The most that it may take for now. Safe on any thread. */
+  public long memoryCapBytes() {
+    return settings.capBytes();
+  }
+
   /** Whether {@link #work} has yet to free what a switch replaced, or a dropped stage made. */
   public boolean folding() {
     return engine.upkeep.folding();

@@ -2,6 +2,7 @@ package io.tidemark.api.status;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidemark.core.Health;
+import io.tidemark.core.Node;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     has no build
  * @param limitMs the staleness up to which a subscriber is live
  * @param adoptShare the share of a former log's subscribers that may load this one
+ * @param zones each named as {@link Member#place} gives it
+ * @param slices each named {@code I/N}, and then {@link #WHOLE}; empty if no host holds a slice
  * @param releases how many nodes of any role run each, by their last word
  * @param features those that are enabled, then those that wait
  * @param firstExpiry of all nodes' certificates; null without TLS
@@ -41,6 +44,8 @@ public record FleetStatus(
     long limitMs,
     double adoptShare,
     Totals totals,
+    List<Group> zones,
+    List<Group> slices,
     Map<String, Integer> releases,
     List<Feature> features,
     @Nullable Expiry firstExpiry,
@@ -55,11 +60,19 @@ public record FleetStatus(
   /** The state of a node that is not heard from. */
   public static final String SILENT = "silent";
 
+  /** Among slices, stands for the hosts that hold the whole table. */
+  public static final String WHOLE = "whole";
+
   public FleetStatus {
     // The origins of release 0.3.0, which is watched during a move from it, state none.
     features = Objects.requireNonNullElse(features, List.of());
+    zones = Objects.requireNonNullElse(zones, List.of());
+    slices = Objects.requireNonNullElse(slices, List.of());
     tables = Objects.requireNonNullElse(tables, List.of());
   }
+
+  /** The subscribers of one zone or slice. */
+  public record Group(String name, Totals totals) {}
 
   /**
    * One table, summed up.
@@ -83,6 +96,8 @@ public record FleetStatus(
         limitMs,
         adoptShare,
         totals,
+        zones,
+        slices,
         releases,
         features,
         firstExpiry,
@@ -122,9 +137,14 @@ public record FleetStatus(
    *
    * @param states how many are in each
    * @param reportedMs the spread of the log's part of staleness, as last reported
+   * @param leastMemoryLeftBytes of those that are heard from; null if there is none
    */
   public record Totals(
-      int subscribers, Map<String, Integer> states, int outdated, @Nullable Spread reportedMs) {
+      int subscribers,
+      Map<String, Integer> states,
+      int outdated,
+      @Nullable Spread reportedMs,
+      @Nullable Long leastMemoryLeftBytes) {
     public int count(String state) {
       return states.getOrDefault(state, 0);
     }
@@ -192,6 +212,7 @@ public record FleetStatus(
    * @param heardMs how long ago its last report came
    * @param leftBehind whether it is outdated, and its refresh has failed or the rollout has ended
    * @param loading whether it is downloading or staging a table, which its reason then describes
+   * @param memoryLeftBytes how much more its table may take under its memory cap
    * @param reason its problems and what it is busy with, in words
    * @param problems what is wrong with it, by its last report
    */
@@ -216,6 +237,13 @@ public record FleetStatus(
       boolean outdated,
       boolean leftBehind,
       boolean loading,
+      @Nullable Long memoryBytes,
+      @Nullable Long memoryLeftBytes,
       String reason,
-      List<String> problems) {}
+      List<String> problems) {
+    /** Its zone, behind its region if it names one. */
+    public String place() {
+      return region.equals(Node.DEFAULT_REGION) ? zone : region + "/" + zone;
+    }
+  }
 }

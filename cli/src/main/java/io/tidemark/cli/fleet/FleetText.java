@@ -5,7 +5,6 @@ import io.tidemark.api.status.FleetStatus.Member;
 import io.tidemark.api.status.RolloutStatus;
 import io.tidemark.api.status.Words;
 import io.tidemark.cli.Text;
-import io.tidemark.core.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,13 +46,20 @@ final class FleetText {
 
   private static String verdict(FleetStatus fleet) {
     String word = fleet.verdict().name();
+    int starting =
+        fleet.tables().stream().mapToInt(table -> table.totals().count("loading")).max().orElse(0);
     if (fleet.problems().isEmpty() && fleet.tables().size() > 1) {
       long used = fleet.tables().stream().filter(table -> !table.unused()).count();
-      return "%s: all subscribers of %d %s live"
-          .formatted(word, used, used == 1 ? "table" : "tables");
+      return "%s: all subscribers of %d %s live%s"
+          .formatted(
+              word, used, used == 1 ? "table" : "tables", starting == 0 ? "" : " or starting");
     } else if (fleet.problems().isEmpty()) {
-      return "%s: %s subscribers live on version %d"
-          .formatted(word, Words.count(fleet.totals().live()), fleet.version());
+      return "%s: %s subscribers live on version %d%s"
+          .formatted(
+              word,
+              Words.count(fleet.totals().live()),
+              fleet.version(),
+              starting == 0 ? "" : ", " + Words.count(starting) + " starting");
     }
     return Text.printable(
         word
@@ -86,6 +92,10 @@ final class FleetText {
             + leader(fleet));
     lines.add("relays       " + tally(fleet.relays().stream().map(Member::state)));
     lines.add("subscribers  " + counts(fleet.totals().states()));
+    Long memory = fleet.totals().leastMemoryLeftBytes();
+    if (memory != null) {
+      lines.add("memory       " + Words.bytes(memory) + " left on the fullest subscriber");
+    }
     if (!fleet.releases().isEmpty()) {
       lines.add("release      " + releases(fleet));
     }
@@ -128,11 +138,30 @@ final class FleetText {
                     .limit(worst),
                 fleet.subscribers().stream().limit(worst))
             .toList();
+    if (fleet.zones().size() > 1) {
+      text += "\n\n" + groups("ZONE", fleet.zones());
+    }
+    if (!fleet.slices().isEmpty()) {
+      text += "\n\n" + groups("SLICE", fleet.slices());
+    }
     if (fleet.tables().size() > 1) {
       text +=
           "\n\n" + tables(fleet) + "\n`tidemark status --table NAME` shows one of them in full.";
     }
     return nodes.isEmpty() ? text : text + "\n\n" + table(nodes);
+  }
+
+  private static Columns groups(String kind, List<FleetStatus.Group> groups) {
+    var columns = new Columns(kind, "WORST STALENESS", "LEAST MEMORY LEFT", "SUBSCRIBERS");
+    for (FleetStatus.Group group : groups) {
+      FleetStatus.Spread spread = group.totals().reportedMs();
+      columns.add(
+          group.name(),
+          spread == null ? null : ranked(spread.max()),
+          Columns.maybe(group.totals().leastMemoryLeftBytes(), Words::bytes),
+          counts(group.totals().states()));
+    }
+    return columns;
   }
 
   private static Columns tables(FleetStatus fleet) {
@@ -211,10 +240,8 @@ final class FleetText {
     for (Member node : nodes) {
       Long heard = node.heardMs();
       table.add(
-          node.name(),
-          node.region().equals(Node.DEFAULT_REGION)
-              ? node.zone()
-              : node.region() + "/" + node.zone(),
+          node.slice() == null ? node.name() : node.name() + " (" + node.slice() + ")",
+          node.place(),
           node.state(),
           node.outdated() ? node.version() + " (outdated)" : node.version(),
           Columns.maybe(node.lag(), lag -> lag == 0 ? "0" : "<= " + Words.count(lag)),

@@ -61,7 +61,8 @@ class AdoptionTest {
             false,
             List.of(),
             history,
-            Point.NONE);
+            Point.NONE,
+            null);
     var node = new Node(name, Role.SUBSCRIBER, "z", "", "").holding(slice);
     fleet.put(name, new Sighting(new Report(node, 0, 1, 1, NODE_INFO, health, "", 0, false), 0));
   }

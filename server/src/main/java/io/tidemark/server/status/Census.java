@@ -7,9 +7,11 @@ import io.tidemark.api.status.FleetStatus.Member;
 import io.tidemark.api.status.FleetStatus.Spread;
 import io.tidemark.api.status.FleetStatus.Totals;
 import io.tidemark.core.Health;
+import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.origin.control.Audience;
 import io.tidemark.origin.control.Roster;
 import io.tidemark.origin.fleet.FleetWatch;
@@ -18,11 +20,15 @@ import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +106,8 @@ record Census(
           false,
           false,
           false,
+          null,
+          null,
           "not heard from since this origin started",
           texts(clash));
     }
@@ -112,6 +120,7 @@ record Census(
     Long staleness = silent ? null : known(watch.logStalenessMillis(sighting, logId));
     String state = silent ? FleetStatus.SILENT : health.state().word();
     String reason = health.reason();
+    MemoryUse memory = silent ? null : health.memory();
     if (!silent
         && health.state() == Health.State.LIVE
         && (staleness == null || staleness > LIMIT.toMillis())) {
@@ -141,6 +150,8 @@ record Census(
         health.outdated(),
         health.leftBehind(),
         health.loadingAt() != Health.NONE,
+        memory == null ? null : memory.usedBytes(),
+        memory == null ? null : memory.leftBytes(),
         reason,
         texts(health.problems()));
   }
@@ -167,6 +178,33 @@ record Census(
     return member.state().equals("behind") ? member.logStalenessMs() : member.reportedStalenessMs();
   }
 
+  static List<FleetStatus.Group> zones(List<Member> members) {
+    return members.stream()
+        .collect(Collectors.groupingBy(Member::place, TreeMap::new, Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(zone -> new FleetStatus.Group(zone.getKey(), totals(zone.getValue())))
+        .toList();
+  }
+
+  /** A slice whose hosts have all left is listed until it is forgotten. */
+  List<FleetStatus.Group> slices(List<Member> members) {
+    var bySlice = new TreeMap<Slice, List<Member>>();
+    roster.slices().forEach(slice -> bySlice.put(slice, new ArrayList<>()));
+    for (Member member : members) {
+      Slice slice = member.slice() == null ? Slice.WHOLE : Slice.parse(member.slice());
+      bySlice.computeIfAbsent(slice, _ -> new ArrayList<>()).add(member);
+    }
+    List<Member> whole = bySlice.remove(Slice.WHOLE);
+    var groups = new ArrayList<FleetStatus.Group>();
+    bySlice.forEach(
+        (slice, hosts) -> groups.add(new FleetStatus.Group(slice.toString(), totals(hosts))));
+    if (whole != null && !whole.isEmpty() && !groups.isEmpty()) {
+      groups.add(new FleetStatus.Group(FleetStatus.WHOLE, totals(whole)));
+    }
+    return groups;
+  }
+
   static Totals totals(List<Member> members) {
     var states = new LinkedHashMap<String, Integer>();
     STATES.reversed().forEach(state -> states.put(state, 0));
@@ -189,6 +227,11 @@ record Census(
             : new Spread(
                 reported.get((count - 1) / 2),
                 reported.get(Math.ceilDiv(count * 99, 100) - 1),
-                reported.getLast()));
+                reported.getLast()),
+        members.stream()
+            .map(Member::memoryLeftBytes)
+            .filter(Objects::nonNull)
+            .min(Long::compare)
+            .orElse(null));
   }
 }

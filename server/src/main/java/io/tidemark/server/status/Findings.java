@@ -154,7 +154,11 @@ final class Findings {
     }
   }
 
-  void table(@Nullable Long ageMillis, @Nullable Duration maxAge, FleetStatus.Totals totals) {
+  void table(
+      @Nullable Long ageMillis,
+      @Nullable Duration maxAge,
+      FleetStatus.Totals totals,
+      long starting) {
     if (ageMillis == null) {
       add(Level.WARNING, "no table has been published yet");
       return;
@@ -164,7 +168,9 @@ final class Findings {
     }
     int loaded = totals.subscribers() - totals.count("loading");
     int stale = loaded - totals.live();
-    if (totals.live() * 2 < totals.subscribers()) {
+    // A few hosts that start are a deploy, even in a small fleet. Most of a large one is an outage.
+    long expected = totals.subscribers() - (starting < MANY_STALE ? starting : 0);
+    if (totals.live() * 2L < expected) {
       add(
           Level.CRITICAL,
           "%d of %d subscribers are live".formatted(totals.live(), totals.subscribers()));

@@ -145,7 +145,11 @@ public record StatusAssembler(
     if (!unused) {
       verdict.closed(awaited.get());
       verdict.slices(control.roster(), subscribers);
-      verdict.table(age, table.builds ? query.maxVersionAge() : null, totals);
+      verdict.table(
+          age,
+          table.builds ? query.maxVersionAge() : null,
+          totals,
+          subscribers.stream().filter(census::isStarting).count());
     }
     verdict.members("relay", relays, census::isStarting);
     verdict.members("subscriber", subscribers, census::isStarting);
@@ -173,6 +177,8 @@ public record StatusAssembler(
         Census.LIMIT.toMillis(),
         catalog.adoptShare(),
         totals,
+        Census.zones(subscribers),
+        census.slices(subscribers),
         inventory.releases(),
         features(catalog),
         inventory.firstExpiry(),

@@ -79,6 +79,18 @@ class SlicedFleetTest {
   }
 
   @Test
+  void theStatusSumsUpEachSliceEvenOneWhoseHostsHaveLeft() {
+    third().forEach(host -> host.leaving = true);
+    story.run(SILENCE);
+    List<FleetStatus.Group> slices =
+        story.observer().status(StatusAssembler.Query.TOTALS).orElseThrow().slices();
+    assertThat(slices).map(FleetStatus.Group::name).containsExactly("0/4", "1/4", "2/4", "3/4");
+    assertThat(slices)
+        .map(slice -> slice.totals().live() > 0)
+        .containsExactly(true, true, false, true);
+  }
+
+  @Test
   void oneWhoseHostsAllLeftIsNamedUntilOthersHoldItsKeys() {
     third().forEach(host -> host.leaving = true);
     story.run(SILENCE);

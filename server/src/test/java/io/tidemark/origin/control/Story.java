@@ -9,6 +9,7 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Health.State;
+import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Point;
@@ -58,6 +59,7 @@ public final class Story implements Clock {
     public String upstream = "";
     public long stalenessMillis = 20;
     public NodeInfo nodeInfo = NodeInfo.own(null);
+    public MemoryUse memory;
     public boolean silent;
     public List<Problem> problems = List.of();
     public boolean stuck;
@@ -161,6 +163,10 @@ public final class Story implements Clock {
   }
 
   public StatusAssembler observer() {
+    return observer(TableName.DEFAULT);
+  }
+
+  public StatusAssembler observer(TableName table) {
     return new StatusAssembler(
         "origin-1",
         () -> millis,
@@ -185,7 +191,7 @@ public final class Story implements Clock {
         List::of,
         () -> null,
         settings,
-        new StatusAssembler.Subject(TableName.DEFAULT, true, () -> false));
+        new StatusAssembler.Subject(table, true, () -> false));
   }
 
   public Control control() {
@@ -313,7 +319,8 @@ public final class Story implements Clock {
             false,
             List.of(),
             actor.history,
-            Point.NONE);
+            Point.NONE,
+            actor.memory);
     return new Report(
         actor.node,
         actor.place,

@@ -6,9 +6,12 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.core.Health;
+import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
+import io.tidemark.core.TableName;
 import io.tidemark.core.Validity;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
@@ -37,7 +40,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -56,7 +62,7 @@ class DashboardTest {
     assumeTrue(chromium.isPresent() && driver.isPresent(), "needs chromium and chromedriver");
     var options = new ChromeOptions().setBinary(chromium.get());
     options.addArguments(
-        "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update --disable-sync --window-size=1440,1580"
+        "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update --disable-sync --window-size=1440,2250 --hide-scrollbars"
             .split(" ", -1));
     options.addArguments("--user-data-dir=" + profile);
     if (System.getProperty("user.name").equals("root")) {
@@ -81,16 +87,31 @@ class DashboardTest {
     }
   }
 
-  private static HttpServer serve(Story story, FreshnessHistory timeline, Map<String, String> row)
+  private static void register(
+      HttpServer http,
+      StatusAssembler table,
+      FreshnessHistory timeline,
+      List<StatusAssembler> others,
+      boolean majority) {
+    byte[] done = {}; // An answer with no refusal.
+    var sender =
+        new CommandSender(
+            _ -> majority ? CompletableFuture.completedFuture(done) : new CompletableFuture<>(),
+            Runnable::run);
+    new StatusRoutes(table, timeline, sender, () -> others).register(http);
+  }
+
+  /** A cluster with no other table has also lost its majority. */
+  private static HttpServer serve(
+      Story story, FreshnessHistory timeline, Map<String, String> row, StatusAssembler... others)
       throws IOException {
     var http = new HttpServer();
-    Dashboard.register(http);
-    new StatusRoutes(
-            story.observer(),
-            timeline,
-            new CommandSender(_ -> new CompletableFuture<>(), Runnable::run),
-            List::of)
-        .register(http);
+    Dashboard.register(http.wholeNode());
+    register(http, story.observer(), timeline, List.of(others), others.length > 0);
+    for (StatusAssembler other : others) {
+      register(
+          http.table(other.table().name()), other, new FreshnessHistory(other), List.of(), true);
+    }
     http.post(
         "/v1/read",
         Permission.READ,
@@ -114,6 +135,7 @@ class DashboardTest {
   private static void shows(String id, String text) {
     await()
         .atMost(Duration.ofSeconds(30))
+        .ignoreExceptionsInstanceOf(WebDriverException.class) // The page may be loading.
         .untilAsserted(() -> assertThat(browser.findElement(By.id(id)).getText()).contains(text));
   }
 
@@ -122,23 +144,58 @@ class DashboardTest {
     browser.findElement(By.id("key")).sendKeys(key, "\n");
   }
 
+  private static void search(String words) {
+    browser
+        .findElement(By.id("search"))
+        .sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, words);
+  }
+
+  private static void photograph(String name) throws IOException {
+    Files.write(Path.of("target", name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
+  }
+
+  /**
+   * Five zones in three regions. A fifth of the hosts hold the whole table, and the others a
+   * quarter.
+   */
+  private static Story fleetOf(int subscribers, boolean sliced, long tableBytes) {
+    var story = new Story(0);
+    for (int i = 0; i < subscribers; i++) {
+      Slice slice = !sliced || i / 50 % 5 == 4 ? Slice.WHOLE : new Slice(i / 50 % 5, 4);
+      var host = new Story.Actor(nodeIn(i % 50 / 10, "sub-" + i, Role.SUBSCRIBER).holding(slice));
+      host.memory = new MemoryUse(tableBytes / slice.count(), 8_000_000_000L / slice.count());
+      story.actors.put(host.node.name(), host);
+    }
+    return story;
+  }
+
+  private static Node nodeIn(int zone, String name, Role role) {
+    String region = List.of("east", "east", "west", "west", "europe").get(zone);
+    return new Node(name, role, region, zone % 2 == 0 ? "a" : "b", name + ":1", "", Slice.WHOLE);
+  }
+
   private static Object count(String selector) {
     return browser.executeScript("return document.querySelectorAll(arguments[0]).length", selector);
   }
 
   @Test
   void showsFiveThousandSubscribersMidRolloutWithOneRelaySilent() throws IOException {
-    var story = new Story(5_000);
+    var story = fleetOf(5_000, true, 3_300_000_000L);
     var random = new Random(1);
     story.changesPerStep = 2_000;
     List<Node> origins =
         Stream.of(1, 2, 3).map(n -> new Node("origin-" + n, Role.ORIGIN, "z" + n, "", "")).toList();
     story.apply(new Command.Enrol(origins, List.of(), List.of()));
     for (int relay = 1; relay <= 50; relay++) {
-      story.add("relay-" + relay, Role.RELAY);
+      story.actors.put(
+          "relay-" + relay,
+          new Story.Actor(nodeIn((relay - 1) / 10, "relay-" + relay, Role.RELAY)));
     }
     story.actors.get("sub-7").nodeInfo = new NodeInfo("9.0.0", new Validity(0, 4_102_444_800L));
     var timeline = new FreshnessHistory(story.observer());
+    story.actors.get("sub-471").memory = new MemoryUse(1_790_000_000, 2_000_000_000);
+    Story campaigns = fleetOf(200, false, 40_000_000);
+    campaigns.refresh();
     story.refresh();
     story.publish();
     for (int sample = 0; sample < 14; sample++) {
@@ -149,11 +206,17 @@ class DashboardTest {
         actor.silent = sample > 9 && i % 50 == 16 && i % 7 < 2;
       }
       story.actors.get("relay-17").silent = sample > 9;
+      story.changesPerStep = sample < 8 ? 1_500 + random.nextInt(1_500) : 2_000;
       story.run(FreshnessHistory.PERIOD);
       timeline.sample();
     }
 
-    try (var _ = serve(story, timeline, Map.of("auto", "1799000000", "seen", "4"))) {
+    try (var _ =
+        serve(
+            story,
+            timeline,
+            Map.of("auto", "1799000000", "seen", "4"),
+            campaigns.observer(new TableName("campaigns")))) {
       shows("verdict", "WARNING");
       shows("tiles", "99.44%");
       shows("tiles", "1 on 9.0.0");
@@ -175,7 +238,34 @@ class DashboardTest {
       shows("row", "No such row");
       lookUp("user-17");
       shows("row", "seen 4");
-      Files.write(Path.of("target", "dashboard.png"), browser.getScreenshotAs(OutputType.BYTES));
+      shows("tiles", "2,000/s");
+      shows("tiles", "210 MB\non sub-471");
+      shows("tables", "campaigns ok 1 0/s 200 of 200");
+      shows("zones", "east/b 972 of 1,000 28 silent");
+      shows("slices", "3/4");
+      shows("versions", "2 rolling");
+      shows("versions", "1 live");
+      photograph("dashboard");
+
+      search("SUB-471");
+      shows("found", "1 found");
+      shows("worst", "1.8 GB 210 MB relay-22");
+      assertThat(count(".cells i:not(.faded)")).isEqualTo(1L);
+      search("relay-17 silent");
+      shows("found", "29 found");
+      photograph("dashboard-search");
+      search("euro");
+      shows("found", "1,010 found; the worst 100 are listed");
+
+      browser.executeScript("document.querySelector('#tables a:not([aria-current])').click()");
+      shows("subject", "Table campaigns");
+      shows("slices", "No host holds a slice");
+      Dimension size = browser.manage().window().getSize();
+      browser.manage().window().setSize(new Dimension(500, size.height));
+      photograph("dashboard-narrow");
+      assertThat(browser.executeScript("return document.documentElement.scrollWidth <= innerWidth"))
+          .isEqualTo(true);
+      browser.manage().window().setSize(size);
     }
     shows("verdict", "UNKNOWN");
   }

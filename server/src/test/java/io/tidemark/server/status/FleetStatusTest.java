@@ -125,6 +125,20 @@ class FleetStatusTest {
   }
 
   @Test
+  void aFewThatStartAreNoAlarmEvenIfTheyAreMostOfTheFleetButManyAre() {
+    story.refresh();
+    List.of("sub-0", "sub-1", "sub-2").forEach(this::restartAndLoad);
+    assertThat(status().problems()).isEmpty();
+
+    for (int i = 0; i < 7; i++) {
+      story.add("new-" + i, Role.SUBSCRIBER).state = Health.State.LOADING;
+    }
+    story.run(Duration.ofSeconds(2));
+    assertThat(status().problems())
+        .containsExactly(new FleetStatus.Problem(Level.CRITICAL, "1 of 11 subscribers are live"));
+  }
+
+  @Test
   void aSubscriberThatStartsOverAndOverOrWithAProblemIsAWarning() {
     story.refresh();
     restartAndLoad("sub-1");

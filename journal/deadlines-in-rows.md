@@ -33,8 +33,8 @@ Our first rule missed a third kind, which the model test found at once: `set_tag
 
 A deadline that has passed is never stored. Otherwise a late Kafka record could put a tag below a shard's horizon, where a build that is swept to that horizon would lack it.
 
-## A gap that remains
+## A gap that remained
 
 A subscriber replays the log on only the tags of a delta's edit, and merges them with the served row afterwards. If the merged row has no tags, the partial row says whether it
 exists. So an edit always includes the row's longest-lived tag, which makes that exact unless the replayed log removes or shortens this very tag, and the row then loses all others and is swept, before the stage is level.
-The stage's digest then differs, and it is not served.
+That was [closed later](expiry-in-the-log.md#the-gap-in-deltas).

@@ -30,13 +30,29 @@ would have had no time, and would have added to a counter that had expired. Rele
 ## A view's time
 
 The design lets a host that has no source use its wall clock, and says that a view's time never falls. Together, one read under a clock that is a year ahead would hide every
-expiring tag until the next restart, from a host that calls itself fresh. So the wall clock's guess is dropped at the first tick, and only there can the time fall.
+expiring tag until the next restart, from a host that calls itself fresh. At first the guess was always dropped at the first tick. Then a clock that was two seconds ahead made a tag vanish and come back, which is what the rule is there to prevent.
+Now the time waits for the log's if the guess is within a minute of it. Only a clock that is plainly wrong is forgotten, and the tags that return then have never expired.
+
+We weighed the other two departures again, and kept them. The horizons were to keep expiry out of deltas and make a copying job give back the live table, and `ExpiringBuildsTest` shows both.
+The feature was to stop a node from passing over deadlines, and no node of 0.4.0 can.
 
 Our first version raised the time only by the changes that a host applied. The simulator failed 4 of 60 seeds: a host showed tags that had expired before its own position.
 The cursors now have the last write's time, and loading a manifest raises the time to that.
 
-## The gap in deltas is not closed
+## The gap in deltas
 
 [Deadlines in rows](deadlines-in-rows.md) left one case. A row that ends with no tags exists if its last tag was removed, and not if it expired. The stage knows how the edited tags ended,
 and the served row how the old version's did. Neither shows how the tags that they share ended, if an old tag outlived those. So no rule on those two rows is exact.
-Sending whole rows wherever a table has deadlines would be, at the price of edits for the commonest tables. We left it: the digest refuses such a stage.
+Sending whole rows wherever a table has deadlines would be, at the price of edits for the commonest tables.
+
+We first left it, in the belief that the digest refuses such a stage. That holds for a host, which then loads the chain. But origins stage deltas too. In a story where all three restart during a held rollout,
+they made the same wrong guess, agreed on its digest, and a host served an absent row where the model had an empty one.
+
+| Option | Verdict |
+|---|---|
+| Guess, and let the digest judge | Wrong, as above. A restart with no source checks no digest either |
+| Try both answers against the digest | The origins have none to try against |
+| Give up on any edited row that ends with no tags | Exact, but one deleted or expired row among a million would make every refresh a whole load |
+| **Give up only if the row may have seen both a removal and an expiry** | Chosen. It takes the row's earliest deadline, which the edit now carries in place of the latest, and a note of removals that find the partial row absent |
+
+`ExpiringEditsTest` holds 5,000 random histories to "exact, or refused". Without the rule it failed within the first twenty.

@@ -10,6 +10,7 @@ static const int64_t MILLION = 1000000, BILLION = 1000000000;
 // How long the views of a file last after another has taken its place.
 static const int64_t LINGER_NANOS = 10000000000;
 static const int64_t LEAST_PAUSE_MS = 1000, LONGEST_PAUSE_MS = INT64_C(365) * 24 * 3600 * 1000;
+static const int64_t MOST_SKEW_SECONDS = 60;
 
 const char *tidemark_message(tidemark_status status) {
   switch (status) {
@@ -231,7 +232,14 @@ int64_t tidemark_time(tidemark_view *view) {
   if (view->time >= 0) return view->time;
   tidemark_table *table = view->table;
   int64_t lead = view->state[LOG_LEAD], known = raise_to(&table->latest_time, view->state[LEAST_TIME]);
-  if (lead != INT64_MIN) return view->time = raise_to(&table->latest_time, (boot_nanos(table) / MILLION + lead) / 1000);
+  if (lead != INT64_MIN) {
+    int64_t now = (boot_nanos(table) / MILLION + lead) / 1000, guessed = atomic_load(&table->guessed_time);
+    if (guessed != 0) {
+      if (guessed - now <= MOST_SKEW_SECONDS) raise_to(&table->latest_time, guessed);
+      atomic_store(&table->guessed_time, 0);
+    }
+    return view->time = raise_to(&table->latest_time, now);
+  }
   // The wall clock may be wrong, so it stands in only until the log's time is known.
   int64_t guess = raise_to(&table->guessed_time, nanos(CLOCK_REALTIME) / BILLION);
   return view->time = guess > known ? guess : known;

@@ -151,7 +151,7 @@ final class Editing {
     byte[] partial = copy(entry.rowOffset(), entry.rowLength());
     engine.requireRoomToStage(partial.length);
     engine.rows.put(shard, row.keyHash, previous, partial, partial.length);
-    edits.note(Edits.Note.PARTIAL, row.key, EditMerger.names(entries, entry));
+    edits.notePartial(row.key, entries, entry);
     return partial.length;
   }
 

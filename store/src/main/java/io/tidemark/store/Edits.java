@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
@@ -52,6 +53,8 @@ final class Edits {
   private final Shard[] served;
   final LookaheadQueue rows;
   private final EditMerger merger = new EditMerger();
+  private final EmptiedRows emptied = new EmptiedRows();
+  private boolean doubtful;
 
   Edits(Engine engine, Shard[] staged, Shard[] served) {
     this.engine = engine;
@@ -68,12 +71,29 @@ final class Edits {
 
   /** The caller must {@link #flush} after its last. */
   void note(Note what, byte[] key, byte[] names) {
+    note(what, key, names, Deadlines.NEVER);
+  }
+
+  /** An edit sets its row's first tag to expire, so no other has an earlier deadline. */
+  void notePartial(byte[] key, byte[] entries, RowChunk.Cursor edit) {
+    long first = Deadlines.earliest(entries, edit.tagsOffset(), edit.tagsOffset() + edit.tagsLength());
+    note(Note.PARTIAL, key, EditMerger.names(entries, edit), first);
+  }
+
+  /** The log has changed a row that may be partial. */
+  void onDrafted(RowChanges row, Draft draft) {
+    if (!Slot.live(draft.slot() == 0 ? draft.previous() : draft.slot()) && !isEmpty()) {
+      emptied.leftAbsent(row);
+    }
+  }
+
+  private void note(Note what, byte[] key, byte[] names, long firstDeadline) {
     int shard = Shards.of(key);
     if (shard != notesShard) {
       flush();
       notesShard = shard;
     }
-    notes.u8(NOTES.indexOf(what)).bytes(key).bytes(names);
+    notes.u8(NOTES.indexOf(what)).bytes(key).bytes(names).varint(firstDeadline);
   }
 
   void flush() {
@@ -92,7 +112,11 @@ final class Edits {
     return rows.isEmpty() && merges.isEmpty() && pending.isEmpty();
   }
 
-  /** Merges about {@code budget} rows. The two sets of shards must be at the same position. */
+  /**
+   * Merges about {@code budget} rows. The two sets of shards must be at the same position.
+   *
+   * @throws DivergedException if only the version's chain can give one of them
+   */
   void merge(int budget) {
     int left = budget;
     for (RowChanges row; left > 0 && (row = rows.poll()) != null; ) {
@@ -103,8 +127,13 @@ final class Edits {
       }
       left = rows.isWaiting() ? 0 : left;
     }
+    if (doubtful) {
+      throw new DivergedException(
+          "a row has since lost all its tags, and the delta does not show whether it is empty or absent");
+    }
     if (isEmpty()) {
       rows.close();
+      emptied.clear();
     }
   }
 
@@ -152,6 +181,7 @@ final class Edits {
         Note what = NOTES.get(in.u8());
         var row = new RowChanges(in.bytes());
         byte[] names = in.bytes();
+        row.firstDeadline = in.varint();
         switch (what) {
           case PARTIAL -> partial.merge(row, names, EditMerger::union);
           case EDITED ->
@@ -177,7 +207,19 @@ final class Edits {
       next =
           Slot.live(servedSlot) ? merged(engine.rows, merger, row, partialSlot, servedSlot) : null;
     }
+    if (!emptied.isCertain(row, Slot.live(partialSlot), engine.viewClock.atLeast(0))) {
+      doubtful |= hasNoTags(row, partialSlot, servedSlot);
+    }
     return next == null ? 0 : put(shard, row, next);
+  }
+
+  private boolean hasNoTags(RowChanges row, long partialSlot, long servedSlot) {
+    int keyBytes = merger.servedRow.length(0).bytes(row.key).length();
+    engine.rows.read(partialSlot, merger.partialRow);
+    if (Slot.live(servedSlot)) {
+      engine.rows.read(servedSlot, merger.servedRow);
+    }
+    return merger.merge(row.key.length, row.names).length() == keyBytes;
   }
 
   /** Null if the row does not exist. */

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Change;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Shards;
@@ -20,6 +21,9 @@ final class RowChanges implements Comparable<RowChanges> {
 
   /** For a partial row that is to be merged, the names in which it is right. */
   byte[] names = NO_NAMES;
+
+  /** For the same, a time before which none of the tags that it lacks can expire. */
+  long firstDeadline = Deadlines.NEVER;
 
   /** The served slot with which another thread has merged it. */
   long mergedFrom;

@@ -368,7 +368,9 @@ public final class Stage {
   }
 
   private Draft draftAlone(RowChanges row) {
-    return engine.rows.draft(row, shards[row.shard()], null);
+    Draft draft = engine.rows.draft(row, shards[row.shard()], null);
+    edits.onDrafted(row, draft);
+    return draft;
   }
 
   /** Takes drafts that are the stage's alone. */

@@ -7,13 +7,13 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ViewClock {
   static final long UNSET = Long.MIN_VALUE;
 
+  /** A wall clock that proves to be further ahead than this is wrong, and not merely inexact. */
+  private static final long MOST_SKEW_SECONDS = 60;
+
   private final Clock clock;
   private final AtomicLong highestSeconds = new AtomicLong();
 
-  /**
-   * The wall clock stands in until the log's time is known. It is then forgotten, as it may be
-   * wrong.
-   */
+  /** The wall clock stands in until the log's time is known. */
   private final AtomicLong guessedSeconds = new AtomicLong();
 
   /** By how much Unix time leads the monotonic clock. */
@@ -44,10 +44,16 @@ final class ViewClock {
 
   /** The same, by the lead that another process has set. */
   long seconds(long lead) {
-    return lead == UNSET
-        ? Math.max(
-            atLeast(0), guessedSeconds.accumulateAndGet(clock.wallMillis() / 1000, Math::max))
-        : atLeast((clock.nanos() / 1_000_000 + lead) / 1000);
+    if (lead == UNSET) {
+      return Math.max(atLeast(0), guessedSeconds.accumulateAndGet(clock.wallMillis() / 1000, Math::max));
+    }
+    long known = (clock.nanos() / 1_000_000 + lead) / 1000;
+    long guessed = guessedSeconds.get();
+    if (guessed != 0) {
+      atLeast(guessed - known <= MOST_SKEW_SECONDS ? guessed : 0);
+      guessedSeconds.set(0);
+    }
+    return atLeast(known);
   }
 
   /** The time, as far as it comes from the log. */

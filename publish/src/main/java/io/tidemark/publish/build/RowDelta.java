@@ -18,33 +18,32 @@ public final class RowDelta {
   }
 
   /**
-   * Where the tag starts with which the row would expire, or -1. An edit always sets that one: a
-   * subscriber replays the log on the edit's tags alone, and so learns whether the row has expired.
+   * Where the row's first tag to expire starts, or -1. An edit always sets that one, so that a
+   * subscriber knows until when the others can only have been removed.
    */
-  private int lastToExpire(EncodedRow row) {
-    long latest = 0;
+  private int firstToExpire(EncodedRow row) {
+    long earliest = Deadlines.NEVER;
     int start = -1;
-    for (after.reset(row.array(), row.tagsOffset(), row.tagsLength());
-        latest != Deadlines.NEVER && after.next(); ) {
-      if (after.deadline() > latest) {
-        latest = after.deadline();
+    for (after.reset(row.array(), row.tagsOffset(), row.tagsLength()); after.next(); ) {
+      if (after.deadline() < earliest) {
+        earliest = after.deadline();
         start = after.start();
       }
     }
-    return latest == Deadlines.NEVER ? -1 : start;
+    return start;
   }
 
   void add(Encoder entries, EncodedRow old, EncodedRow row) {
     set.length(0).raw(row.array(), row.offset(), row.tagsOffset() - row.offset());
     removed.length(0);
-    int lastToExpire = lastToExpire(row);
+    int firstToExpire = firstToExpire(row);
     boolean moreOld = before.reset(old.array(), old.tagsOffset(), old.tagsLength()).next();
     boolean moreNew = after.reset(row.array(), row.tagsOffset(), row.tagsLength()).next();
     while (moreOld || moreNew) {
       int order = moreOld && moreNew ? before.compareName(after) : moreOld ? -1 : 1;
       if (order < 0) {
         removed.bytes(before.array(), before.nameOffset(), before.nameLength()).varint(0);
-      } else if (order > 0 || !before.sameValue(after) || after.start() == lastToExpire) {
+      } else if (order > 0 || !before.sameValue(after) || after.start() == firstToExpire) {
         after.copyTo(set);
       }
       moreOld = order <= 0 ? before.next() : moreOld;

@@ -1,5 +1,8 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.rig.workload.TimedTags;
+import io.tidemark.core.Deadlines;
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Catalog;
@@ -96,6 +99,10 @@ record Build(Manifest manifest, List<byte[]> chunks) {
     } else if (!old.equals(row)) {
       var set = new TreeMap<>(row);
       set.entrySet().removeAll(old.entrySet());
+      row.entrySet().stream()
+          .filter(tag -> TimedTags.deadline(tag.getValue()) != Deadlines.NEVER)
+          .min(Comparator.comparingLong(tag -> TimedTags.deadline(tag.getValue())))
+          .ifPresent(first -> set.put(first.getKey(), first.getValue()));
       var removed = new TreeMap<>(old);
       removed.keySet().removeAll(row.keySet());
       removed.replaceAll((_, _) -> "");

@@ -1,5 +1,8 @@
 package io.tidemark.rig.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidemark.origin.control.Command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -155,5 +158,72 @@ class ExpiryStoriesTest {
     assertThat(head).isLessThan(5_020);
     sim.runFor(ofSeconds(20));
     assertThat(fleet.truth().head()).isEqualTo(head);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefreshEndsThoughItsDeltaCannotShowWhetherARowIsEmptyOrAbsent(boolean originsRestart) {
+    start(3);
+    fleet.pipeline().chains = true;
+    String key = IntStream.range(0, 9).mapToObj(Traffic::key).filter(Build::isEdited).findFirst().orElseThrow();
+    write(Change.put(key, Map.of("shared", "1", "dropped", "1")));
+    level();
+    host.host.kill();
+    var rows = fleet.truth().rows(1);
+    rows.put(key, Map.of("shared", "1"));
+    fleet.pipeline().holding = originsRestart;
+    fleet.publish(rows);
+    sim.runUntil(() -> !fleet.pipeline().isBusy(), ofSeconds(30));
+
+    write(Change.increment(key, "cap", 1).withTtl(ofSeconds(1)));
+    sim.runFor(ofSeconds(3));
+    write(Change.removeTags(key, "shared"));
+    if (originsRestart) {
+      // All three then stage the delta anew, and must not agree on a guess.
+      fleet.origins().forEach(origin -> origin.host.kill());
+      fleet.origins().forEach(Member::start);
+      sim.every(ofSeconds(1), () -> fleet.command(new Command.Steer(2, false)));
+    }
+    host.start();
+
+    sim.runUntil(() -> host.health().version() == 2, ofSeconds(60));
+    level();
+    assertThat(fleet.truth().rows(2).get(key)).isEmpty();
+  }
+
+  private long timeAfterAStartWithNoSource(Duration clockAhead) {
+    start(3);
+    count(1000);
+    level();
+    sim.runFor(ofSeconds(30));
+    fleet.isolate(List.of(host));
+    host.host.kill();
+    host.host.clock().wallOffset(clockAhead);
+    host.start();
+    sim.runUntil(host.subscription().replica()::ready, ofSeconds(60));
+    long guessed = time();
+    fleet.healNetwork();
+    level();
+    return guessed;
+  }
+
+  private long time() {
+    try (TableView view = table().newView().open()) {
+      return view.time();
+    }
+  }
+
+  @Test
+  void aViewsTimeWaitsForTheLogsRatherThanFall() {
+    long guessed = timeAfterAStartWithNoSource(ofSeconds(55));
+    assertThat(time()).isEqualTo(guessed);
+    sim.runFor(ofSeconds(60));
+    assertThat(time()).isGreaterThan(guessed);
+  }
+
+  @Test
+  void butAClockThatProvesWrongHidesNothingOnceTheLogIsHeard() {
+    timeAfterAStartWithNoSource(YEAR);
+    assertThat(row().toMap()).containsEntry("cap", "1");
   }
 }

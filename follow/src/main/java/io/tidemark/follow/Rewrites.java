@@ -1,5 +1,7 @@
 package io.tidemark.follow;
 
+import java.util.stream.Stream;
+import io.tidemark.core.RowEditor;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.client.http.Reply;
@@ -83,7 +85,7 @@ public final class Rewrites {
     for (LoggedChange each : found) {
       pending
           .computeIfAbsent(Key.of(each.change().key()), _ -> new ArrayList<>())
-          .add(each.change());
+          .add(each.change().at(0));
     }
     pending.keySet().retainAll(gather(read, found.getFirst().position() - 1));
     settle(found.getLast().position());
@@ -135,7 +137,7 @@ public final class Rewrites {
       }
       long head = upstream.look().head();
       gather(read, head);
-      List<Change> changes = pending.values().stream().flatMap(List::stream).toList();
+      List<Change> changes = pending.values().stream().flatMap(Rewrites::folded).toList();
       Receipt saved = bookmark.move(note(head, changes), changes);
       pending.keySet().retainAll(gather(head, saved.after()));
       read = saved.after() + saved.count();
@@ -143,6 +145,19 @@ public final class Rewrites {
     if (!bookmark.note().isEmpty()) {
       bookmark.move(Bookmark.FINISHED, List.of());
     }
+  }
+
+  /**
+   * A key's erasures, and then the row that its changes give at their own times. An increment that
+   * was sent again would be saved later, and could find its counter expired.
+   */
+  static Stream<Change> folded(List<Change> changes) {
+    byte[] key = changes.getFirst().key();
+    var editor = new RowEditor().loadAbsent(key);
+    changes.forEach(editor::apply);
+    return Stream.concat(
+        changes.stream().filter(change -> change.op().isListed()).map(change -> change.at(0)),
+        Stream.ofNullable(editor.tags()).map(row -> Change.put(key, row)));
   }
 
   /** Adds the changes that this stretch of the log has for pending keys, and returns those keys. */

@@ -1,0 +1,29 @@
+package io.tidemark.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import io.tidemark.core.Tags;
+import io.tidemark.core.RowEditor;
+import java.util.Map;
+import java.util.List;
+import java.time.Instant;
+import io.tidemark.core.Change;
+class RewritesTest {
+  private static Change count(long time) {
+    return Change.increment("u", "cap", 1).withDeadline(Instant.ofEpochSecond(time + 100)).at(time);
+  }
+
+  private static Tags savedAt(long time, Change... logged) {
+    var editor = new RowEditor().loadAbsent(logged[0].key());
+    Rewrites.folded(List.of(logged)).forEach(change -> editor.apply(change.at(time)));
+    return editor.tags();
+  }
+
+  @Test
+  void incrementsThatAreSentBackKeepTheWindowInWhichTheyWereSaved() {
+    Change[] logged = {Change.erase("u"), count(1000), count(1050)};
+
+    assertThat(savedAt(1060, logged)).isEqualTo(Tags.of(Map.of("cap", "2")).withDeadline(1100));
+    assertThat(savedAt(1120, logged)).isNull();
+  }
+}

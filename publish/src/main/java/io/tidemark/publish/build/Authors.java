@@ -1,5 +1,8 @@
 package io.tidemark.publish.build;
 
+import java.util.stream.Stream;
+import io.tidemark.core.Deadlines;
+import io.tidemark.core.Change;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Write;
@@ -20,8 +23,10 @@ final class Authors {
     var alike = new HashMap<Long, List<Write>>();
     for (Write write : batch.writes()) {
       if (write.source().isEmpty()) {
-        long fingerprint = Write.fingerprint(List.of(Write.of(write.changes())));
-        alike.computeIfAbsent(fingerprint, _ -> new ArrayList<>()).add(write);
+        for (List<Change> sent : asSent(write)) {
+          long fingerprint = Write.fingerprint(List.of(Write.of(sent)));
+          alike.computeIfAbsent(fingerprint, _ -> new ArrayList<>()).add(write);
+        }
       }
     }
     for (Cursors.Writer writer : batch.stated().writers()) {
@@ -31,6 +36,22 @@ final class Authors {
         known.put(matches.getFirst(), writer);
       }
     }
+  }
+
+  /** Its deadlines may have been sent as ttls, which counted from either end of its second. */
+  private static List<List<Change>> asSent(Write write) {
+    return Stream.of(write.changes(), withTtls(write, write.time()), withTtls(write, write.time() + 1)).distinct().toList();
+  }
+
+  private static List<Change> withTtls(Write write, long from) {
+    return write.changes().stream()
+        .map(change -> {
+          long deadline = change.earliestDeadline();
+          return deadline == Deadlines.NEVER || deadline <= from
+              ? change
+              : new Change(change.op(), change.key(), change.tags().withDeadline(Deadlines.NEVER), change.by(), 0, deadline - from);
+        })
+        .toList();
   }
 
   /** The writer whose stated number this very write has; null if none is shown to be. */

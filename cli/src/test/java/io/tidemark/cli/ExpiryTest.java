@@ -155,4 +155,17 @@ class ExpiryTest {
           .hasToString(json("[{'auto':4000000000,'seen':4000000000}]"));
     }
   }
+
+  @Test
+  void theLogGivesTheTimeOfAChangeWithADeadlineAndCanBeWrittenAgain() throws IOException {
+    try (OneOrigin origin = start()) {
+      write(origin, "'op':'increment','key':'u','name':'cap','by':1,'ttl':'24h'");
+      String line = ok(origin.run("log", "--after", 0)).out();
+      assertThat(Json.mapper().readTree(line).get("time")).isEqualTo(log(origin).getFirst().required("time"));
+
+      ok(origin.run("write", Files.writeString(dir.resolve("log.jsonl"), line), "--name", "again"));
+
+      assertThat(read(origin, "u").at("/rows/0/cap").asString()).isEqualTo("2");
+    }
+  }
 }

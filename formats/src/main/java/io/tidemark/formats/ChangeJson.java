@@ -70,6 +70,9 @@ public final class ChangeJson {
             && (field.equals("offset") || !Fields.NAMES.contains(field))) {
           passedOver.accept(field);
           in.skipChildren();
+        } else if (field.equals("time") && (fields.given & Fields.EXPIRES) != 0) {
+          // A line of the log can be written again. It then gets a new time.
+          var _ = readLong(in, "time");
         } else {
           fields.read(field, in);
         }
@@ -151,7 +154,8 @@ public final class ChangeJson {
     private static final int NAME_LIST = 8;
     private static final int NAME_AND_BY = 16 | 32;
     private static final int OFFSET = 64;
-    private static final int LIFETIME = 128 | 256;
+    private static final int EXPIRES = 256;
+    private static final int LIFETIME = 128 | EXPIRES;
     private static final byte[] NONE = {};
 
     private final boolean logged;

@@ -28,7 +28,7 @@ import tools.jackson.core.JsonGenerator;
  * The changes in a range of the log.
  *
  * @param places whether each gets its position and time, and any source and offset. Only then are
- *     sweeps listed
+ *     sweeps listed. A change with a deadline always gets its time
  * @param writes whether to mark the end of each write with its chain, one whose offsets are not
  *     new, and one whose source had gone back; and the end of each batch with the bookmarks and
  *     named writers that it moves
@@ -116,11 +116,11 @@ public record LogExport(long after, long through, boolean places, boolean writes
 
   private void writeFields(JsonGenerator json, Logged logged) {
     ChangeJson.writeFields(json, logged.change());
+    if (logged.change().time() > 0 && (places || logged.change().tags().hasDeadlines())) {
+      json.writeNumberProperty("time", logged.change().time());
+    }
     if (places) {
       json.writeNumberProperty("position", logged.position());
-      if (logged.change().time() > 0) {
-        json.writeNumberProperty("time", logged.change().time());
-      }
       if (!logged.source().isEmpty()) {
         json.writeStringProperty("source", logged.source())
             .writeNumberProperty("offset", logged.offset());

@@ -1,5 +1,6 @@
 package io.tidemark.net;
 
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -17,12 +18,19 @@ public final class MemoryBudget {
 
   private final AtomicLong partBytes = new AtomicLong();
   private final BooleanSupplier hasRivals;
+  private final @Nullable Share within;
 
   public MemoryBudget(long totalBytes) {
-    this(totalBytes, new AtomicLong(totalBytes), () -> false);
+    this(totalBytes, null);
   }
 
-  private MemoryBudget(long totalBytes, AtomicLong freeBytes, BooleanSupplier hasRivals) {
+  /** One whose shares together also count as a share of a larger budget. */
+  public MemoryBudget(long totalBytes, @Nullable Share within) {
+    this(totalBytes, new AtomicLong(totalBytes), () -> false, within);
+  }
+
+  private MemoryBudget(long totalBytes, AtomicLong freeBytes, BooleanSupplier hasRivals, @Nullable Share within) {
+    this.within = within;
     this.totalBytes = totalBytes;
     this.freeBytes = freeBytes;
     this.hasRivals = hasRivals;
@@ -33,7 +41,7 @@ public final class MemoryBudget {
    * so that many modest callers of one table cannot crowd out another's.
    */
   public MemoryBudget part(BooleanSupplier rivals) {
-    return new MemoryBudget(totalBytes, freeBytes, rivals);
+    return new MemoryBudget(totalBytes, freeBytes, rivals, within);
   }
 
   /** An empty share, for one connection or request. */
@@ -44,16 +52,23 @@ public final class MemoryBudget {
   /** What one holder has taken. */
   public final class Share {
     private long heldBytes;
+    private boolean closed;
 
     private Share() {}
 
     /** Makes the share this large, or returns false and leaves it. Shrinking never fails. */
     public synchronized boolean resize(long bytes) {
       long more = bytes - heldBytes;
+      if (closed || (within != null && !within.add(more))) {
+        return more <= 0;
+      }
       long counted = more > 0 && hasRivals.getAsBoolean() ? partBytes.get() + more : bytes;
       while (more != 0) {
         long free = freeBytes.get();
         if (more > 0 && free - more < counted / HEADROOM_DIVISOR) {
+          if (within != null) {
+            within.add(-more);
+          }
           return false;
         } else if (freeBytes.compareAndSet(free, free - more)) {
           partBytes.addAndGet(more);
@@ -73,6 +88,12 @@ public final class MemoryBudget {
     public synchronized boolean couldEverAdd(long bytes) {
       long wanted = heldBytes + bytes;
       return wanted + wanted / HEADROOM_DIVISOR <= totalBytes;
+    }
+
+    /** Releases it for good, whatever its holder goes on to do. */
+    public synchronized void close() {
+      release();
+      closed = true;
     }
 
     public void release() {

@@ -1,5 +1,8 @@
 package io.tidemark.stream;
 
+import io.tidemark.core.TableName;
+import java.util.function.Supplier;
+import java.util.List;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
@@ -39,6 +42,8 @@ public final class Relay {
   private final HistoryServer historyServer;
   private final Refill refill;
   private final Sealer sealer;
+  private volatile Supplier<List<Relay>> siblings = () -> List.of(this);
+  private volatile long logBytes;
 
   /** Takes over the disk folder, and passes every catalog on to the bulk plane. */
   public Relay(
@@ -54,6 +59,17 @@ public final class Relay {
     historyServer = new HistoryServer(env, live, history, sealer, history::shardDigests, settings);
     refill = new Refill(live, uplink.log(), history);
     env.loop().execute(this::start);
+  }
+
+  /** Shares the disk's allowance among these, itself included. Each is sure of an equal part. */
+  public void shareDiskWith(Supplier<List<Relay>> tables) {
+    siblings = tables;
+  }
+
+  private long diskShare() {
+    List<Relay> others = siblings.get().stream().filter(other -> !other.equals(this)).toList();
+    long taken = others.stream().mapToLong(other -> other.logBytes).sum();
+    return Math.max(settings.diskBytes() / (others.size() + 1), settings.diskBytes() - taken);
   }
 
   public @Nullable Catalog catalog() {
@@ -171,7 +187,10 @@ public final class Relay {
     if (log.isStalled()) {
       return;
     }
-    long room = log.problem() == null ? settings.diskBytes() : 0;
+    logBytes = log.bytes();
+    // Most tables are far below any share, and need not look at the others.
+    long least = settings.diskBytes() / TableName.MAX_TABLES;
+    long room = log.problem() != null ? 0 : logBytes <= least ? least : diskShare();
     if (log.held().after() < catalog.logAfter() || log.bytes() > room) {
       log.trim(catalog.logAfter(), needed, room);
     }

@@ -134,7 +134,8 @@ public final class Consensus {
             loops.checks.workers(),
             tables,
             applier,
-            proposer::submit);
+            proposer::submit,
+            group.writeMemory);
     caps = new RateCaps(env.clock());
     succession =
         new Succession(
@@ -178,11 +179,20 @@ public final class Consensus {
     if (!(proposal instanceof Proposal.Save save) || !isLeader()) {
       return proposer.submit(proposal);
     }
-    RateLimits limits = replication.directory().limitsOf(number);
+    RateLimits limits = limits();
     // A retry of a saved write adds nothing. The ledger is not asked while that would block.
     return limits.equals(RateLimits.NONE) || (!applier.isBusy() && applier.isSpent(save.claim()))
         ? queues.submit(save)
         : caps.submit(save, limits, queues::submit);
+  }
+
+  public RateLimits limits() {
+    return replication.directory().limitsOf(number);
+  }
+
+  /** For a table that is being closed. */
+  public void releaseMemory() {
+    queues.close();
   }
 
   /**

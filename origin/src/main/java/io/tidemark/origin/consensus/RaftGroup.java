@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.origin.writes.WriteMemory;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.FieldWriter;
@@ -59,6 +60,7 @@ public final class RaftGroup {
   final MemberClocks clocks;
   final Replication replication;
   final DiskRoom room;
+  final WriteMemory writeMemory = new WriteMemory(Runtime.getRuntime().maxMemory());
   final Membership membership;
   private final PeerLinks links;
   private final PeerClocks wallClocks;

@@ -159,6 +159,7 @@ public final class Origin {
                 feed,
                 state,
                 tables);
+    opened.push(consensus::releaseMemory);
     opened.push(() -> consensus.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     chores = new Chores(loops.control, loops.threads);
     opened.push(chores);

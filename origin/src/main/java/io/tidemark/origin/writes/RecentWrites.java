@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import io.tidemark.net.MemoryBudget;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Limits;
 import java.time.Duration;
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class RecentWrites {
   /** A table that is this far behind is stuck or catching up, and is not waited for. */
   private static final Duration OLDEST = Duration.ofSeconds(10);
-
-  /** Of the heap, roughly. */
-  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** A parsed change and its place in the checks, besides its bytes. */
   static final int HEAP_BYTES_PER_CHANGE = 400;
@@ -44,6 +42,7 @@ final class RecentWrites {
     }
   }
 
+  private final MemoryBudget.Share memory;
   private final SequencedSet<Entry> entries = new LinkedHashSet<>();
   private final Map<RowWrite, RowWrite> newest = new HashMap<>();
   private final Map<String, Long> costs = new HashMap<>();
@@ -54,6 +53,10 @@ final class RecentWrites {
 
   /** Every change after this position is here. */
   private long after;
+
+  RecentWrites(MemoryBudget.Share memory) {
+    this.memory = memory;
+  }
 
   Entry add(String writer, List<RowWrite> rows, long cost, long nowNanos) {
     var entry = new Entry(writer, rows, cost, nowNanos);
@@ -112,13 +115,14 @@ final class RecentWrites {
       Entry first = entries.getFirst();
       boolean saved = first.through >= 0;
       long through = saved ? first.through : after + first.count;
-      boolean overdue = heapBytes > MAX_BYTES || nowNanos - first.atNanos > OLDEST.toNanos();
-      if (through > position && !(saved && overdue)) {
+      boolean overdue = nowNanos - first.atNanos > OLDEST.toNanos();
+      if (through > position && !(saved && (overdue || !memory.resize(heapBytes)))) {
         break;
       }
       after = Math.max(after, through);
       remove(first);
     }
+    memory.resize(heapBytes);
     return position >= after;
   }
 

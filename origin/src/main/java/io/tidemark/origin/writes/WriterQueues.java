@@ -61,18 +61,6 @@ public final class WriterQueues {
 
   private static final long WRITER_QUEUE_BYTES = Limits.WRITE_BYTES;
 
-  /**
-   * Writes may take this part of the heap between their arrival and their outcome. Their checks,
-   * entries and tables take several times as much again, and a collector that falls behind stops
-   * every thread.
-   */
-  private static final int HEAP_DIVISOR = 12;
-
-  /** Room for the largest write. */
-  private static final long MIN_HEAP_BYTES = 84L << 20;
-
-  private static final long MAX_HEAP_BYTES = 192L << 20;
-
   private static final int HEAP_BYTES_PER_WRITE = 1 << 10;
 
   /** Under the callers' deadline, so that they hear "busy" and not "unknown". */
@@ -167,7 +155,7 @@ public final class WriterQueues {
   private final Executor workers;
   private final Applied applied;
   private final Function<Proposal, CompletableFuture<Outcome>> proposer;
-  private final RecentWrites recent = new RecentWrites();
+  private final RecentWrites recent;
   private final FirstArrivals arrivals = new FirstArrivals();
   private final Vetting vetting;
   private final Map<String, Queue> queues = new HashMap<>();
@@ -185,7 +173,7 @@ public final class WriterQueues {
   /** What is to be noted of outcomes. That can wait for whoever next takes the lock. */
   private final ConcurrentLinkedQueue<Runnable> outcomes = new ConcurrentLinkedQueue<>();
 
-  private final MemoryBudget memory;
+  private final WriteMemory.Part memory;
   private int slowChecks;
   private boolean lookScheduled;
   private boolean trimScheduled;
@@ -201,19 +189,20 @@ public final class WriterQueues {
       TableChecks tables,
       Applied applied,
       Function<Proposal, CompletableFuture<Outcome>> proposer) {
-    this(clock, loop, workers, tables, applied, proposer, Runtime.getRuntime().maxMemory());
+    this(clock, loop, workers, tables, applied, proposer, new WriteMemory(Runtime.getRuntime().maxMemory()));
   }
 
-  WriterQueues(
+  /** The same for one of several tables. */
+  public WriterQueues(
       Clock clock,
       Loop loop,
       Executor workers,
       TableChecks tables,
       Applied applied,
       Function<Proposal, CompletableFuture<Outcome>> proposer,
-      long heapBytes) {
-    this.memory =
-        new MemoryBudget(Math.clamp(heapBytes / HEAP_DIVISOR, MIN_HEAP_BYTES, MAX_HEAP_BYTES));
+      WriteMemory shared) {
+    this.memory = shared.newPart();
+    this.recent = new RecentWrites(memory.recent());
     this.clock = clock;
     this.loop = loop;
     this.workers = workers;
@@ -225,7 +214,7 @@ public final class WriterQueues {
   /** Safe on any thread. A failure leaves the outcome unknown. */
   public CompletableFuture<Outcome> submit(Proposal.Save save) {
     var next = new Waiting(save, clock.nanos());
-    MemoryBudget.Share share = memory.share();
+    MemoryBudget.Share share = memory.queues().share();
     long objects = (long) RecentWrites.HEAP_BYTES_PER_CHANGE * Write.count(save.parts());
     if (!share.add(HEAP_BYTES_PER_WRITE + next.weight + objects)) {
       return proposer.apply(new Proposal.Decline(save.claim(), Router.BUSY));
@@ -238,6 +227,11 @@ public final class WriterQueues {
       });
     }
     return next.result.whenComplete((_, _) -> share.release());
+  }
+
+  /** Gives its memory back to the other tables, as a dropped one's writes may never end. */
+  public void close() {
+    memory.close();
   }
 
   /** Proposes a sweep in its place among the writes, so that no check waits for it. Any thread. */

@@ -135,7 +135,9 @@ public final class RelayNode implements RunningNode {
   /** Carries the table from now on, if it is to. */
   synchronized void take(TableName table) {
     if (!closed && wanted.test(table) && !tables.containsKey(table)) {
-      tables.computeIfAbsent(table, opener).addMetrics(host.http().metrics().table(table));
+      RelayedTable taken = tables.computeIfAbsent(table, opener);
+      taken.addMetrics(host.http().metrics().table(table));
+      taken.relay().shareDiskWith(() -> tables.values().stream().map(RelayedTable::relay).toList());
     }
   }
 

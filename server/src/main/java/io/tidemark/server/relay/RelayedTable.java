@@ -71,6 +71,10 @@ final class RelayedTable {
     return catalog == null ? null : catalog.logId();
   }
 
+  Relay relay() {
+    return relay;
+  }
+
   Bulk bulk() {
     return bulk;
   }

@@ -1,5 +1,9 @@
 package io.tidemark.cli;
 
+import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -334,5 +338,31 @@ class KafkaIngestTest extends WithKafka {
                 .start()
                 .waitFor())
         .isZero();
+  }
+
+  @Test
+  void aTtlCountsFromTheRecordsTimestampUnlessThatIsFarAhead() throws Exception {
+    long now = System.currentTimeMillis() / 1000;
+    long day = Duration.ofDays(1).toSeconds();
+    try (var producer = producer("timed", 1, Map.of())) {
+      var anyTime = new AlterConfigOp(new ConfigEntry("message.timestamp.after.max.ms", "" + Long.MAX_VALUE), AlterConfigOp.OpType.SET);
+      admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "timed"), List.of(anyTime))).all().get();
+      Map.of("recent", now - day, "lapsed", now - 31 * day, "ahead", now + day)
+          .forEach((tag, time) -> {
+            String change = "{\"op\":\"set_tags\",\"key\":\"timed\",\"tags\":{\"%s\":\"\"},\"ttl\":\"30d\"}".formatted(tag);
+            await()
+                .atMost(LIMIT)
+                .ignoreExceptionsMatching(e -> e.getCause() instanceof InvalidTimestampException)
+                .until(() -> producer.send(new ProducerRecord<>("timed", 0, 1000 * time, null, change)).get().hasOffset());
+          });
+    }
+    succeed("table", "create", "timed", "--no-builds");
+
+    var outcome = succeed(arguments("timed", "--table", "timed", "--until-end").toArray());
+
+    assertThat(outcome.out()).contains("Saved 2 changes and set aside 1 record");
+    JsonNode row = succeed("export", "--at", succeed("cut", "--table", "timed", "--json").json().get("position"), "--table", "timed").json();
+    assertThat(row.get("expires")).hasToString("{\"recent\":%d}", now + 29 * day);
+    succeed("table", "drop", "timed", "--yes");
   }
 }

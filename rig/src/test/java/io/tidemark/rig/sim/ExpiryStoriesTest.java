@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.core.Slice;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import io.tidemark.origin.control.Command;
@@ -225,5 +226,99 @@ class ExpiryStoriesTest {
   void butAClockThatProvesWrongHidesNothingOnceTheLogIsHeard() {
     timeAfterAStartWithNoSource(YEAR);
     assertThat(row().toMap()).containsEntry("cap", "1");
+  }
+
+  @Test
+  void anIncrementKeepsTheDeadlineAtAHostThatRestarts() {
+    start(3);
+    count(1000);
+    level();
+    Map<String, Long> deadlines = row().deadlines();
+    write(Change.increment("u", "cap", 1));
+    host.host.kill();
+    host.start();
+    level();
+
+    assertThat(row().toMap()).containsEntry("cap", "2");
+    assertThat(row().deadlines()).isEqualTo(deadlines).hasSize(1);
+  }
+
+  @Test
+  void aRowThatDiffersOnlyInADeadlineIsNoticedAndRepaired() {
+    start(1);
+    count(1000);
+    level();
+    Tags right = row();
+    Tags wrong = right.withDeadline(right.deadlines().get("cap") + 1);
+    table().apply(List.of(Change.put("u".getBytes(UTF_8), wrong)), table().position());
+    write(Change.delete("other"));
+
+    sim.runUntil(() -> host.subscription().replica().counts().repairs() == 1, ofSeconds(30));
+    assertThat(row()).isEqualTo(right);
+  }
+
+  @Test
+  void anErasureEndsAWindowAndNoRollbackBringsItBack() {
+    start(1);
+    count(10_000);
+    fleet.refresh(0.1, true);
+    sim.runUntil(() -> host.health().version() == 2 && fleet.isSettled(), ofSeconds(60));
+    write(Change.erase("u"));
+    count(1000);
+    fleet.rollBack(true);
+    sim.runUntil(() -> host.health().version() == 3, ofSeconds(60));
+    level();
+
+    assertThat(row().toMap()).containsEntry("cap", "1");
+    assertThat(row().deadlines().get("cap")).isLessThan(time() + 1002);
+  }
+
+  @Test
+  void sweepsKeepATableUnderACapThatAllItsRowsWouldPass() {
+    start(1);
+    host.host.kill();
+    host.table = host.table.withMemoryCapBytes(12 << 20);
+    host.start();
+    level();
+    long rows = table().rows();
+    for (int round = 0; round < 5; round++) {
+      fleet.writeOnce(
+          IntStream.range(1000 * round, 1000 * round + 1000)
+              .mapToObj(i -> Change.put("k" + i, Map.of("v", (i + "x").repeat(800))).withTtl(ofSeconds(5)))
+              .toList());
+      level();
+      assertThat(table().rows()).isEqualTo(rows + 1000);
+      sim.runUntil(() -> table().rows() == rows, ofSeconds(60));
+    }
+    assertThat(host.reader().snapshotLoads()).isZero();
+  }
+
+  @Test
+  void aSliceWidensWhileItsRowsAreSwept() {
+    start(1);
+    long rows = table().rows();
+    host.host.kill();
+    host.slice = new Slice(0, 4);
+    host.start();
+    fleet.writeOnce(
+        IntStream.range(0, 2000)
+            .mapToObj(i -> Change.put("k" + i, Map.of("v", sim.random().longs(8).boxed().toList().toString())).withTtl(ofSeconds(10 + i % 10)))
+            .toList());
+    level();
+    fleet.cutSnapshot();
+    long written = fleet.truth().head();
+    sim.runUntil(() -> fleet.truth().head() > written, ofSeconds(30));
+
+    host.host.kill();
+    host.slice = Slice.WHOLE;
+    host.start();
+    host.host.linkRate(300_000);
+    sim.runUntil(host.subscription().replica()::ready, ofSeconds(60));
+
+    assertThat(fleet.truth().head()).as("sweeps meanwhile").isGreaterThan(written + 3);
+    assertThat(host.reader().snapshotLoads()).isZero();
+    host.reader().requireExact();
+    sim.runUntil(() -> table().rows() == rows, ofSeconds(60));
+    level();
   }
 }

@@ -221,4 +221,30 @@ class TableStoriesTest {
     assertThat(host(ads).state()).isNotEqualTo(Health.State.LIVE);
     assertThat(host(ads).stalenessMillis()).isGreaterThan(19_000);
   }
+
+  @Test
+  void anOriginOfAnAbandonedHistoryGivesUpItsNamedTablesLogToo() {
+    DiskCopies early = cluster.copyOrigins();
+    DiskCopies adsEarly = ads.copyOrigins();
+    ads.write(List.of(Change.put("k", Map.of("t", "abandoned"))));
+    sim.runFor(ofSeconds(5));
+    DiskCopies abandoned = cluster.copyOrigins();
+    ads.continueFrom(adsEarly);
+    cluster.goBackTo(early);
+    for (Fleet table : List.of(ads, cluster)) {
+      table.write(List.of(Change.put("k", Map.of("t", "kept"))));
+      sim.runUntil(table::isIdle, ofSeconds(60));
+    }
+
+    OriginHost returning = cluster.origins().getFirst();
+    returning.host.kill();
+    cluster.giveCopy(returning, abandoned);
+    returning.start();
+    sim.runFor(ofSeconds(30));
+
+    assertThat(ads.origins())
+        .allMatch(OriginHost::serves)
+        .map(origin -> origin.life().origin().tables().liveTable().orElseThrow().digest())
+        .containsOnly(Build.digest(ads.truth().rows(1)));
+  }
 }

@@ -9,6 +9,9 @@ One subscription and one supervisor for each table, on one transport and one sup
 serves its last state while it reloads from the disk. The usual cause is the host's heap running out, which no table escapes.
 A transport for each table would isolate bugs too, but costs two loops, a port and its own connections to every parent and peer.
 
+That left a table which throws at every start keeping all the others stale. Each table's tasks already ran in a scope that can end them, for drops. So an exception now ends that scope alone,
+and only an `Error`, or a throw outside any table, ends the transport. The default table has no scope of its own on a host with one table, and pays nothing there.
+
 ## Memory
 
 | Rule | Why not, or why |
@@ -27,7 +30,8 @@ The room does not cover a large table's next build, which is why a table can als
 
 A host first learns of a drop when its look-up says "no such table". Origins on empty or old disks say the same, and then hosts have the last copies.
 So the origins record the log ids of dropped tables, and a host deletes only on that record. A dropped table does not count against readiness:
-otherwise one command would take every bid server out of its load balancer.
+otherwise one command would take every bid server out of its load balancer. The next deploy would have done the same, as a new process has no log id to ask about.
+A note on the host's disk would not help a new machine, so the origins also record the names. A name decides only readiness, and never a deletion.
 
 ## Redis
 

@@ -39,7 +39,7 @@ public abstract class Action implements Callable<Integer> {
 
   /** One line on standard error. */
   protected final void progress(String line) {
-    spec.commandLine().getErr().println(Text.printable(line));
+    spec.commandLine().getErr().println(Text.printable(ClusterOptions.advised(spec, line)));
   }
 
   /** To be thrown for wrong usage, which exits with 2. */

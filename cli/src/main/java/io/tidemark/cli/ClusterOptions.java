@@ -88,6 +88,18 @@ public final class ClusterOptions {
     return named.isEmpty() ? TableName.DEFAULT : named.getFirst();
   }
 
+  /** A command's message, with its table in the commands that it suggests. */
+  static String advised(CommandSpec command, String message) {
+    for (CommandSpec mixin : command.mixins().values()) {
+      List<String> named =
+          mixin.userObject() instanceof ClusterOptions options ? options.tablesAndSlices() : List.of();
+      if (named.size() == 1 && TableName.isValid(named.getFirst())) {
+        return new TableName(named.getFirst()).inAdvice(message);
+      }
+    }
+    return message;
+  }
+
   public @Nullable UUID logId() {
     return given("--log-id", options -> options.logId);
   }

@@ -89,7 +89,7 @@ public final class LogLines implements SLF4JServiceProvider {
     line.append(' ').append(source.substring(source.lastIndexOf('.') + 1));
     TableName table = TableScope.current();
     line.append(table.isDefault() ? "" : " [" + table + "]");
-    line.append(": ").append(Text.printable(message)).append('\n');
+    line.append(": ").append(Text.printable(table.inAdvice(message))).append('\n');
     if (failure != null) {
       var trace = new StringWriter();
       failure.printStackTrace(new PrintWriter(trace));

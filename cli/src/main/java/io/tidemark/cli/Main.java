@@ -224,6 +224,7 @@ public final class Main {
             yield failure.toString();
           }
         };
+    message = ClusterOptions.advised(command.getCommandSpec(), message);
     command.getErr().println("tidemark: " + Text.printable(message));
     if (command.getCommand() instanceof Action action && action.json()) {
       command

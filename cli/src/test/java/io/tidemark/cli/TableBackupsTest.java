@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.sidecar.SidecarNode;
@@ -101,6 +102,22 @@ class TableBackupsTest extends SharedTableStory {
 
       done(restored.run("restore", "--from", a));
       assertThat(value(restored, "a")).isEqualTo("a");
+    }
+  }
+
+  @Test
+  void aSubscribersBackupKeepsTheTablesSettings() throws Exception {
+    create("spend");
+    run("table", "limit", "spend", "--max-rate", 500);
+    Path backup = dir.resolve("backup");
+    try (SidecarNode node = sidecar("spend")) {
+      await().atMost(LIMIT).until(() -> node.subscriber().status().policy().maxRate() == 500);
+      run("backup", "--subscriber", node.node().http(), "--table", "spend", "--to", backup);
+    }
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      done(restored.run("restore", "--from", backup));
+      assertThat(restored.run("table", "list").out()).containsPattern("spend +no +0 +500/s");
     }
   }
 }

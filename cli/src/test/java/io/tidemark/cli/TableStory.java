@@ -118,4 +118,9 @@ public abstract class TableStory {
   protected static String value(OneOrigin at, String table) {
     return done(at.run("get", "k", "--table", table, "--json")).json().at("/tags/v").asString(null);
   }
+
+  protected void assertFollows(Subscriber host, String table, String value) throws Exception {
+    host.table(table).awaitPosition(put(table, value), LIMIT);
+    assertThat(value(host.table(table))).isEqualTo(value);
+  }
 }

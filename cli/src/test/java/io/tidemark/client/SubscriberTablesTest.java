@@ -33,11 +33,6 @@ class SubscriberTablesTest extends SharedTableStory {
     }
   }
 
-  private void assertFollows(Subscriber host, String table, String value) throws Exception {
-    host.table(table).awaitPosition(put(table, value), LIMIT);
-    assertThat(value(host.table(table))).isEqualTo(value);
-  }
-
   @Test
   void eachTableAnswersOnceItIsReadyAndABuildOfOneLeavesTheOthers() throws Exception {
     create("spend");
@@ -235,5 +230,18 @@ class SubscriberTablesTest extends SharedTableStory {
     assertThatThrownBy(
             holding("ids", "spend").memoryCapBytes(100).memoryCapBytes("ids", 100)::start)
         .hasMessageContaining("no room");
+  }
+
+  @Test
+  void aHostThatStartsWithADroppedTableIsReadyWithoutIt() throws Exception {
+    create("spend", "ids");
+    run("table", "drop", "ids", "--yes");
+    try (Subscriber host = ready(holding("spend", "ids"))) {
+      assertThatThrownBy(host.table("ids")::view).isInstanceOf(NotHeldException.class);
+
+      create("ids");
+      host.table("ids").awaitReady(LIMIT);
+      assertFollows(host, "ids", "new");
+    }
   }
 }

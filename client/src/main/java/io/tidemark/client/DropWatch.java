@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Catalog;
 import io.tidemark.stream.Directory;
@@ -17,6 +18,7 @@ final class DropWatch implements Directory {
   private final boolean droppable;
   private volatile @Nullable UUID held;
   private volatile boolean dropped;
+  private final AtomicBoolean nameDropped = new AtomicBoolean();
 
   DropWatch(HttpDirectory origins, boolean droppable) {
     this.origins = origins;
@@ -25,6 +27,11 @@ final class DropWatch implements Directory {
 
   boolean isDropped() {
     return dropped;
+  }
+
+  /** Whether, holding no log, it has newly heard that the last table of its name was dropped. */
+  boolean takeNameDropped() {
+    return nameDropped.getAndSet(false);
   }
 
   /** For the next table of this name, which no late answer about this one may reach. */
@@ -60,11 +67,15 @@ final class DropWatch implements Directory {
 
   private CompletableFuture<Catalog> checked(
       CompletableFuture<Catalog> lookup, @Nullable UUID log) {
-    if (!droppable || log == null) {
+    if (!droppable) {
       return lookup;
     }
     return lookup.whenComplete((found, _) -> {
-      if (found == null || !found.logId().equals(log)) {
+      if (log == null) {
+        if (found == null) {
+          var _ = origins.isNameDropped().thenAccept(nameDropped::set);
+        }
+      } else if (found == null || !found.logId().equals(log)) {
         var _ =
             origins
                 .isDropped(log)

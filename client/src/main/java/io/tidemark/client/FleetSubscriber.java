@@ -60,7 +60,7 @@ final class FleetSubscriber extends TableSet<HeldTable> {
 
   FleetSubscriber(Options options, List<HeldTable.Options> tables) throws IOException {
     this.options = options;
-    transports = new SharedTransport(options, () -> LockSupport.unpark(thread));
+    transports = new SharedTransport(options, tables.size() > 1, () -> LockSupport.unpark(thread));
     // An interrupt would close the lock's file, which passes for a broken disk.
     boolean interrupted = Thread.interrupted();
     try {

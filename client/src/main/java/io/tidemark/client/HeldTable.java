@@ -141,7 +141,7 @@ final class HeldTable extends StoreSubscriber {
     requireReady();
     Incarnation life = supervisor.shown();
     if (life.fuse.isBlown()) {
-      if (life.transport.loopsHaveEnded()) {
+      if (life.loopsHaveEnded()) {
         return life.captureStopped();
       }
       throw new NotReadyException("the table cannot be scanned: " + status().health().reason());

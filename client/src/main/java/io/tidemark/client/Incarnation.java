@@ -1,5 +1,9 @@
 package io.tidemark.client;
 
+import io.tidemark.core.TablePolicy;
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.core.Catalog;
+import java.util.function.BooleanSupplier;
 import static io.tidemark.core.Health.NONE;
 
 import io.tidemark.core.Health;
@@ -63,11 +67,15 @@ final class Incarnation {
       @Nullable Predecessor former)
       throws IOException {
     this.generation = generation;
-    this.fuse = generation.fuse;
+    this.fuse = generation.shared ? generation.fuse.branch() : generation.fuse;
     this.before = before;
     transport = generation.transport;
+    TableScope opened = null;
     try {
-      scope = transport.tables().open(held.name());
+      scope = opened = transport.tables().open(held.name());
+      if (generation.shared) {
+        scope.failAlone(fuse::blow);
+      }
       Env stream = scope.env(transport.streamEnv());
       loop = stream.loop();
       self =
@@ -90,12 +98,36 @@ final class Incarnation {
               observer,
               former);
     } catch (IOException | RuntimeException | Error e) {
-      fuse.blow(e);
-      generation.close();
+      if (generation.shared && opened != null && !(e instanceof Error)) {
+        var _ = opened.close();
+      } else {
+        generation.fuse.blow(e);
+        generation.close();
+      }
       throw e;
     }
     replica = subscription.replica();
     table = replica.table();
+  }
+
+  /** Once its fuse is blown: ends its tasks and links. */
+  void halt() {
+    if (generation.fuse.isBlown()) {
+      generation.close();
+    } else {
+      var _ = scope.close();
+    }
+  }
+
+  boolean loopsHaveEnded() {
+    return (generation.shared && scope.loopsHaveEnded()) || transport.loopsHaveEnded();
+  }
+
+  /** Says whether its workers have ended too, without keeping the table's heap. */
+  BooleanSupplier endOfWorkers() {
+    Transport shared = transport;
+    CompletableFuture<Void> own = generation.fuse.isBlown() ? new CompletableFuture<>() : scope.close();
+    return () -> own.isDone() || shared.hasEnded();
   }
 
   boolean isReady() {
@@ -115,11 +147,12 @@ final class Incarnation {
   synchronized Status status(UnaryOperator<Health> amend) {
     Health health = withdrawn ? WITHOUT_TABLE : subscription.health();
     Replica.Counts counts = replica.counts();
+    Catalog catalog = replica.catalog();
     var bulk = subscription.bulk();
     return new Status(
         self,
         isReady(),
-        amend.apply(health),
+        amend.apply(health).of(scope.name()),
         fuse.isBlown() ? null : replica.upstream(),
         counts.snapshotLoads() + (before == null ? 0 : before.snapshotLoads()),
         counts.repairs() + (before == null ? 0 : before.repairs()),
@@ -129,7 +162,8 @@ final class Incarnation {
         withdrawn ? 0 : counts.memoryBytes(),
         bulk.bytesSent() + (before == null ? 0 : before.bulkBytesSent()),
         bulk.bytesReceived() + (before == null ? 0 : before.bulkBytesReceived()),
-        bulk.bytesReceived(Role.SUBSCRIBER) + (before == null ? 0 : before.bulkBytesFromPeers()));
+        bulk.bytesReceived(Role.SUBSCRIBER) + (before == null ? 0 : before.bulkBytesFromPeers()),
+        catalog == null ? TablePolicy.DEFAULT : catalog.policy());
   }
 
   /** Once its loops have ended: lets no more views open, and says whether any is left. */

@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The threads and the port that a subscriber's tables share. A failure on any of those threads ends
+ * The threads and the port that a subscriber's tables share. A failure that is no one table's ends
  * them all, as an exit would, and the first table to start again makes new ones.
  */
 final class SharedTransport {
@@ -14,9 +14,14 @@ final class SharedTransport {
   static final class Generation {
     final Fuse fuse;
     final Transport transport;
+
+    /** Whether several tables use it. */
+    final boolean shared;
+
     private boolean closed;
 
-    private Generation(FleetSubscriber.Options options, Runnable onFailure) throws IOException {
+    private Generation(FleetSubscriber.Options options, boolean shared, Runnable onFailure) throws IOException {
+      this.shared = shared;
       fuse = new Fuse(onFailure);
       transport = new Transport(options.listen(), options.credentials(), fuse);
     }
@@ -32,10 +37,12 @@ final class SharedTransport {
   }
 
   private final FleetSubscriber.Options options;
+  private final boolean shared;
   private final Runnable onFailure;
   private @Nullable Generation current;
 
-  SharedTransport(FleetSubscriber.Options options, Runnable onFailure) {
+  SharedTransport(FleetSubscriber.Options options, boolean shared, Runnable onFailure) {
+    this.shared = shared;
     this.options = options;
     this.onFailure = onFailure;
   }
@@ -43,7 +50,7 @@ final class SharedTransport {
   synchronized Generation current() throws IOException {
     if (current == null || current.fuse.isBlown()) {
       close();
-      current = new Generation(options, onFailure);
+      current = new Generation(options, shared, onFailure);
     }
     return current;
   }

@@ -1,12 +1,12 @@
 package io.tidemark.client;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Health;
 import io.tidemark.core.io.Disk;
 import io.tidemark.net.FileDisk;
-import io.tidemark.net.Transport;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.Predecessor;
 import io.tidemark.replica.Subscription;
@@ -89,7 +89,7 @@ final class Supervisor {
   private final Object telling = new Object();
 
   // Under the lock.
-  private final List<Transport> stuck = new ArrayList<>();
+  private final List<BooleanSupplier> stuck = new ArrayList<>();
   private Disk folder;
   private @Nullable TimedDisk timed;
   private Duration callPatience = DISK_PATIENCE;
@@ -144,10 +144,10 @@ final class Supervisor {
   }
 
   private Disk disk() {
-    stuck.removeIf(Transport::hasEnded);
-    List<Transport> writers = List.copyOf(stuck);
+    stuck.removeIf(BooleanSupplier::getAsBoolean);
+    List<BooleanSupplier> writers = List.copyOf(stuck);
     timed = new TimedDisk(folder);
-    return new WithheldDisk(timed, () -> writers.stream().allMatch(Transport::hasEnded));
+    return new WithheldDisk(timed, () -> writers.stream().allMatch(BooleanSupplier::getAsBoolean));
   }
 
   /** For tests: the disk of the lives to come. */
@@ -256,6 +256,8 @@ final class Supervisor {
       drop(life);
     } else if (life == null) {
       startIfDue(nowNanos);
+    } else if (directory.takeNameDropped() && !isReady()) {
+      dropped = true;
     } else if (dropped && isReady()) {
       dropped = false;
     } else if (stall.isStalled(nowNanos, life::status)) {
@@ -338,8 +340,8 @@ final class Supervisor {
       dying = life;
       dyingNanos = nowNanos;
     }
-    life.generation.close();
-    if (!life.transport.loopsHaveEnded()) {
+    life.halt();
+    if (!life.loopsHaveEnded()) {
       return;
     }
     Throwable failure = life.fuse.cause();
@@ -360,8 +362,9 @@ final class Supervisor {
       }
       stopped = life;
     }
-    if (life.transport.hasEnded() || nowNanos - dyingNanos > DISK_PATIENCE.toNanos()) {
-      stuck.add(life.transport);
+    BooleanSupplier ended = life.endOfWorkers();
+    if (ended.getAsBoolean() || nowNanos - dyingNanos > DISK_PATIENCE.toNanos()) {
+      stuck.add(ended);
       if (!life.equals(shown)) {
         obstacle = failure;
         life.free();
@@ -394,10 +397,12 @@ final class Supervisor {
     long formerBytes = former.table.memoryBytes();
     try {
       SharedTransport.Generation generation = transports.current();
-      Observer observer = audience.observer(() -> shown.generation.equals(generation));
+      var born = new AtomicReference<Incarnation>();
+      Observer observer = audience.observer(() -> shown.equals(born.get()));
       var life =
           new Incarnation(
               host, options, directory, disk(), generation, observer, before, predecessor);
+      born.set(life);
       running = life;
       life.table.shareCap(formerBytes, makeRoom);
       life.subscription.report(() -> status().health());
@@ -492,7 +497,7 @@ final class Supervisor {
   /** The last, once the transport is closed: frees the tables that could not free themselves. */
   synchronized void free() {
     for (Incarnation each : new Incarnation[] {running, stopped}) {
-      if (each != null && !each.equals(working()) && each.transport.loopsHaveEnded()) {
+      if (each != null && !each.equals(working()) && each.loopsHaveEnded()) {
         each.free();
       }
     }

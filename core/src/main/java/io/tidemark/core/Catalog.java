@@ -37,6 +37,7 @@ public record Catalog(
     Invitation invitation,
     List<String> features,
     @Nullable Coming coming,
+    TablePolicy policy,
     UnknownFields unknown) {
   private static final int FORMAT = 4;
 
@@ -65,6 +66,7 @@ public record Catalog(
         Invitation.NONE,
         List.of(),
         null,
+        TablePolicy.DEFAULT,
         UnknownFields.NONE);
   }
 
@@ -228,6 +230,10 @@ public record Catalog(
   }
 
   public Catalog withFeatures(List<String> enabled) {
+    return with(enabled, policy);
+  }
+
+  public Catalog with(List<String> enabled, TablePolicy allowed) {
     return new Catalog(
         logId,
         revision,
@@ -242,6 +248,7 @@ public record Catalog(
         invitation,
         List.copyOf(enabled),
         coming,
+        allowed,
         unknown);
   }
 
@@ -260,6 +267,7 @@ public record Catalog(
         invitation,
         features,
         next,
+        policy,
         unknown);
   }
 
@@ -339,6 +347,7 @@ public record Catalog(
         open,
         features,
         coming,
+        policy,
         unknown);
   }
 
@@ -395,7 +404,8 @@ public record Catalog(
         .strings(Features.FIELD, features);
     out.message(11, history::write)
         .message(12, invitation::write)
-        .message(13, coming, Coming::write);
+        .message(13, coming, Coming::write)
+        .message(16, policy.equals(TablePolicy.DEFAULT) ? null : policy, TablePolicy::write);
     out.unknown(unknown);
   }
 
@@ -416,6 +426,7 @@ public record Catalog(
         in.message(12, Invitation::read),
         features,
         in.optionalMessage(13, Coming::read),
+        in.has(16) ? in.message(16, TablePolicy::read) : TablePolicy.DEFAULT,
         in.unknown());
   }
 }

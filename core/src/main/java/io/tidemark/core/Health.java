@@ -124,6 +124,13 @@ public record Health(
         : saying(activity, Stream.concat(problems.stream(), more.stream()).toList());
   }
 
+  /** The same, with advice that names its table. */
+  public Health of(TableName table) {
+    return table.isDefault() || problems.isEmpty()
+        ? this
+        : saying(activity, problems.stream().map(each -> new Problem(each.kind(), table.inAdvice(each.text()))).toList());
+  }
+
   /** The same, with this failure in the place of its activity and problems. */
   public Health failed(String why) {
     return saying("", Problem.Kind.FAILURE.of(why));

@@ -9,6 +9,9 @@ import java.util.regex.Pattern;
  */
 public record TableName(String value) implements Comparable<TableName> {
   private static final Pattern RULE = Pattern.compile("[a-z][a-z0-9_-]{0,62}");
+  private static final Pattern SUGGESTED =
+      Pattern.compile(
+          "(`tidemark (?:adopt|cut|follow|log|publish|restore|rollback|rollout|set-aside|sources|write)(?: (?:list|release|resume|retire|status))?)(?![^`]*--table)(?=[ `])");
   private static final int MOST_SHOWN = 80;
 
   /** The table that every cluster has. Its log id is the cluster's. */
@@ -52,6 +55,11 @@ public record TableName(String value) implements Comparable<TableName> {
   /** An HTTP path, with or without a query, aimed at this table. */
   public String qualify(String path) {
     return isDefault() ? path : path + (path.contains("?") ? '&' : '?') + "table=" + value;
+  }
+
+  /** A message about this table, with {@code --table} in the commands that it suggests. */
+  public String inAdvice(String message) {
+    return isDefault() ? message : SUGGESTED.matcher(message).replaceAll("$1 --table " + value);
   }
 
   @Override

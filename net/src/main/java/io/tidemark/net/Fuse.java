@@ -9,13 +9,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fuse {
   private final Runnable onBlown;
+  private final @Nullable Fuse main;
   private volatile @Nullable Throwable cause;
 
   /**
    * @param onBlown run once, perhaps with no heap left
    */
   public Fuse(Runnable onBlown) {
+    this(onBlown, null);
+  }
+
+  private Fuse(Runnable onBlown, @Nullable Fuse main) {
     this.onBlown = onBlown;
+    this.main = main;
+  }
+
+  /** A fuse for a part that can stop alone. It also counts as blown once this one is. */
+  public Fuse branch() {
+    return new Fuse(onBlown, this);
   }
 
   public synchronized void blow(Throwable failure) {
@@ -26,11 +37,11 @@ public final class Fuse {
   }
 
   public boolean isBlown() {
-    return cause != null;
+    return cause() != null;
   }
 
   /** The first failure, or null. */
   public @Nullable Throwable cause() {
-    return cause;
+    return cause != null || main == null ? cause : main.cause();
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.transfer;
 
+import io.tidemark.core.TablePolicy;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -24,6 +25,10 @@ public record TableSpec(String name, boolean builds, long maxRate, long maxWrite
 
   public static TableSpec of(TableList.Table table) {
     return new TableSpec(table.name(), table.builds(), table.maxRate(), table.maxWriterRate());
+  }
+
+  public static TableSpec of(String name, TablePolicy policy) {
+    return new TableSpec(name, policy.builds(), policy.maxRate(), policy.maxWriterRate());
   }
 
   public TableSpec named(TableName other) {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.core.TablePolicy;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.cli.StorePaths;
@@ -60,7 +61,6 @@ public final class BackupCommand extends TablesAction {
       description = "Take only the list of erased keys, for `restore --erasures`.")
   boolean onlyErasures;
 
-  /** What the origins say of each table. A subscriber knows only their names. */
   private final Map<TableName, TableSpec> specs = new LinkedHashMap<>();
 
   @Override
@@ -84,9 +84,10 @@ public final class BackupCommand extends TablesAction {
       return;
     }
     try (Origins node = connect(TableName.DEFAULT)) {
-      Replies.tree(node.call(Call.get("/v1/status"))).path("tables").propertyNames().stream()
-          .map(TableName::new)
-          .forEach(table -> specs.put(table, TableSpec.of(table)));
+      Replies.tree(node.call(Call.get("/v1/status")))
+          .path("tables")
+          .forEachEntry((name, status) ->
+              specs.put(new TableName(name), TableSpec.of(name, Replies.as(TablePolicy.class, status.get("policy")))));
     }
   }
 

@@ -38,6 +38,9 @@ public final class HttpDirectory implements Directory {
   /** Followed by a log id, and answered with {@code true} or {@code false}. */
   public static final String DROPPED_PATH = "/v1/dropped-logs/";
 
+  /** The same for a table's name. */
+  public static final String DROPPED_NAME_PATH = "/v1/dropped-tables/";
+
   private final List<String> origins;
   private final List<String> relays;
   private final @Nullable Credentials credentials;
@@ -118,8 +121,17 @@ public final class HttpDirectory implements Directory {
 
   /** Whether an operator dropped the table of this log. A cluster that never had it says no. */
   public CompletableFuture<Boolean> isDropped(UUID logId) {
+    return askWhether(DROPPED_PATH + logId);
+  }
+
+  /** Whether an operator dropped the last table that had this one's name. */
+  public CompletableFuture<Boolean> isNameDropped() {
+    return askWhether(DROPPED_NAME_PATH + table);
+  }
+
+  private CompletableFuture<Boolean> askWhether(String path) {
     Call call =
-        Call.get(DROPPED_PATH + logId).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
+        Call.get(path).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
     return send(origins, call)
         .exceptionallyCompose(_ -> send(successors(), call))
         .thenApply(answer -> new String(answer, UTF_8).strip().equals("true"));

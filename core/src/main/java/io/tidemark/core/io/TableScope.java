@@ -1,5 +1,6 @@
 package io.tidemark.core.io;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.tidemark.core.TableName;
 import io.tidemark.core.Validity;
 import java.time.Duration;
@@ -35,10 +36,13 @@ public final class TableScope {
   /** The tasks that are running, and one more until it is closed. */
   private final AtomicInteger running = new AtomicInteger(1);
 
+  private final AtomicInteger onLoops = new AtomicInteger();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Idleness idleness = new Idleness();
   private volatile @Nullable UUID logId;
+  private volatile @Nullable Consumer<Throwable> onFailure;
+  private final List<GuardedNetwork> guarded = new CopyOnWriteArrayList<>();
 
   /** Who takes a plane's incoming links, and on which loop. */
   record Listener(Loop loop, Function<Link, Link.Receiver> acceptor) {}
@@ -64,6 +68,19 @@ public final class TableScope {
     return CURRENT.get();
   }
 
+  /**
+   * Has an exception in one of its tasks close this scope, and leave the node's other tables alone.
+   * An {@link Error} is still the node's. Call it before {@link #env}.
+   */
+  public void failAlone(Consumer<Throwable> handler) {
+    onFailure = handler;
+  }
+
+  /** Whether it is closed, and none of its loops is at a task. Workers may still be. */
+  public boolean loopsHaveEnded() {
+    return closed.get() && onLoops.get() == 0;
+  }
+
   public TableName name() {
     return name;
   }
@@ -72,7 +89,7 @@ public final class TableScope {
    * A world for this table with a new loop, and with the clock and workers of one of the node's.
    */
   public Env env(Env like) {
-    if (name.isDefault()) {
+    if (name.isDefault() && onFailure == null) {
       return like;
     }
     var loop = new ScopedLoop(like.clock(), newLoop.apply(like));
@@ -81,8 +98,14 @@ public final class TableScope {
         loop,
         task -> like.workers().execute(scoped(task)),
         task -> like.computers().execute(scoped(task)),
-        new ScopedNetwork(loop, like.network()),
-        plane(Plane.STREAM).newRandom());
+        name.isDefault() ? guard(like) : new ScopedNetwork(loop, like.network()),
+        name.isDefault() ? like.random() : plane(Plane.STREAM).newRandom());
+  }
+
+  private Network guard(Env node) {
+    var network = new GuardedNetwork(node, task -> looped(task).run());
+    guarded.add(network);
+    return network;
   }
 
   /** Ends its links. No task starts after this, and the future completes once none is running. */
@@ -90,6 +113,7 @@ public final class TableScope {
     if (closed.compareAndSet(false, true)) {
       onClose.accept(this);
       failLinks("the peer no longer serves the table " + name);
+      guarded.forEach(GuardedNetwork::close);
       leave();
     }
     return ended;
@@ -103,11 +127,32 @@ public final class TableScope {
           CURRENT.set(name);
           task.run();
         }
+      } catch (RuntimeException e) {
+        Consumer<Throwable> handler = onFailure;
+        if (handler == null) {
+          throw e;
+        }
+        handler.accept(e);
+        var _ = close();
       } finally {
         CURRENT.set(TableName.DEFAULT);
         leave();
       }
     };
+  }
+
+  private Runnable looped(Runnable task) {
+    Runnable scoped = scoped(task);
+    return onFailure == null
+        ? scoped
+        : () -> {
+          onLoops.incrementAndGet();
+          try {
+            scoped.run();
+          } finally {
+            onLoops.decrementAndGet();
+          }
+        };
   }
 
   private void leave() {
@@ -161,17 +206,17 @@ public final class TableScope {
 
     @Override
     public void execute(Runnable task) {
-      loop.execute(scoped(task));
+      loop.execute(looped(task));
     }
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-      return loop.schedule(delay, scoped(task));
+      return loop.schedule(delay, looped(task));
     }
 
     @Override
     public Timer afterInput(Runnable task) {
-      return loop.afterInput(scoped(task));
+      return loop.afterInput(looped(task));
     }
 
     @Override

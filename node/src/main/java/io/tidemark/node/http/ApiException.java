@@ -1,5 +1,6 @@
 package io.tidemark.node.http;
 
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import java.util.LinkedHashMap;
@@ -68,9 +69,22 @@ public final class ApiException extends RuntimeException {
   }
 
   Response toResponse() {
+    return toResponse(TableName.DEFAULT);
+  }
+
+  /** For a request that names a table, or a bad one. */
+  Response toResponse(String uri) {
+    try {
+      return toResponse(Request.tableIn(new QueryStringDecoder(uri)));
+    } catch (ApiException | IllegalArgumentException _) {
+      return toResponse();
+    }
+  }
+
+  private Response toResponse(TableName table) {
     var all = new LinkedHashMap<String, Object>();
     all.put("error", code);
-    all.put("message", String.valueOf(getMessage()));
+    all.put("message", table.inAdvice(String.valueOf(getMessage())));
     all.putAll(fields);
     return new Response(status, Response.JSON, headers, Json.bytes(all), null);
   }

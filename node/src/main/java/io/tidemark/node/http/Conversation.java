@@ -91,7 +91,7 @@ record Conversation(
         }
         return Next.CLOSE;
       }
-      Response error = explain(e, body.broken()).toResponse();
+      Response error = explain(e, body.broken()).toResponse(head.uri());
       reusable =
           responder.send(error, HttpUtil.isKeepAlive(head) && body.canDiscardRest(), () -> {});
     } finally {

@@ -97,6 +97,10 @@ public final class Request {
 
   /** The table that the query names, or else the default one. */
   public TableName table() {
+    return tableIn(target);
+  }
+
+  static TableName tableIn(QueryStringDecoder target) {
     List<String> names = target.parameters().getOrDefault("table", List.of());
     if (names.size() > 1) {
       throw new ApiException(400, "bad_table", "a request can name only one table");

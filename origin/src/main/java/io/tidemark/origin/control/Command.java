@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.TablePolicy;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
@@ -107,6 +108,9 @@ public sealed interface Command {
   /** See {@link FeatureGate}. An origin that lacks the feature goes no further in the log. */
   record EnableFeature(String name) implements Command {}
 
+  /** Tells the fleet what the directory of tables says of this one. */
+  record Announce(TablePolicy policy) implements Command {}
+
   /** A command that is refused unless the ticket is open. */
   record Ticketed(String ticket, Command command) implements Command {}
 
@@ -174,6 +178,7 @@ public sealed interface Command {
       case RenewTicket c -> out.message(20, to -> to.string(1, c.name).uint(2, c.lifetimeMillis));
       case EndTicket c -> out.message(21, to -> to.string(1, c.name));
       case EnableFeature c -> out.message(31, to -> to.string(1, c.name));
+      case Announce c -> out.message(32, c.policy::write);
       case Ticketed c -> out.message(22, to -> to.string(1, c.ticket).message(2, c.command::write));
     }
   }
@@ -215,6 +220,7 @@ public sealed interface Command {
       case 22 -> new Ticketed(in.string(1), in.message(2, Command::read));
       case 30 -> new OpenAdoption(in.values(1, Decoder::uuid), in.values(2, Decoder::i64));
       case 31 -> new EnableFeature(in.string(1));
+      case 32 -> new Announce(TablePolicy.read(in));
       default -> null;
     };
   }

@@ -64,6 +64,7 @@ public record Control(
     return switch (command) {
       case Command.Barrier _,
           Command.EnableFeature _,
+          Command.Announce _,
           Command.OpenTicket _,
           Command.RenewTicket _,
           Command.EndTicket _ ->

@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.TablePolicy;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
@@ -98,6 +99,7 @@ public final class ControlState implements ReplicatedState {
     Control control = before.control();
     Tickets tickets = before.tickets();
     List<String> features = features();
+    TablePolicy policy = policy();
     var answer = new Answer(context.head(), "", "");
     try {
       Command read = Command.fromBytes(command);
@@ -106,6 +108,8 @@ public final class ControlState implements ReplicatedState {
       tickets = next;
       if (read instanceof Command.EnableFeature(String name)) {
         features = enabling(name, context.head());
+      } else if (read instanceof Command.Announce announced) {
+        policy = announced.policy();
       }
     } catch (MissingFeatureException e) {
       throw e;
@@ -118,13 +122,14 @@ public final class ControlState implements ReplicatedState {
     // Each new revision travels to the whole fleet, so one is made only when the content differs.
     if (catalog == null
         || !features.equals(catalog.features())
+        || !policy.equals(catalog.policy())
         || (!control.equals(before.control())
             && !control
                 .catalog(context.logId(), catalog.revision(), catalog.history())
-                .withFeatures(features)
+                .with(features, policy)
                 .equals(catalog))) {
       catalog =
-          control.catalog(context.logId(), commands, context.history()).withFeatures(features);
+          control.catalog(context.logId(), commands, context.history()).with(features, policy);
     }
     logChanges(before.control(), control, context.head());
     Tenures tenures = before.tenures().apply(before.control(), control, context.head());
@@ -148,6 +153,12 @@ public final class ControlState implements ReplicatedState {
     return catalog == null ? List.of() : catalog.features();
   }
 
+  /** As the fleet has been told. Safe on any thread. */
+  public TablePolicy policy() {
+    Catalog catalog = applied.catalog();
+    return catalog == null ? TablePolicy.DEFAULT : catalog.policy();
+  }
+
   /** The fleet must know of an epoch before it is sent any batch or tick of it. */
   @Override
   public void epochBegan(EpochHistory history) {
@@ -155,7 +166,7 @@ public final class ControlState implements ReplicatedState {
     if (now.catalog() != null) {
       long commands = now.commands() + 1;
       Catalog catalog =
-          now.control().catalog(now.catalog().logId(), commands, history).withFeatures(features());
+          now.control().catalog(now.catalog().logId(), commands, history).with(features(), policy());
       publish(new Applied(commands, now.control(), now.tickets(), now.tenures(), catalog));
     }
   }
@@ -271,7 +282,7 @@ public final class ControlState implements ReplicatedState {
             ? null
             : control
                 .catalog(stored.logId(), stored.revision(), stored.history())
-                .withFeatures(stored.features());
+                .with(stored.features(), stored.policy());
     publish(new Applied(read.commands(), control, read.tickets(), read.tenures(), catalog));
   }
 

@@ -23,15 +23,17 @@ import org.jspecify.annotations.Nullable;
  * @param limits by table number, the default table's too
  * @param requests the ids of the latest creations, so that a late copy revives no dropped table
  * @param dropped the logs of the latest tables that were dropped, which nodes may therefore delete
+ * @param droppedNames their names, unless used again since. No host waits for those
  */
 public record TableDirectory(
     long created,
     List<TableDefinition> tables,
     Map<Long, RateLimits> limits,
     List<UUID> requests,
-    List<UUID> dropped) {
+    List<UUID> dropped,
+    List<TableName> droppedNames) {
   public static final TableDirectory EMPTY =
-      new TableDirectory(0, List.of(), Map.of(), List.of(), List.of());
+      new TableDirectory(0, List.of(), Map.of(), List.of(), List.of(), List.of());
 
   private static final int IDS_KEPT = 10_000;
 
@@ -91,10 +93,11 @@ public record TableDirectory(
         Stream.concat(tables.stream(), Stream.of(table)).toList(),
         limitsWith(number, create.limits()),
         appended(requests, create.id()),
-        dropped);
+        dropped,
+        droppedNames.stream().filter(name -> !name.equals(create.name())).toList());
   }
 
-  private static List<UUID> appended(List<UUID> ids, UUID next) {
+  private static <T> List<T> appended(List<T> ids, T next) {
     return Stream.concat(ids.stream().skip(ids.size() < IDS_KEPT ? 0 : 1), Stream.of(next))
         .toList();
   }
@@ -106,7 +109,8 @@ public record TableDirectory(
         left,
         limitsWith(gone.number(), RateLimits.NONE),
         requests,
-        appended(dropped, gone.logId()));
+        appended(dropped, gone.logId()),
+        appended(droppedNames, gone.name()));
   }
 
   private TableDirectory limit(TableCommand.Limit limit) {
@@ -118,7 +122,7 @@ public record TableDirectory(
         new RateLimits(
             Objects.requireNonNullElse(limit.table(), limitsOf(number).table()),
             Objects.requireNonNullElse(limit.writer(), limitsOf(number).writer()));
-    return new TableDirectory(created, tables, limitsWith(number, next), requests, dropped);
+    return new TableDirectory(created, tables, limitsWith(number, next), requests, dropped, droppedNames);
   }
 
   private Map<Long, RateLimits> limitsWith(long number, RateLimits next) {
@@ -136,6 +140,7 @@ public record TableDirectory(
         (each, to) -> to.uint(1, each.getKey()).message(2, each.getValue()::write));
     out.values(4, requests, (id, bytes) -> bytes.uuid(id));
     out.values(5, dropped, (id, bytes) -> bytes.uuid(id));
+    out.strings(6, droppedNames.stream().map(TableName::value).toList());
   }
 
   static TableDirectory read(FieldReader in) {
@@ -146,6 +151,7 @@ public record TableDirectory(
         in.messages(2, TableDefinition::read),
         limits,
         in.values(4, Decoder::uuid),
-        in.values(5, Decoder::uuid));
+        in.values(5, Decoder::uuid),
+        in.strings(6).stream().map(TableName::read).toList());
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.core.TablePolicy;
+import io.tidemark.origin.directory.RateLimits;
+import io.tidemark.origin.control.Command;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.TableName;
@@ -167,6 +170,7 @@ final class ServedTable {
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
     chores.every(OFTEN, "read what a restore withholds", withholder::load);
     chores.every(OFTEN, "drop the prints of an ended cut", publishes::tidy);
+    chores.every(Duration.ofSeconds(1), "announce the table's settings", () -> announce(takesBuilds));
     new ErasureChores(
             publisher.site(), consensus, Origin.journalIn(host.disk()), node.dir().resolve("raft"))
         .start(chores, options.logRetention());
@@ -178,9 +182,18 @@ final class ServedTable {
           "publish an empty table",
           () -> {
             if (lacksEmptyVersion.getAsBoolean() && consensus.isLeader() && consensus.caughtUp()) {
+              announce(takesBuilds);
               EmptyVersion.publish(publisher.site(), firstVersion);
             }
           });
+    }
+  }
+
+  private void announce(boolean takesBuilds) {
+    RateLimits limits = origin.consensus().limits();
+    var policy = new TablePolicy(takesBuilds, limits.table(), limits.writer());
+    if (origin.consensus().isLeader() && !policy.equals(origin.state().policy())) {
+      origin.proposer().propose(new Command.Announce(policy)).join();
     }
   }
 

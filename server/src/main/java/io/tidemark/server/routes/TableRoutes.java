@@ -49,6 +49,13 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
           UUID log = uuid("the log id", request.pathParameter("log"));
           return Response.json(directory().dropped().contains(log));
         });
+    http.get(
+        HttpDirectory.DROPPED_NAME_PATH + "{name}",
+        Permission.OBSERVE,
+        request -> {
+          TableName name = Request.tableNamed(request.pathParameter("name"));
+          return Response.json(request.mayUse(name) && directory().droppedNames().contains(name));
+        });
     http.onUnknownTable(this::awaitIfKnown);
   }
 

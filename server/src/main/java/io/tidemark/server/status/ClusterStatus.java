@@ -1,5 +1,6 @@
 package io.tidemark.server.status;
 
+import io.tidemark.core.TableName;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.FleetStatus.Problem;
 import java.util.ArrayList;
@@ -28,9 +29,10 @@ public final class ClusterStatus {
     var problems = new ArrayList<Problem>();
     sufferers.forEach((problem, names) ->
         problems.add(
-            names.size() == tables.size()
-                ? problem
-                : new Problem(problem.level(), "in " + words(names) + ": " + problem.text())));
+            new Problem(
+                problem.level(),
+                (names.size() == tables.size() ? "" : "in " + words(names) + ": ")
+                    + new TableName(names.getFirst()).inAdvice(problem.text()))));
     problems.sort(Comparator.comparing(Problem::level).reversed());
     return each.getFirst().covering(tables, problems);
   }

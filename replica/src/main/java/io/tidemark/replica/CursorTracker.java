@@ -48,9 +48,9 @@ final class CursorTracker {
 
   /** Reads some of the log that a stage replayed, and tells whether more is at hand. */
   boolean catchUp(long position, long logAfter) {
-    var slice = new Slice(SLICE_CHANGES);
+    var limit = new UnpackLimit(SLICE_CHANGES);
     while (book != null && book.position() < position) {
-      if (slice.full()) {
+      if (limit.full()) {
         return true;
       }
       Batch batch = reader.next(book.position());
@@ -58,7 +58,7 @@ final class CursorTracker {
         book = reader.failing() && book.position() < logAfter ? null : book;
         return false;
       }
-      slice.add(batch);
+      limit.add(batch);
       try {
         apply(book, batch, batch.contents());
       } catch (MalformedException e) {

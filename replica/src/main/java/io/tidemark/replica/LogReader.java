@@ -75,7 +75,7 @@ final class LogReader {
 
   /** Has workers unpack the next few slices of this many changes, if so many are waiting. */
   void unpackAhead(int sliceChanges) {
-    var all = new Slice(4 * sliceChanges);
+    var all = new UnpackLimit(4 * sliceChanges);
     var tasks = new ArrayList<Batch>();
     int changes = 0;
     for (Batch batch : fetched) {

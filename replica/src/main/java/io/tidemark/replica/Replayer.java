@@ -86,11 +86,11 @@ final class Replayer {
     long through = last == null ? staged.position() : last.through();
     long linked = last == null ? chain : last.batches.getLast().chain();
     var batches = new ArrayList<Batch>();
-    var slice = new Slice(changes);
-    for (Batch batch; !slice.full() && through < goal && (batch = reader.next(through)) != null; ) {
+    var limit = new UnpackLimit(changes);
+    for (Batch batch; !limit.full() && through < goal && (batch = reader.next(through)) != null; ) {
       Decoder.require(batch.chainBefore() == linked, "the log does not continue its snapshot");
       Decoder.require(batch.through() <= goal, Staging.OFF_THE_TABLE);
-      slice.add(batch);
+      limit.add(batch);
       batches.add(batch);
       linked = batch.chain();
       through = batch.through();
@@ -102,7 +102,7 @@ final class Replayer {
     Replay replay = staged.newReplay();
     var prepared = CompletableFuture.runAsync(() -> replay.prepare(changesOf(batches)), thread);
     prepared.whenCompleteAsync((_, _) -> wake.run(), parts.env().loop());
-    underWay.add(new Stretch(batches, slice.rawBytes(), replay, prepared));
+    underWay.add(new Stretch(batches, limit.rawBytes(), replay, prepared));
     return true;
   }
 

@@ -190,13 +190,13 @@ final class Served {
     backlogSinceNanos = backlog ? Math.min(backlogSinceNanos, env.clock().nanos()) : Long.MAX_VALUE;
     int sliceChanges = isLate() ? LATE_SLICE_CHANGES : SLICE_CHANGES;
     long ranBefore = backlog ? env.clock().threadNanos() : 0;
-    var slice = new Slice(sliceChanges);
+    var limit = new UnpackLimit(sliceChanges);
     while (table.position() < end(through)) {
-      if (slice.full()) {
+      if (limit.full()) {
         env.loop().schedule(Duration.ZERO, wake);
         break;
       }
-      List<Batch> run = nextRun(slice, through);
+      List<Batch> run = nextRun(limit, through);
       if (backlog) {
         reader.unpackAhead(sliceChanges);
       }
@@ -233,15 +233,15 @@ final class Served {
    * The next batches that can be shown as one step, so that a hot row is written once for them all.
    * They end wherever the origins may state a digest, as the table has none inside a step.
    */
-  private List<Batch> nextRun(Slice slice, long through) {
+  private List<Batch> nextRun(UnpackLimit limit, long through) {
     var run = new ArrayList<Batch>();
     long end = end(through);
     Batch batch = reader.next(table.position());
     while (batch != null) {
       run.add(batch);
-      slice.add(batch);
+      limit.add(batch);
       boolean mayBeMark = Batch.markPeriod(batch.savedAtMillis()) != markPeriod;
-      boolean last = mayBeMark || slice.full() || batch.through() >= end;
+      boolean last = mayBeMark || limit.full() || batch.through() >= end;
       batch = last ? null : reader.nextIn(markPeriod, batch.through());
     }
     return run;

@@ -59,12 +59,12 @@ class FullOriginsTest extends RelayLossStory {
   }
 
   @Test
-  void aWriteThatGoesInSlicesPassesThroughStandIns() {
+  void aWriteThatGoesInFragmentsPassesThroughStandIns() {
     loseRelays();
-    var slices = new AtomicInteger();
+    var fragments = new AtomicInteger();
     tree.onAnswer =
         (_, answer) -> {
-          slices.addAndGet(answer.length > 150_000 ? 1 : 0);
+          fragments.addAndGet(answer.length > 150_000 ? 1 : 0);
           return answer;
         };
     tree.origins.save(3, 100_000);
@@ -72,7 +72,7 @@ class FullOriginsTest extends RelayLossStory {
 
     // These links need 20 s for one copy to each child.
     tree.await(() -> tree.running().stream().allMatch(it -> it.position >= head), seconds(60));
-    assertThat(slices).hasPositiveValue();
+    assertThat(fragments).hasPositiveValue();
   }
 
   @Test

@@ -104,13 +104,13 @@ class LargeWriteTest {
 
     long head = tree.origins.head();
     tree.await(() -> child.bytesReceived() > before + MEGABYTE, seconds(30));
-    // The link needs 1.6 s, and a round trip for each of 105 slices would add 16 s.
+    // The link needs 1.6 s, and a round trip for each of 105 fragments would add 16 s.
     tree.await(() -> haveRead(tree, head), seconds(4));
     assertThat(child.bytesReceived() - before).isLessThan(22 * MEGABYTE);
   }
 
   @Test
-  void aParentThatFreezesAmidItsSlicesIsLeftAndSendsLittleMore() {
+  void aParentThatFreezesAmidItsFragmentsIsLeftAndSendsLittleMore() {
     Tree tree = farChildThatMissed(2, 2);
     SimHost child = tree.sim.host("sub-0");
     long before = child.bytesReceived();
@@ -166,7 +166,7 @@ class LargeWriteTest {
   }
 
   @Test
-  void aParentThatDamagesSlicesIsPassedOver() {
+  void aParentThatDamagesFragmentsIsPassedOver() {
     var tree = new Tree(1, 2, 1, StreamSettings.defaults());
     var askedFirst = new AtomicReference<String>();
     var damaged = new AtomicInteger();

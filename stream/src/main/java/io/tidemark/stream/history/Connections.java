@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's outgoing history connections, opened on first use and closed when idle or stuck.
  *
- * <p>The slices of a flow come with no round trip between them. Each is still the answer to one
- * question, which whoever is given a slice asks at once. If nobody does, the flow is stopped.
+ * <p>The fragments of a flow come with no round trip between them. Each is still the answer to one
+ * question, which whoever is given a fragment asks at once. If nobody does, the flow is stopped.
  */
 final class Connections {
   private static final Duration QUIET_LIMIT = Duration.ofSeconds(15);
@@ -98,7 +98,7 @@ final class Connections {
     boolean closed;
     long flowId = -1;
 
-    /** What the flow answers next. Set only while a slice is being handed over. */
+    /** What the flow answers next. Set only while a fragment is being handed over. */
     HistoryRequest.@Nullable Log flowNext;
 
     Connection(Node node) {

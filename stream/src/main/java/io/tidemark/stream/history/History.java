@@ -23,7 +23,7 @@ import io.tidemark.stream.log.Assembly;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Live;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import io.tidemark.stream.log.Stretches;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,8 +50,8 @@ public final class History {
   private static final Duration DISK_DEADLINE = Duration.ofSeconds(3);
   private static final Duration SHUN_SEALED = Duration.ofSeconds(30);
 
-  /** A flow keeps its source while a slice comes this often, and part of one this often. */
-  private static final long SLICE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A flow keeps its source while a fragment comes this often, and part of one this often. */
+  private static final long FRAGMENT_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long FLOW_SILENCE_NANOS = Duration.ofMillis(400).toNanos();
 
@@ -87,15 +87,15 @@ public final class History {
 
   private long sharedThrough;
 
-  /** The source of the large batch that is being fetched, and when it was asked for a slice. */
+  /** The source of the large batch that is being fetched, and when it was asked for a fragment. */
   private @Nullable Node flowSource;
 
-  private long sliceNanos;
+  private long fragmentNanos;
 
   /** The large batch that is being fetched. Others wait for it, which bounds their memory. */
   private CompletableFuture<?> assembling = completedFuture(null);
 
-  /** The sources whose slices made a damaged batch, since one was last sound. */
+  /** The sources whose fragments made a damaged batch, since one was last sound. */
   private final Set<Node> suspects = new HashSet<>();
 
   /** The sources are those to ask for what this node lacks, best first. */
@@ -194,7 +194,7 @@ public final class History {
               Batch theirs =
                   switch (reply.answer()) {
                     case HistoryResponse.Log(List<Batch> batches) -> batches.getFirst();
-                    case HistoryResponse.Sliced(Slice slice) -> slice.piece();
+                    case HistoryResponse.Fragmented(Fragment fragment) -> fragment.piece();
                     default -> null;
                   };
               boolean same =
@@ -322,7 +322,7 @@ public final class History {
     int askedIn = era;
     return askLog(after, through, takesSealed, assembling.isDone())
         .thenCompose(reply -> {
-          if (!(reply.answer() instanceof HistoryResponse.Sliced)) {
+          if (!(reply.answer() instanceof HistoryResponse.Fragmented)) {
             return completedFuture(reply);
           }
           CompletableFuture<HistoryFetch.Reply> whole =
@@ -352,7 +352,7 @@ public final class History {
         });
   }
 
-  /** Only the best source lets slices flow, so that asking a second one costs one slice. */
+  /** Only the best source lets fragments flow, so that asking a second one costs one fragment. */
   private CompletableFuture<HistoryFetch.Reply> askLog(
       long after, long through, boolean takesSealed, boolean mayFlow) {
     int offset = unfinished.filled(after);
@@ -377,15 +377,15 @@ public final class History {
                 mayFlow && bestFirst().indexOf(node) == 0));
   }
 
-  /** Asks for slice after slice, and gives their batch as if it had come in one answer. */
+  /** Asks for fragment after fragment, and gives their batch as if it had come in one answer. */
   private CompletableFuture<HistoryFetch.Reply> assemble(
       HistoryFetch.Reply reply, long after, int askedIn) {
-    if (era != askedIn || !(reply.answer() instanceof HistoryResponse.Sliced(Slice slice))) {
+    if (era != askedIn || !(reply.answer() instanceof HistoryResponse.Fragmented(Fragment fragment))) {
       return completedFuture(reply);
     }
     Batch whole;
     try {
-      whole = unfinished.add(slice);
+      whole = unfinished.add(fragment);
     } catch (MalformedException e) {
       suspects.add(reply.from());
       if (suspects.containsAll(sources.get())) {
@@ -483,20 +483,20 @@ public final class History {
   }
 
   /**
-   * Slices that fill a slow link make every parent look late. If the flow followed each change of
-   * primary, the slices on their way would come twice.
+   * Fragments that fill a slow link make every parent look late. If the flow followed each change of
+   * primary, the fragments on their way would come twice.
    */
   private @Nullable Node steadyFlowSource() {
     long now = env.clock().nanos();
-    if (flowSource == null || now - sliceNanos > SLICE_GAP_NANOS) {
+    if (flowSource == null || now - fragmentNanos > FRAGMENT_GAP_NANOS) {
       return null;
     }
-    long heardNanos = Math.max(sliceNanos, connections.heardNanos(flowSource));
+    long heardNanos = Math.max(fragmentNanos, connections.heardNanos(flowSource));
     return now - heardNanos < FLOW_SILENCE_NANOS ? flowSource : null;
   }
 
   private void flowsFrom(@Nullable Node source) {
     flowSource = source;
-    sliceNanos = env.clock().nanos();
+    fragmentNanos = env.clock().nanos();
   }
 }

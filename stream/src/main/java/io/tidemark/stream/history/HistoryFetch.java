@@ -148,7 +148,7 @@ final class HistoryFetch {
         onRefusal(node, "it lacks the log through position " + gap.through());
       }
       case HistoryResponse.Log _,
-          HistoryResponse.Sliced _,
+          HistoryResponse.Fragmented _,
           HistoryResponse.Sealed _,
           HistoryResponse.Digests _,
           HistoryResponse.Dropped _ ->

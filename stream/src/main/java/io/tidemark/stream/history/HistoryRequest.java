@@ -4,7 +4,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Role;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +22,8 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
   /**
    * Asks for batches from the one that contains the position after {@code after}.
    *
-   * @param offset how much of that batch has come already, in slices
-   * @param flows whether a slice is to be followed by the next, under the same id, until the batch
+   * @param offset how much of that batch has come already, in fragments
+   * @param flows whether a fragment is to be followed by the next, under the same id, until the batch
    *     is whole or another kind of answer is given. A link has one such flow, the latest.
    */
   record Log(long after, long through, boolean takesSealed, int offset, boolean flows)
@@ -31,9 +31,9 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
     /** What the flow answers after this, or null if that was its last answer. */
     @Nullable Log following(HistoryResponse.Answer answer) {
       return flows
-              && answer instanceof HistoryResponse.Sliced(Slice slice)
-              && slice.end() < slice.length()
-          ? new Log(after, after + 1, false, slice.end(), true)
+              && answer instanceof HistoryResponse.Fragmented(Fragment fragment)
+              && fragment.end() < fragment.length()
+          ? new Log(after, after + 1, false, fragment.end(), true)
           : null;
     }
   }

@@ -7,7 +7,7 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.stream.log.Batches;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import java.util.List;
 
 /** The answer to a {@link HistoryRequest}. */
@@ -17,8 +17,8 @@ record HistoryResponse(long id, Answer answer) {
 
   record Log(List<Batch> batches) implements Answer {}
 
-  /** The first batch is too large for one answer. The asker comes back for the next slice. */
-  record Sliced(Slice slice) implements Answer {}
+  /** The first batch is too large for one answer. The asker comes back for the next fragment. */
+  record Fragmented(Fragment fragment) implements Answer {}
 
   /** The log that was asked for is in this manifest, which the sender holds. */
   record Sealed(ChunkId manifest) implements Answer {}
@@ -53,7 +53,7 @@ record HistoryResponse(long id, Answer answer) {
       case Unavailable a -> out.message(5, to -> to.string(1, a.reason));
       case Dropped a -> out.message(6, to -> to.uint(1, a.through));
       case Missing a -> out.message(7, to -> to.uint(1, a.through));
-      case Sliced a -> out.message(8, a.slice, Slice::write);
+      case Fragmented a -> out.message(8, a.fragment, Fragment::write);
     }
   }
 
@@ -72,7 +72,7 @@ record HistoryResponse(long id, Answer answer) {
       case 5 -> new Unavailable(in.string(1));
       case 6 -> new Dropped(in.uint(1));
       case 7 -> new Missing(in.uint(1));
-      case 8 -> new Sliced(Slice.read(in));
+      case 8 -> new Fragmented(Fragment.read(in));
       default -> new Unavailable("only a later release knows its answer");
     };
   }
@@ -84,10 +84,10 @@ record HistoryResponse(long id, Answer answer) {
           question instanceof HistoryRequest.Log asked
               && !log.batches.isEmpty()
               && follows(log.batches.getFirst(), asked);
-      case Sliced sliced ->
+      case Fragmented fragmented ->
           question instanceof HistoryRequest.Log asked
-              && follows(sliced.slice.piece(), asked)
-              && (sliced.slice.offset() == asked.offset() || sliced.slice.offset() == 0);
+              && follows(fragmented.fragment.piece(), asked)
+              && (fragmented.fragment.offset() == asked.offset() || fragmented.fragment.offset() == 0);
       case Sealed _ -> question instanceof HistoryRequest.Log asked && asked.takesSealed();
       case Digests given ->
           question instanceof HistoryRequest.Digests asked

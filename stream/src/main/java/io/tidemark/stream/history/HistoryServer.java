@@ -16,7 +16,7 @@ import io.tidemark.core.io.Plane;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Live;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Answers children's requests for old log and shard digests. Large answers are paced within a
  * budget that leaves the link to the live stream, and past it a child is told when to come back.
  * Small ones go at once: they close the gap that a failover left, so they are as urgent as live
- * frames. No answer is larger than a child's share of the memory: a batch that is goes in slices,
+ * frames. No answer is larger than a child's share of the memory: a batch that is goes in fragments,
  * each cut once the last has left.
  */
 public final class HistoryServer {
@@ -67,7 +67,7 @@ public final class HistoryServer {
   private final Set<Client> clients = new LinkedHashSet<>();
 
   /**
-   * For reading a large batch again, for its next slice. When children want more of them than the
+   * For reading a large batch again, for its next fragment. When children want more of them than the
    * cache holds, this lets each stay there for a while.
    */
   private final Pace rereads;
@@ -191,8 +191,8 @@ public final class HistoryServer {
     int length = first.packed().length;
     return length <= maxBytes
         ? new HistoryResponse.Log(Batches.take(batches, asked.through(), maxBytes))
-        : new HistoryResponse.Sliced(
-            Slice.of(first, asked.offset() < length ? asked.offset() : 0, maxBytes));
+        : new HistoryResponse.Fragmented(
+            Fragment.of(first, asked.offset() < length ? asked.offset() : 0, maxBytes));
   }
 
   /** Another origin is told why, as it waits for that log before it serves. */
@@ -229,7 +229,7 @@ public final class HistoryServer {
     long queuedBefore;
     long flowId = NO_FLOW;
 
-    /** What the flow answers once its last slice has left. */
+    /** What the flow answers once its last fragment has left. */
     @Nullable HistoryRequest flowNext;
 
     Client(Link link) {
@@ -261,7 +261,7 @@ public final class HistoryServer {
       HistoryRequest next = flowNext;
       if (next != null) {
         flowNext = null;
-        // Small slices too wait for the budget, as nothing else holds a flow back.
+        // Small fragments too wait for the budget, as nothing else holds a flow back.
         env.loop()
             .schedule(
                 Duration.ofNanos(Math.min(backlogNanos(), MAX_WAIT_NANOS)),

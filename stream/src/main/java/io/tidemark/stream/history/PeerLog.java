@@ -5,7 +5,7 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,8 +92,8 @@ public final class PeerLog {
       try {
         switch (answer) {
           case HistoryResponse.Log log -> take(log.batches());
-          case HistoryResponse.Sliced(Slice slice) -> {
-            Batch whole = unfinished.add(slice);
+          case HistoryResponse.Fragmented(Fragment fragment) -> {
+            Batch whole = unfinished.add(fragment);
             take(whole == null ? List.of() : List.of(whole));
           }
           default -> {

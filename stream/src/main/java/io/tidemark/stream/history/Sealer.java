@@ -41,7 +41,7 @@ public final class Sealer {
   private static final int CHUNK_BYTES = 256 << 10;
   private static final long MAX_STRETCH_BYTES = 256 << 20;
 
-  /** A chunk holds whole batches, and sealing makes several copies. Larger ones go in slices. */
+  /** A chunk holds whole batches, and sealing makes several copies. Larger ones go in fragments. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
   private static final int STRETCHES_KEPT = 32;

@@ -5,7 +5,7 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
 import io.tidemark.stream.log.Assembly;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -46,18 +46,18 @@ final class Unfinished {
   }
 
   /**
-   * Gives the batch if this slice completes it. One that does not fit what has come, as from a
+   * Gives the batch if this fragment completes it. One that does not fit what has come, as from a
    * parent that packed the batch otherwise, makes it start again.
    *
    * @throws MalformedException if the batch fails its chain
    */
-  @Nullable Batch add(Slice slice) {
-    Assembly assembly = find(slice.piece().after());
+  @Nullable Batch add(Fragment fragment) {
+    Assembly assembly = find(fragment.piece().after());
     oldestFirst.remove(assembly);
-    if (assembly != null && assembly.takes(slice)) {
-      assembly.add(slice);
-    } else if (slice.offset() == 0) {
-      assembly = new Assembly(slice);
+    if (assembly != null && assembly.takes(fragment)) {
+      assembly.add(fragment);
+    } else if (fragment.offset() == 0) {
+      assembly = new Assembly(fragment);
     } else {
       return null;
     }

@@ -4,14 +4,14 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 
-/** A large batch that is arriving in {@link Slice}s. They may come from several parents. */
+/** A large batch that is arriving in {@link Fragment}s. They may come from several parents. */
 public final class Assembly {
   private final Batch batch;
   private int filled;
 
-  /** Starts with the first slice. */
-  public Assembly(Slice first) {
-    batch = Slice.withPacked(first.piece(), new byte[first.length()]);
+  /** Starts with the first fragment. */
+  public Assembly(Fragment first) {
+    batch = Fragment.withPacked(first.piece(), new byte[first.length()]);
     add(first);
   }
 
@@ -33,20 +33,20 @@ public final class Assembly {
     return filled == batch.packed().length;
   }
 
-  /** Whether the slice is of this batch, and leaves no gap. */
-  public boolean takes(Slice slice) {
-    return slice.piece().after() == batch.after()
-        && slice.piece().chain() == batch.chain()
-        && slice.length() == batch.packed().length
-        && slice.offset() <= filled;
+  /** Whether the fragment is of this batch, and leaves no gap. */
+  public boolean takes(Fragment fragment) {
+    return fragment.piece().after() == batch.after()
+        && fragment.piece().chain() == batch.chain()
+        && fragment.length() == batch.packed().length
+        && fragment.offset() <= filled;
   }
 
-  /** Throws {@link MalformedException} unless it {@link #takes} the slice. */
-  public void add(Slice slice) {
-    Decoder.require(takes(slice), "a slice out of turn");
-    byte[] bytes = slice.piece().packed();
-    System.arraycopy(bytes, 0, batch.packed(), slice.offset(), bytes.length);
-    filled = Math.max(filled, slice.end());
+  /** Throws {@link MalformedException} unless it {@link #takes} the fragment. */
+  public void add(Fragment fragment) {
+    Decoder.require(takes(fragment), "a fragment out of turn");
+    byte[] bytes = fragment.piece().packed();
+    System.arraycopy(bytes, 0, batch.packed(), fragment.offset(), bytes.length);
+    filled = Math.max(filled, fragment.end());
   }
 
   /** The batch, once it is whole. Throws {@link MalformedException} if it fails its chain. */

@@ -49,10 +49,10 @@ final class Child implements Link.Receiver {
   /** It has, or has been sent, everything through this position. */
   long cursor;
 
-  /** The slices that it has been sent since its last frame, as a position and a count of bytes. */
-  long slicedAfter;
+  /** The fragments that it has been sent since its last frame, as a position and a count of bytes. */
+  long fragmentedAfter;
 
-  int slicedBytes;
+  int fragmentedBytes;
 
   /** Whether the last round took it to the head, so that it shares its next frame with others. */
   boolean inStep;

@@ -12,7 +12,7 @@ import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Codebook;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -105,7 +105,7 @@ sealed interface Down {
   record Part(boolean last, byte[] bytes) implements Down {}
 
   /** A piece of a large batch. A frame with no batches of its own follows the last. */
-  record Sliced(Slice slice) implements Down {}
+  record Fragmented(Fragment fragment) implements Down {}
 
   /**
    * An origin's word on the batches between two positions, and a subscriber that has them.
@@ -146,7 +146,7 @@ sealed interface Down {
       case Frame m -> out.message(5, to -> m.write(book, to));
       case Part m -> out.message(6, to -> to.bool(1, m.last).bytes(2, m.bytes));
       case NewCodebook m -> out.message(7, to -> to.value(1, m.book, Codebook::encode));
-      case Sliced m -> out.message(8, m.slice, Slice::write);
+      case Fragmented m -> out.message(8, m.fragment, Fragment::write);
       case Voucher m -> out.message(9, m::write);
     }
     return bytes.toBytes();
@@ -181,7 +181,7 @@ sealed interface Down {
       case 5 -> Frame.read(book, in);
       case 6 -> new Part(in.bool(1), in.bytes(2));
       case 7 -> new NewCodebook(in.value(1, Codebook::decode));
-      case 8 -> new Sliced(Slice.read(in));
+      case 8 -> new Fragmented(Fragment.read(in));
       case 9 -> Voucher.read(in);
       default -> null;
     };

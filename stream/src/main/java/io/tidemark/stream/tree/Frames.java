@@ -10,7 +10,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.stream.log.Codebook;
 import io.tidemark.stream.log.Codebooks;
 import io.tidemark.stream.log.Live;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import io.tidemark.stream.log.Window;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +28,7 @@ final class Frames {
   /** Short enough to be coded. Or a parent that ran late would send more bytes, and stay late. */
   private static final int FRAME_BYTES = 24 << 10;
 
-  /** A larger batch goes in slices, each cut from the window when the child has room for it. */
+  /** A larger batch goes in fragments, each cut from the window when the child has room for it. */
   private static final int WHOLE_BYTES = 32 << 10;
 
   /**
@@ -54,7 +54,7 @@ final class Frames {
   /** A frame, and the position that it takes a child to. */
   private record Encoded(List<byte[]> wire, long cursor) {}
 
-  /** Where a slice starts. */
+  /** Where a fragment starts. */
   private record Cut(long after, int offset) {}
 
   private final Clock clock;
@@ -65,7 +65,7 @@ final class Frames {
   private final BooleanSupplier draining;
   private final Predicate<Child> isFullFor;
   private final Map<Need, Encoded> round = new HashMap<>();
-  private final Map<Cut, List<byte[]>> roundSlices = new HashMap<>();
+  private final Map<Cut, List<byte[]>> roundFragments = new HashMap<>();
   private @Nullable Catalog encodedCatalog;
   private List<byte[]> catalogWire = List.of();
 
@@ -87,7 +87,7 @@ final class Frames {
   /** Tells the child where this node stands. */
   void sendHead(Child child) {
     sendCatalog(child);
-    child.slicedBytes = 0;
+    child.fragmentedBytes = 0;
     child.send(
         frame(
                 new Need(
@@ -128,14 +128,14 @@ final class Frames {
     Window window = live.window();
     Batch next = child.inStep || child.isRelay() ? null : window.next(child.cursor);
     return next != null
-        && !isSliced(next)
+        && !isFragmented(next)
         && window.bytesAfter(child.cursor) > AT_ONCE_BYTES
         && !window.isFarBehind(child.cursor, CATCH_UP_BYTES);
   }
 
   boolean lacksSeveralFrames(Child child) {
     Batch next = live.window().next(child.cursor);
-    return next != null && !isSliced(next) && live.window().bytesAfter(child.cursor) > FRAME_BYTES;
+    return next != null && !isFragmented(next) && live.window().bytesAfter(child.cursor) > FRAME_BYTES;
   }
 
   void sendOneFrame(Child child) {
@@ -161,7 +161,7 @@ final class Frames {
   void sendNews(Child child, boolean coded) {
     Window window = live.window();
     sendCatalog(child);
-    boolean midBatch = slicedBytes(child) > 0 && child.cursor >= window.after();
+    boolean midBatch = fragmentedBytes(child) > 0 && child.cursor >= window.after();
     if (!midBatch && window.isFarBehind(child.cursor, CATCH_UP_BYTES)) {
       jump(child);
     }
@@ -188,34 +188,34 @@ final class Frames {
     } while (sent && child.cursor < live.head() && child.hasRoom());
   }
 
-  /** Returns false if the child ran out of room for the slices that go before the frame. */
+  /** Returns false if the child ran out of room for the fragments that go before the frame. */
   private boolean sendFrame(Child child, Codebook book) {
     sendCatalog(child);
     Tick tick = live.newestTick();
     List<StateDigest> digests = live.lastDigests();
     Batch next = live.window().next(child.cursor);
-    boolean sliced = isSliced(next);
-    if (next != null && sliced && !sendSlices(child, next)) {
+    boolean fragmented = isFragmented(next);
+    if (next != null && fragmented && !sendFragments(child, next)) {
       return false;
     }
     Encoded frame =
         frame(
             new Need(
-                sliced ? HEAD_ONLY : child.cursor,
+                fragmented ? HEAD_ONLY : child.cursor,
                 child.sentTick != tick,
                 child.sentDigests != digests,
                 isFullFor.test(child),
                 interval(child),
                 book));
     child.send(frame.wire());
-    child.cursor = next != null && sliced ? next.through() : frame.cursor();
-    child.slicedBytes = 0;
+    child.cursor = next != null && fragmented ? next.through() : frame.cursor();
+    child.fragmentedBytes = 0;
     child.sentTick = tick;
     child.sentDigests = digests;
     return true;
   }
 
-  private static boolean isSliced(@Nullable Batch batch) {
+  private static boolean isFragmented(@Nullable Batch batch) {
     return batch != null && batch.packed().length > WHOLE_BYTES;
   }
 
@@ -228,25 +228,25 @@ final class Frames {
   }
 
   /** Sends as much of the batch as the child has room for. Returns whether that was the rest. */
-  private boolean sendSlices(Child child, Batch batch) {
+  private boolean sendFragments(Child child, Batch batch) {
     int length = batch.packed().length;
-    int sent = slicedBytes(child);
+    int sent = fragmentedBytes(child);
     while (sent < length && child.hasRoom()) {
       int bytes = sent == 0 ? Down.FIRST_PART_BYTES : Down.BACKLOG_PART_BYTES;
       child.send(
-          roundSlices.computeIfAbsent(
+          roundFragments.computeIfAbsent(
               new Cut(batch.after(), sent),
-              cut -> List.of(new Down.Sliced(Slice.of(batch, cut.offset(), bytes)).toBytes())));
+              cut -> List.of(new Down.Fragmented(Fragment.of(batch, cut.offset(), bytes)).toBytes())));
       sent += bytes;
     }
-    child.slicedAfter = child.cursor;
-    child.slicedBytes = sent;
+    child.fragmentedAfter = child.cursor;
+    child.fragmentedBytes = sent;
     return sent >= length;
   }
 
   /** How much the child has been sent of the batch after its cursor. */
-  private static int slicedBytes(Child child) {
-    return child.slicedAfter == child.cursor ? child.slicedBytes : 0;
+  private static int fragmentedBytes(Child child) {
+    return child.fragmentedAfter == child.cursor ? child.fragmentedBytes : 0;
   }
 
   void sendCatalog(Child child) {
@@ -265,7 +265,7 @@ final class Frames {
   /** Forgets the frames made so far, before the head can move. */
   void endRound() {
     round.clear();
-    roundSlices.clear();
+    roundFragments.clear();
   }
 
   private Encoded frame(Need need) {

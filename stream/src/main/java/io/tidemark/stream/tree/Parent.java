@@ -55,7 +55,7 @@ final class Parent implements Link.Receiver {
   final Node node;
   final DelayMeter delay = new DelayMeter();
   final StandbyLead lead = new StandbyLead();
-  final SliceIntake slices;
+  final FragmentIntake fragments;
 
   private final Env env;
   private final Owner owner;
@@ -98,7 +98,7 @@ final class Parent implements Link.Receiver {
     this.env = env;
     this.node = node;
     this.owner = owner;
-    this.slices = new SliceIntake(owner::onUnfinished);
+    this.fragments = new FragmentIntake(owner::onUnfinished);
     this.link = env.network().connect(node.address(), Plane.STREAM, priority, this);
     openedNanos = env.clock().nanos();
     owingSinceNanos = openedNanos;
@@ -172,7 +172,7 @@ final class Parent implements Link.Receiver {
 
   /** Whether a large frame is on its way in. */
   boolean isMidFrame() {
-    return parts != null || slices.isUnderWay();
+    return parts != null || fragments.isUnderWay();
   }
 
   /** For how long it has owed a message. */
@@ -291,7 +291,7 @@ final class Parent implements Link.Receiver {
 
   void close() {
     closed = true;
-    slices.breakOff();
+    fragments.breakOff();
     link.close();
   }
 
@@ -358,13 +358,13 @@ final class Parent implements Link.Receiver {
       case Down.NewCodebook news -> book = news.book();
       case Down.Jump jump -> {
         Decoder.require(hasAnswered(), "a jump before any frame");
-        slices.breakOff();
+        fragments.breakOff();
         owner.onJump(this, jump);
       }
-      case Down.Frame frame -> receive(slices.complete(frame));
-      case Down.Sliced sliced -> {
-        Decoder.require(hasAnswered(), "a slice before any frame");
-        slices.add(sliced.slice(), heardNanos);
+      case Down.Frame frame -> receive(fragments.complete(frame));
+      case Down.Fragmented fragmented -> {
+        Decoder.require(hasAnswered(), "a fragment before any frame");
+        fragments.add(fragmented.fragment(), heardNanos);
       }
       case Down.Voucher voucher -> {
         Decoder.require(hasAnswered(), "a voucher before any frame");

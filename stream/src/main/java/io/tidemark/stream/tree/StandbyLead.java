@@ -58,7 +58,7 @@ final class StandbyLead {
     long allowedNanos = coming ? MID_FRAME_NANOS : patience.toNanos() + primary.intervalNanos();
     // A large batch that began in time takes as long as the link needs.
     long judgedNanos =
-        coming && primary.slices.isUnderWay() ? primary.slices.beganNanos() : byNanos;
+        coming && primary.fragments.isUnderWay() ? primary.fragments.beganNanos() : byNanos;
     return judgedNanos - sinceNanos >= allowedNanos && !isMatched(primary, live);
   }
 

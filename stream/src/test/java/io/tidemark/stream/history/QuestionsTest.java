@@ -7,7 +7,7 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Role;
 import io.tidemark.stream.Fuzz;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -33,7 +33,7 @@ class QuestionsTest {
         Stream.<HistoryResponse.Answer>of(
                 new HistoryResponse.Log(batches),
                 new HistoryResponse.Sealed(new ChunkId(1, 2, 3, 4)),
-                new HistoryResponse.Sliced(Slice.of(batches.getFirst(), 1, 5)),
+                new HistoryResponse.Fragmented(Fragment.of(batches.getFirst(), 1, 5)),
                 new HistoryResponse.Busy(1),
                 new HistoryResponse.Unavailable("no"))
             .map(answer -> new HistoryResponse(1, answer).toBytes())

@@ -19,7 +19,7 @@ import io.tidemark.core.Validity;
 import io.tidemark.stream.Fuzz;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.log.Codebook;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -66,7 +66,7 @@ class MessagesTest {
                 new Down.Pong(1, 2),
                 new Down.Jump(1, 2),
                 new Down.Voucher(1, 2, 3, new ChunkId(4, 5, 6, 7), NODE),
-                new Down.Sliced(Slice.of(Fuzz.batches(random, 1).getFirst(), 1, 5)),
+                new Down.Fragmented(Fragment.of(Fuzz.batches(random, 1).getFirst(), 1, 5)),
                 new Down.NewCodebook(Codebook.NONE),
                 new Down.Part(true, new byte[9]),
                 new Down.NewCatalog(

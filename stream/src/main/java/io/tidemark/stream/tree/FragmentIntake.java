@@ -3,18 +3,18 @@ package io.tidemark.stream.tree;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
 import io.tidemark.stream.log.Assembly;
-import io.tidemark.stream.log.Slice;
+import io.tidemark.stream.log.Fragment;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Joins the slices that one parent sends. The frame that follows the last delivers their batch. */
-final class SliceIntake {
+/** Joins the fragments that one parent sends. The frame that follows the last delivers their batch. */
+final class FragmentIntake {
   private final Consumer<Assembly> onUnfinished;
   private @Nullable Assembly assembly;
   private long beganNanos;
 
-  SliceIntake(Consumer<Assembly> onUnfinished) {
+  FragmentIntake(Consumer<Assembly> onUnfinished) {
     this.onUnfinished = onUnfinished;
   }
 
@@ -22,17 +22,17 @@ final class SliceIntake {
     return assembly != null;
   }
 
-  /** When the first slice came of the batch that is under way. */
+  /** When the first fragment came of the batch that is under way. */
   long beganNanos() {
     return beganNanos;
   }
 
-  void add(Slice slice, long now) {
-    if (assembly != null && slice.offset() > 0) {
-      assembly.add(slice);
+  void add(Fragment fragment, long now) {
+    if (assembly != null && fragment.offset() > 0) {
+      assembly.add(fragment);
     } else {
       breakOff();
-      assembly = new Assembly(slice);
+      assembly = new Assembly(fragment);
       beganNanos = now;
     }
   }
@@ -45,7 +45,7 @@ final class SliceIntake {
     }
     Assembly whole = assembly;
     assembly = null;
-    Decoder.require(frame.batches().isEmpty(), "other batches between slices and their frame");
+    Decoder.require(frame.batches().isEmpty(), "other batches between fragments and their frame");
     Batch batch = whole.verified();
     return frame.with(List.of(batch));
   }

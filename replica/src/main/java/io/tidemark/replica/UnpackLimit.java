@@ -8,7 +8,7 @@ import io.tidemark.core.MalformedException;
  * packed size says what a batch takes on the heap. A batch is never split, so the last one may pass
  * the bound.
  */
-final class Slice {
+final class UnpackLimit {
   private static final int RAW_BYTES = 2 << 20;
 
   /** A sweep counts as one change, but costs as many. The log has at most two a second. */
@@ -18,7 +18,7 @@ final class Slice {
   private long changesLeft;
   private long bytesLeft = RAW_BYTES;
 
-  Slice(int changes) {
+  UnpackLimit(int changes) {
     changesLeft = changes;
   }
 

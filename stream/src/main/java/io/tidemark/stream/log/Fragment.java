@@ -9,19 +9,19 @@ import java.util.Arrays;
 
 /**
  * A piece of a large batch on the wire. A parent cuts each as the link takes it, so a child costs
- * it a few slices and never a copy of the batch. An {@link Assembly} joins them.
+ * it a few fragments and never a copy of the batch. An {@link Assembly} joins them.
  *
- * @param piece the batch, with only this slice of its packed bytes
+ * @param piece the batch, with only this fragment of its packed bytes
  * @param length of all its packed bytes
  */
-public record Slice(Batch piece, int offset, int length) {
+public record Fragment(Batch piece, int offset, int length) {
   /** Packing adds a few bytes to what does not compress. */
   private static final int MAX_LENGTH = Limits.BATCH_BYTES + (1 << 20);
 
-  public static Slice of(Batch batch, int offset, int mostBytes) {
+  public static Fragment of(Batch batch, int offset, int mostBytes) {
     byte[] packed = batch.packed();
     int end = Math.min(packed.length, offset + mostBytes);
-    return new Slice(
+    return new Fragment(
         withPacked(batch, Arrays.copyOfRange(packed, offset, end)), offset, packed.length);
   }
 
@@ -30,7 +30,7 @@ public record Slice(Batch piece, int offset, int length) {
         like.after(), like.count(), like.chainBefore(), like.chain(), like.savedAtMillis(), packed);
   }
 
-  /** Where the next slice starts. */
+  /** Where the next fragment starts. */
   public int end() {
     return offset + piece.packed().length;
   }
@@ -39,11 +39,11 @@ public record Slice(Batch piece, int offset, int length) {
     out.uint(1, offset).uint(2, length).value(3, piece, Batch::encode);
   }
 
-  public static Slice read(FieldReader in) {
+  public static Fragment read(FieldReader in) {
     int offset = in.upTo(1, MAX_LENGTH);
     int length = in.upTo(2, MAX_LENGTH);
-    var slice = new Slice(in.value(3, Batch::decode), offset, length);
-    Decoder.require(slice.end() > offset && slice.end() <= length, "a slice out of range");
-    return slice;
+    var fragment = new Fragment(in.value(3, Batch::decode), offset, length);
+    Decoder.require(fragment.end() > offset && fragment.end() <= length, "a fragment out of range");
+    return fragment;
   }
 }

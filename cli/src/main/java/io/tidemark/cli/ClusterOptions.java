@@ -92,7 +92,9 @@ public final class ClusterOptions {
   static String advised(CommandSpec command, String message) {
     for (CommandSpec mixin : command.mixins().values()) {
       List<String> named =
-          mixin.userObject() instanceof ClusterOptions options ? options.tablesAndSlices() : List.of();
+          mixin.userObject() instanceof ClusterOptions options
+              ? options.tablesAndSlices()
+              : List.of();
       if (named.size() == 1 && TableName.isValid(named.getFirst())) {
         return new TableName(named.getFirst()).inAdvice(message);
       }

@@ -161,7 +161,8 @@ class ExpiryTest {
     try (OneOrigin origin = start()) {
       write(origin, "'op':'increment','key':'u','name':'cap','by':1,'ttl':'24h'");
       String line = ok(origin.run("log", "--after", 0)).out();
-      assertThat(Json.mapper().readTree(line).get("time")).isEqualTo(log(origin).getFirst().required("time"));
+      assertThat(Json.mapper().readTree(line).get("time"))
+          .isEqualTo(log(origin).getFirst().required("time"));
 
       ok(origin.run("write", Files.writeString(dir.resolve("log.jsonl"), line), "--name", "again"));
 

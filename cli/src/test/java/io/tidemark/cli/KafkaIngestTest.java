@@ -1,9 +1,5 @@
 package io.tidemark.cli;
 
-import org.apache.kafka.common.errors.InvalidTimestampException;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.AlterConfigOp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -20,6 +16,8 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -29,6 +27,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -345,23 +345,44 @@ class KafkaIngestTest extends WithKafka {
     long now = System.currentTimeMillis() / 1000;
     long day = Duration.ofDays(1).toSeconds();
     try (var producer = producer("timed", 1, Map.of())) {
-      var anyTime = new AlterConfigOp(new ConfigEntry("message.timestamp.after.max.ms", "" + Long.MAX_VALUE), AlterConfigOp.OpType.SET);
-      admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "timed"), List.of(anyTime))).all().get();
+      var anyTime =
+          new AlterConfigOp(
+              new ConfigEntry("message.timestamp.after.max.ms", "" + Long.MAX_VALUE),
+              AlterConfigOp.OpType.SET);
+      admin
+          .incrementalAlterConfigs(
+              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "timed"), List.of(anyTime)))
+          .all()
+          .get();
       Map.of("recent", now - day, "lapsed", now - 31 * day, "ahead", now + day)
           .forEach((tag, time) -> {
-            String change = "{\"op\":\"set_tags\",\"key\":\"timed\",\"tags\":{\"%s\":\"\"},\"ttl\":\"30d\"}".formatted(tag);
+            String change =
+                "{\"op\":\"set_tags\",\"key\":\"timed\",\"tags\":{\"%s\":\"\"},\"ttl\":\"30d\"}"
+                    .formatted(tag);
             await()
                 .atMost(LIMIT)
                 .ignoreExceptionsMatching(e -> e.getCause() instanceof InvalidTimestampException)
-                .until(() -> producer.send(new ProducerRecord<>("timed", 0, 1000 * time, null, change)).get().hasOffset());
+                .until(() ->
+                    producer
+                        .send(new ProducerRecord<>("timed", 0, 1000 * time, null, change))
+                        .get()
+                        .hasOffset());
           });
     }
     succeed("table", "create", "timed", "--no-builds");
 
+    succeed(arguments("timed", "--table", "timed", "--start-at", "earliest").toArray());
     var outcome = succeed(arguments("timed", "--table", "timed", "--until-end").toArray());
 
     assertThat(outcome.out()).contains("Saved 2 changes and set aside 1 record");
-    JsonNode row = succeed("export", "--at", succeed("cut", "--table", "timed", "--json").json().get("position"), "--table", "timed").json();
+    JsonNode row =
+        succeed(
+                "export",
+                "--at",
+                succeed("cut", "--table", "timed", "--json").json().get("position"),
+                "--table",
+                "timed")
+            .json();
     assertThat(row.get("expires")).hasToString("{\"recent\":%d}", now + 29 * day);
     succeed("table", "drop", "timed", "--yes");
   }

@@ -1,7 +1,7 @@
 package io.tidemark.cli;
 
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.sidecar.SidecarNode;
 import java.io.IOException;

@@ -181,8 +181,10 @@ class TableCommandsTest extends SharedTableStory {
   void adviceNamesTheTableWhereItsCommandTakesOne() {
     run("table", "create", "users");
 
-    assertThat(origin.run("cut", "release", 5, "--table", "users", "--json").out()).contains("`tidemark cut list --table users`");
-    assertThat(origin.run("export", "--at", 0, "--table", "users").err()).contains("`tidemark log --table users`");
+    assertThat(origin.run("cut", "release", 5, "--table", "users", "--json").out())
+        .contains("`tidemark cut list --table users`");
+    assertThat(origin.run("export", "--at", 0, "--table", "users").err())
+        .contains("`tidemark log --table users`");
     assertThat(origin.run("get", "k", "--table", "other").err()).contains("`tidemark table list`");
   }
 }

@@ -1,10 +1,12 @@
 package io.tidemark.client;
 
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
+import static org.awaitility.Awaitility.await;
+
 import io.tidemark.cli.TableStory;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class TableFailureTest extends TableStory {
   @ParameterizedTest
   @ValueSource(strings = {"ids", "default"})

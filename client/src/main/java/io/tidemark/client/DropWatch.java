@@ -1,11 +1,11 @@
 package io.tidemark.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Catalog;
 import io.tidemark.stream.Directory;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**

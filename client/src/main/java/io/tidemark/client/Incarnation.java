@@ -1,14 +1,12 @@
 package io.tidemark.client;
 
-import io.tidemark.core.TablePolicy;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.core.Catalog;
-import java.util.function.BooleanSupplier;
 import static io.tidemark.core.Health.NONE;
 
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.TablePolicy;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
@@ -24,6 +22,8 @@ import io.tidemark.replica.Subscription;
 import io.tidemark.store.Table;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +126,8 @@ final class Incarnation {
   /** Says whether its workers have ended too, without keeping the table's heap. */
   BooleanSupplier endOfWorkers() {
     Transport shared = transport;
-    CompletableFuture<Void> own = generation.fuse.isBlown() ? new CompletableFuture<>() : scope.close();
+    CompletableFuture<Void> own =
+        generation.fuse.isBlown() ? new CompletableFuture<>() : scope.close();
     return () -> own.isDone() || shared.hasEnded();
   }
 

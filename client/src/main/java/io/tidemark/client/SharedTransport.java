@@ -20,7 +20,8 @@ final class SharedTransport {
 
     private boolean closed;
 
-    private Generation(FleetSubscriber.Options options, boolean shared, Runnable onFailure) throws IOException {
+    private Generation(FleetSubscriber.Options options, boolean shared, Runnable onFailure)
+        throws IOException {
       this.shared = shared;
       fuse = new Fuse(onFailure);
       transport = new Transport(options.listen(), options.credentials(), fuse);

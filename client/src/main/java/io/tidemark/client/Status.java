@@ -1,8 +1,8 @@
 package io.tidemark.client;
 
-import io.tidemark.core.TablePolicy;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
+import io.tidemark.core.TablePolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,34 @@ public record Status(
     long bulkBytesFromPeers,
     TablePolicy policy) {
   /** Of a table that takes builds, and has no caps. */
-  public Status(Node node, boolean ready, Health health, @Nullable String upstream, long snapshotLoads, long repairs, long anomalies, long rows, long rowBytes, long memoryBytes, long bulkBytesSent, long bulkBytesReceived, long bulkBytesFromPeers) {
-    this(node, ready, health, upstream, snapshotLoads, repairs, anomalies, rows, rowBytes, memoryBytes, bulkBytesSent, bulkBytesReceived, bulkBytesFromPeers, TablePolicy.DEFAULT);
+  public Status(
+      Node node,
+      boolean ready,
+      Health health,
+      @Nullable String upstream,
+      long snapshotLoads,
+      long repairs,
+      long anomalies,
+      long rows,
+      long rowBytes,
+      long memoryBytes,
+      long bulkBytesSent,
+      long bulkBytesReceived,
+      long bulkBytesFromPeers) {
+    this(
+        node,
+        ready,
+        health,
+        upstream,
+        snapshotLoads,
+        repairs,
+        anomalies,
+        rows,
+        rowBytes,
+        memoryBytes,
+        bulkBytesSent,
+        bulkBytesReceived,
+        bulkBytesFromPeers,
+        TablePolicy.DEFAULT);
   }
 }

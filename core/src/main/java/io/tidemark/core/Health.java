@@ -128,7 +128,11 @@ public record Health(
   public Health of(TableName table) {
     return table.isDefault() || problems.isEmpty()
         ? this
-        : saying(activity, problems.stream().map(each -> new Problem(each.kind(), table.inAdvice(each.text()))).toList());
+        : saying(
+            activity,
+            problems.stream()
+                .map(each -> new Problem(each.kind(), table.inAdvice(each.text())))
+                .toList());
   }
 
   /** The same, with this failure in the place of its activity and problems. */

@@ -1,13 +1,12 @@
 package io.tidemark.follow;
 
-import java.util.stream.Stream;
-import io.tidemark.core.RowEditor;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.RowEditor;
 import io.tidemark.core.Tags;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.WholeLines;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,15 @@
 package io.tidemark.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import io.tidemark.core.Tags;
-import io.tidemark.core.RowEditor;
-import java.util.Map;
-import java.util.List;
-import java.time.Instant;
+
 import io.tidemark.core.Change;
+import io.tidemark.core.RowEditor;
+import io.tidemark.core.Tags;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 class RewritesTest {
   private static Change count(long time) {
     return Change.increment("u", "cap", 1).withDeadline(Instant.ofEpochSecond(time + 100)).at(time);

@@ -1,8 +1,8 @@
 package io.tidemark.net;
 
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that all callers of one port may hold between them. Safe on any thread.
@@ -29,7 +29,8 @@ public final class MemoryBudget {
     this(totalBytes, new AtomicLong(totalBytes), () -> false, within);
   }
 
-  private MemoryBudget(long totalBytes, AtomicLong freeBytes, BooleanSupplier hasRivals, @Nullable Share within) {
+  private MemoryBudget(
+      long totalBytes, AtomicLong freeBytes, BooleanSupplier hasRivals, @Nullable Share within) {
     this.within = within;
     this.totalBytes = totalBytes;
     this.freeBytes = freeBytes;

@@ -76,7 +76,8 @@ final class Edits {
 
   /** An edit sets its row's first tag to expire, so no other has an earlier deadline. */
   void notePartial(byte[] key, byte[] entries, RowChunk.Cursor edit) {
-    long first = Deadlines.earliest(entries, edit.tagsOffset(), edit.tagsOffset() + edit.tagsLength());
+    long first =
+        Deadlines.earliest(entries, edit.tagsOffset(), edit.tagsOffset() + edit.tagsLength());
     note(Note.PARTIAL, key, EditMerger.names(entries, edit), first);
   }
 

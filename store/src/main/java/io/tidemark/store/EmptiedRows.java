@@ -1,10 +1,11 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Tags;
-import java.util.Map;
-import java.util.HashMap;
 import io.tidemark.core.Change;
+import io.tidemark.core.Tags;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Judges the partial rows that end with no tags. Such a row is empty if its last tag was removed,
  * and absent if that expired. If some were removed and some expired, the last may be one that the

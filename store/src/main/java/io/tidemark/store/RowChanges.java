@@ -1,7 +1,7 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Change;
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Shards;
 import java.util.ArrayList;

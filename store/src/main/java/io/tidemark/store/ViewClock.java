@@ -45,7 +45,8 @@ final class ViewClock {
   /** The same, by the lead that another process has set. */
   long seconds(long lead) {
     if (lead == UNSET) {
-      return Math.max(atLeast(0), guessedSeconds.accumulateAndGet(clock.wallMillis() / 1000, Math::max));
+      return Math.max(
+          atLeast(0), guessedSeconds.accumulateAndGet(clock.wallMillis() / 1000, Math::max));
     }
     long known = (clock.nanos() / 1_000_000 + lead) / 1000;
     long guessed = guessedSeconds.get();

@@ -1,16 +1,15 @@
 package io.tidemark.store;
 
-import io.tidemark.simkit.Seed;
-import org.junit.jupiter.api.AfterEach;
 import static io.tidemark.store.Model.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Deadlines;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
-import io.tidemark.core.Encoder;
+import io.tidemark.simkit.Seed;
 import io.tidemark.store.ExpiryModel.Tag;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** A delta edits a row that goes on changing, and loses tags, before a host has staged it. */
@@ -71,9 +71,12 @@ class ExpiringEditsTest {
         .min(Comparator.comparingLong(tag -> tag.getValue().deadline()))
         .ifPresent(first -> set.put(first.getKey(), first.getValue()));
     var removed = new TreeMap<String, String>();
-    old.keySet().stream().filter(name -> !next.containsKey(name)).forEach(name -> removed.put(name, ""));
+    old.keySet().stream()
+        .filter(name -> !next.containsKey(name))
+        .forEach(name -> removed.put(name, ""));
     var entries = new Encoder();
-    RowChunk.addEdit(entries, RandomRows.row(KEY, ExpiryModel.tags(set)), Tags.of(removed).encoded());
+    RowChunk.addEdit(
+        entries, RandomRows.row(KEY, ExpiryModel.tags(set)), Tags.of(removed).encoded());
     return new RowChunk(0, Shards.COUNT, entries.toBytes());
   }
 
@@ -102,7 +105,8 @@ class ExpiringEditsTest {
     var old = Map.of("a", new Tag("1", 100), "b", new Tag("1", 200), "c", LASTING);
     var next = Map.of("a", new Tag("1", 100), "b", new Tag("1", 200));
     Change removal = Change.removeTags("u", "a", "b").at(20);
-    assertThat(stages(old, next, List.of(Change.delete(KEY).at(10), removal, removal, removal))).isTrue();
+    assertThat(stages(old, next, List.of(Change.delete(KEY).at(10), removal, removal, removal)))
+        .isTrue();
     assertThat(stages(old, next, List.of(removal))).isTrue();
     assertThat(stages(old, next, List.of(SWEEP.at(150), SWEEP.at(250)))).isTrue();
   }
@@ -111,8 +115,14 @@ class ExpiringEditsTest {
     return switch (random.nextInt(24)) {
       case 0 -> Change.delete(KEY);
       case 1 -> Change.put(KEY, ExpiryModel.tags(tags(random, random.nextInt(2), now - 3)));
-      case 2, 3, 4 -> Change.setTags(KEY, ExpiryModel.tags(tags(random, random.nextInt(2), now - 3)));
-      case 5 -> new Change(Change.Op.INCREMENT, KEY, ExpiryModel.tags(Map.of(name(random), new Tag("", now + 2))), 1);
+      case 2, 3, 4 ->
+          Change.setTags(KEY, ExpiryModel.tags(tags(random, random.nextInt(2), now - 3)));
+      case 5 ->
+          new Change(
+              Change.Op.INCREMENT,
+              KEY,
+              ExpiryModel.tags(Map.of(name(random), new Tag("", now + 2))),
+              1);
       case 6, 7, 8, 9, 10 -> SWEEP;
       default -> Change.removeTags("u", name(random));
     };
@@ -121,7 +131,9 @@ class ExpiringEditsTest {
   private static Map<String, Tag> tags(SplittableRandom random, int count, long now) {
     var tags = new TreeMap<String, Tag>();
     for (int i = 0; i < count; i++) {
-      tags.put(name(random), random.nextInt(3) == 0 ? LASTING : new Tag("1", now + random.nextInt(1, 9)));
+      tags.put(
+          name(random),
+          random.nextInt(3) == 0 ? LASTING : new Tag("1", now + random.nextInt(1, 9)));
     }
     return tags;
   }

@@ -1,13 +1,11 @@
 package io.tidemark.stream;
 
-import io.tidemark.core.TableName;
-import java.util.function.Supplier;
-import java.util.List;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
+import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
@@ -19,8 +17,10 @@ import io.tidemark.stream.log.Live;
 import io.tidemark.stream.tree.Children;
 import io.tidemark.stream.tree.Uplink;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.tidemark.transfer;
 
-import io.tidemark.core.TablePolicy;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
+import io.tidemark.core.TablePolicy;
 import java.time.Duration;
 import java.util.UUID;
 import tools.jackson.databind.JsonNode;

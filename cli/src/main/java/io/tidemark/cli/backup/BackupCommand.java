@@ -1,6 +1,5 @@
 package io.tidemark.cli.backup;
 
-import io.tidemark.core.TablePolicy;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.cli.StorePaths;
@@ -10,6 +9,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Failures;
 import io.tidemark.core.TableName;
+import io.tidemark.core.TablePolicy;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.TableSpec;
@@ -87,7 +87,9 @@ public final class BackupCommand extends TablesAction {
       Replies.tree(node.call(Call.get("/v1/status")))
           .path("tables")
           .forEachEntry((name, status) ->
-              specs.put(new TableName(name), TableSpec.of(name, Replies.as(TablePolicy.class, status.get("policy")))));
+              specs.put(
+                  new TableName(name),
+                  TableSpec.of(name, Replies.as(TablePolicy.class, status.get("policy")))));
     }
   }
 

@@ -130,8 +130,7 @@ public final class HttpDirectory implements Directory {
   }
 
   private CompletableFuture<Boolean> askWhether(String path) {
-    Call call =
-        Call.get(path).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
+    Call call = Call.get(path).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
     return send(origins, call)
         .exceptionallyCompose(_ -> send(successors(), call))
         .thenApply(answer -> new String(answer, UTF_8).strip().equals("true"));

@@ -1,17 +1,18 @@
 package io.tidemark.core.io;
 
-import java.util.WeakHashMap;
-import io.tidemark.core.Validity;
-import java.util.UUID;
-import java.util.Set;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.Validity;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.Collections;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** The node's own links, for a default table that may end before the node does. */
 final class GuardedNetwork implements Network {
   private final Env node;
@@ -45,15 +46,18 @@ final class GuardedNetwork implements Network {
 
   @Override
   public void listen(Plane plane, Function<Link, Link.Receiver> acceptor) {
-    node.network().listen(plane, link -> {
-      var taken = new Guarded(null);
-      links.add(link);
-      guard.execute(() -> taken.owner = acceptor.apply(link));
-      if (taken.owner == null) {
-        node.loop().execute(link::close);
-      }
-      return taken;
-    });
+    node.network()
+        .listen(
+            plane,
+            link -> {
+              var taken = new Guarded(null);
+              links.add(link);
+              guard.execute(() -> taken.owner = acceptor.apply(link));
+              if (taken.owner == null) {
+                node.loop().execute(link::close);
+              }
+              return taken;
+            });
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tidemark.core.io;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.tidemark.core.TableName;
 import io.tidemark.core.Validity;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;

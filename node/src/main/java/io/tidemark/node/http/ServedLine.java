@@ -172,7 +172,9 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
           () ->
               answer(
                   call,
-                  failure == null ? given : Conversation.explain(failure, false).toResponse(call.head.path())))) {
+                  failure == null
+                      ? given
+                      : Conversation.explain(failure, false).toResponse(call.head.path())))) {
         call.memory.release();
       }
     });

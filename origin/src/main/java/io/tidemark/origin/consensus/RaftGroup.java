@@ -1,6 +1,5 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.origin.writes.WriteMemory;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.FieldWriter;
@@ -17,6 +16,7 @@ import io.tidemark.origin.directory.TableDirectory;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.writes.LeaderClock;
+import io.tidemark.origin.writes.WriteMemory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.TablePolicy;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
+import io.tidemark.core.TablePolicy;
 import io.tidemark.origin.ledger.Premises;
 import java.util.List;
 import java.util.UUID;

@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.TablePolicy;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
@@ -11,6 +10,7 @@ import io.tidemark.core.FieldWriter;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.MissingFeatureException;
 import io.tidemark.core.Point;
+import io.tidemark.core.TablePolicy;
 import io.tidemark.origin.ledger.ReplicatedState;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -166,7 +166,9 @@ public final class ControlState implements ReplicatedState {
     if (now.catalog() != null) {
       long commands = now.commands() + 1;
       Catalog catalog =
-          now.control().catalog(now.catalog().logId(), commands, history).with(features(), policy());
+          now.control()
+              .catalog(now.catalog().logId(), commands, history)
+              .with(features(), policy());
       publish(new Applied(commands, now.control(), now.tickets(), now.tenures(), catalog));
     }
   }

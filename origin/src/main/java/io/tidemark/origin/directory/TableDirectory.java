@@ -122,7 +122,8 @@ public record TableDirectory(
         new RateLimits(
             Objects.requireNonNullElse(limit.table(), limitsOf(number).table()),
             Objects.requireNonNullElse(limit.writer(), limitsOf(number).writer()));
-    return new TableDirectory(created, tables, limitsWith(number, next), requests, dropped, droppedNames);
+    return new TableDirectory(
+        created, tables, limitsWith(number, next), requests, dropped, droppedNames);
   }
 
   private Map<Long, RateLimits> limitsWith(long number, RateLimits next) {

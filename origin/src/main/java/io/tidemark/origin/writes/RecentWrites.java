@@ -1,8 +1,8 @@
 package io.tidemark.origin.writes;
 
-import io.tidemark.net.MemoryBudget;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Limits;
+import io.tidemark.net.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package io.tidemark.origin.writes;
 
 import io.tidemark.net.MemoryBudget;
+
 /** The heap that the writes of all an origin's tables share. Safe on any thread. */
 public final class WriteMemory {
   /**

@@ -189,7 +189,14 @@ public final class WriterQueues {
       TableChecks tables,
       Applied applied,
       Function<Proposal, CompletableFuture<Outcome>> proposer) {
-    this(clock, loop, workers, tables, applied, proposer, new WriteMemory(Runtime.getRuntime().maxMemory()));
+    this(
+        clock,
+        loop,
+        workers,
+        tables,
+        applied,
+        proposer,
+        new WriteMemory(Runtime.getRuntime().maxMemory()));
   }
 
   /** The same for one of several tables. */

@@ -56,7 +56,8 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   private final List<Change> log = new ArrayList<>();
   private final Set<IdempotencyKey> spent = new HashSet<>();
   private final WriterQueues queues =
-      new WriterQueues(this, this, slowChecks::add, this, this, this::propose, new WriteMemory(4L << 30));
+      new WriterQueues(
+          this, this, slowChecks::add, this, this, this::propose, new WriteMemory(4L << 30));
   private Runnable beforeView = () -> {};
   private final Map<String, Long> numbers = new HashMap<>();
   private final Set<IdempotencyKey> early = new HashSet<>();
@@ -423,7 +424,9 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   @Test
   void aLeaderWithASmallHeapTakesTheLargestWriteAloneAndSmallOnesBesideIt() {
     load();
-    var small = new WriterQueues(this, this, slowChecks::add, this, this, this::propose, new WriteMemory(1L << 29));
+    var small =
+        new WriterQueues(
+            this, this, slowChecks::add, this, this, this::propose, new WriteMemory(1L << 29));
     Change[] most = new Change[Limits.WRITE_CHANGES];
     Arrays.fill(most, Change.delete("k".repeat(Limits.WRITE_BYTES / most.length - 8)));
     IntStream.range(0, 3).forEach(i -> small.submit(write("w" + i, most)));

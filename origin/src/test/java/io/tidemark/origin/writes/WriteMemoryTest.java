@@ -1,9 +1,11 @@
 package io.tidemark.origin.writes;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
+
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 class WriteMemoryTest {
   private static final long MIB = 1 << 20;
   private final WriteMemory memory = new WriteMemory(1200 * MIB);

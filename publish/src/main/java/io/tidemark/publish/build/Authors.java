@@ -1,15 +1,15 @@
 package io.tidemark.publish.build;
 
-import java.util.stream.Stream;
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Change;
 import io.tidemark.core.Batch;
+import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,10 @@ final class Authors {
 
   /** Its deadlines may have been sent as ttls, which counted from either end of its second. */
   private static List<List<Change>> asSent(Write write) {
-    return Stream.of(write.changes(), withTtls(write, write.time()), withTtls(write, write.time() + 1)).distinct().toList();
+    return Stream.of(
+            write.changes(), withTtls(write, write.time()), withTtls(write, write.time() + 1))
+        .distinct()
+        .toList();
   }
 
   private static List<Change> withTtls(Write write, long from) {
@@ -49,7 +52,13 @@ final class Authors {
           long deadline = change.earliestDeadline();
           return deadline == Deadlines.NEVER || deadline <= from
               ? change
-              : new Change(change.op(), change.key(), change.tags().withDeadline(Deadlines.NEVER), change.by(), 0, deadline - from);
+              : new Change(
+                  change.op(),
+                  change.key(),
+                  change.tags().withDeadline(Deadlines.NEVER),
+                  change.by(),
+                  0,
+                  deadline - from);
         })
         .toList();
   }

@@ -1,13 +1,11 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.rig.workload.TimedTags;
-import io.tidemark.core.Deadlines;
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.GroupDigests;
@@ -17,7 +15,9 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Tick;
+import io.tidemark.rig.workload.TimedTags;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,16 +1,14 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.core.Slice;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.origin.control.Command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
+import io.tidemark.core.Slice;
 import io.tidemark.core.Tags;
+import io.tidemark.origin.control.Command;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
@@ -21,6 +19,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ways in which other systems' replicas have diverged over expiry, and wrong clocks. */
 class ExpiryStoriesTest {
@@ -166,7 +166,12 @@ class ExpiryStoriesTest {
   void aRefreshEndsThoughItsDeltaCannotShowWhetherARowIsEmptyOrAbsent(boolean originsRestart) {
     start(3);
     fleet.pipeline().chains = true;
-    String key = IntStream.range(0, 9).mapToObj(Traffic::key).filter(Build::isEdited).findFirst().orElseThrow();
+    String key =
+        IntStream.range(0, 9)
+            .mapToObj(Traffic::key)
+            .filter(Build::isEdited)
+            .findFirst()
+            .orElseThrow();
     write(Change.put(key, Map.of("shared", "1", "dropped", "1")));
     level();
     host.host.kill();
@@ -284,7 +289,8 @@ class ExpiryStoriesTest {
     for (int round = 0; round < 5; round++) {
       fleet.writeOnce(
           IntStream.range(1000 * round, 1000 * round + 1000)
-              .mapToObj(i -> Change.put("k" + i, Map.of("v", (i + "x").repeat(800))).withTtl(ofSeconds(5)))
+              .mapToObj(i ->
+                  Change.put("k" + i, Map.of("v", (i + "x").repeat(800))).withTtl(ofSeconds(5)))
               .toList());
       level();
       assertThat(table().rows()).isEqualTo(rows + 1000);
@@ -302,7 +308,9 @@ class ExpiryStoriesTest {
     host.start();
     fleet.writeOnce(
         IntStream.range(0, 2000)
-            .mapToObj(i -> Change.put("k" + i, Map.of("v", sim.random().longs(8).boxed().toList().toString())).withTtl(ofSeconds(10 + i % 10)))
+            .mapToObj(i ->
+                Change.put("k" + i, Map.of("v", sim.random().longs(8).boxed().toList().toString()))
+                    .withTtl(ofSeconds(10 + i % 10)))
             .toList());
     level();
     fleet.cutSnapshot();

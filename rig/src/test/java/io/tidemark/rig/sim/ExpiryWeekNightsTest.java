@@ -2,16 +2,18 @@ package io.tidemark.rig.sim;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import io.tidemark.simkit.Simulation;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
+
 import io.tidemark.core.Change;
-import java.util.ArrayList;
-import io.tidemark.store.Table;
 import io.tidemark.core.Slice;
+import io.tidemark.simkit.Simulation;
+import io.tidemark.store.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 /** All wall clocks jump two hours at a time, and the fleet then runs for a round of sweeps. */
 class ExpiryWeekNightsTest {
   private static final int STEPS_A_DAY = 12;
@@ -43,7 +45,9 @@ class ExpiryWeekNightsTest {
       assertThat(tables().getFirst().rows()).isBetween(9L * USERS_A_STEP, 12L * USERS_A_STEP);
       assertThat(tables()).allMatch(table -> table.version() == 7);
       for (List<Long> day : days.subList(2, 7)) {
-        assertThat(day).zipSatisfy(days.get(1), (bytes, second) -> assertThat(bytes).isLessThan(second * 115 / 100));
+        assertThat(day)
+            .zipSatisfy(
+                days.get(1), (bytes, second) -> assertThat(bytes).isLessThan(second * 115 / 100));
       }
     } finally {
       fleet.freeMemory();
@@ -55,7 +59,9 @@ class ExpiryWeekNightsTest {
     var changes = new ArrayList<Change>();
     for (int user = USERS_A_STEP * step; user < USERS_A_STEP * (step + 1); user++) {
       String profile = "x".repeat(sim.random().nextInt(2000, 6000)) + user;
-      changes.add(Change.setTags("u" + user, Map.of("segment-" + user % 500, profile)).withTtl(Duration.ofHours(21)));
+      changes.add(
+          Change.setTags("u" + user, Map.of("segment-" + user % 500, profile))
+              .withTtl(Duration.ofHours(21)));
       changes.add(Change.increment("u" + user, "cap:" + step, 1).withTtl(Duration.ofHours(6)));
     }
     fleet.writeOnce(changes);

@@ -1,11 +1,9 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.core.TablePolicy;
-import io.tidemark.origin.directory.RateLimits;
-import io.tidemark.origin.control.Command;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.TableName;
+import io.tidemark.core.TablePolicy;
 import io.tidemark.net.SystemClock;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.Metrics;
@@ -16,10 +14,12 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Rollbacks;
+import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.member.Chores;
 import io.tidemark.origin.member.NamedTables;
@@ -170,7 +170,8 @@ final class ServedTable {
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
     chores.every(OFTEN, "read what a restore withholds", withholder::load);
     chores.every(OFTEN, "drop the prints of an ended cut", publishes::tidy);
-    chores.every(Duration.ofSeconds(1), "announce the table's settings", () -> announce(takesBuilds));
+    chores.every(
+        Duration.ofSeconds(1), "announce the table's settings", () -> announce(takesBuilds));
     new ErasureChores(
             publisher.site(), consensus, Origin.journalIn(host.disk()), node.dir().resolve("raft"))
         .start(chores, options.logRetention());

@@ -1,8 +1,8 @@
 package io.tidemark.server.status;
 
-import io.tidemark.core.TableName;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.FleetStatus.Problem;
+import io.tidemark.core.TableName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -22,8 +22,8 @@ import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Assembly;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Batches;
-import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Fragment;
+import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Stretches;
 import java.io.IOException;
 import java.time.Duration;
@@ -380,7 +380,8 @@ public final class History {
   /** Asks for fragment after fragment, and gives their batch as if it had come in one answer. */
   private CompletableFuture<HistoryFetch.Reply> assemble(
       HistoryFetch.Reply reply, long after, int askedIn) {
-    if (era != askedIn || !(reply.answer() instanceof HistoryResponse.Fragmented(Fragment fragment))) {
+    if (era != askedIn
+        || !(reply.answer() instanceof HistoryResponse.Fragmented(Fragment fragment))) {
       return completedFuture(reply);
     }
     Batch whole;
@@ -483,8 +484,8 @@ public final class History {
   }
 
   /**
-   * Fragments that fill a slow link make every parent look late. If the flow followed each change of
-   * primary, the fragments on their way would come twice.
+   * Fragments that fill a slow link make every parent look late. If the flow followed each change
+   * of primary, the fragments on their way would come twice.
    */
   private @Nullable Node steadyFlowSource() {
     long now = env.clock().nanos();

@@ -23,8 +23,8 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
    * Asks for batches from the one that contains the position after {@code after}.
    *
    * @param offset how much of that batch has come already, in fragments
-   * @param flows whether a fragment is to be followed by the next, under the same id, until the batch
-   *     is whole or another kind of answer is given. A link has one such flow, the latest.
+   * @param flows whether a fragment is to be followed by the next, under the same id, until the
+   *     batch is whole or another kind of answer is given. A link has one such flow, the latest.
    */
   record Log(long after, long through, boolean takesSealed, int offset, boolean flows)
       implements Question {

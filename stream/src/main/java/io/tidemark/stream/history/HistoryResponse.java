@@ -87,7 +87,8 @@ record HistoryResponse(long id, Answer answer) {
       case Fragmented fragmented ->
           question instanceof HistoryRequest.Log asked
               && follows(fragmented.fragment.piece(), asked)
-              && (fragmented.fragment.offset() == asked.offset() || fragmented.fragment.offset() == 0);
+              && (fragmented.fragment.offset() == asked.offset()
+                  || fragmented.fragment.offset() == 0);
       case Sealed _ -> question instanceof HistoryRequest.Log asked && asked.takesSealed();
       case Digests given ->
           question instanceof HistoryRequest.Digests asked

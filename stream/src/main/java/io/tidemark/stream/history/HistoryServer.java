@@ -15,8 +15,8 @@ import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Batches;
-import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Fragment;
+import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Answers children's requests for old log and shard digests. Large answers are paced within a
  * budget that leaves the link to the live stream, and past it a child is told when to come back.
  * Small ones go at once: they close the gap that a failover left, so they are as urgent as live
- * frames. No answer is larger than a child's share of the memory: a batch that is goes in fragments,
- * each cut once the last has left.
+ * frames. No answer is larger than a child's share of the memory: a batch that is goes in
+ * fragments, each cut once the last has left.
  */
 public final class HistoryServer {
   private static final long SMALL_CHANGES = 4096;
@@ -67,8 +67,8 @@ public final class HistoryServer {
   private final Set<Client> clients = new LinkedHashSet<>();
 
   /**
-   * For reading a large batch again, for its next fragment. When children want more of them than the
-   * cache holds, this lets each stay there for a while.
+   * For reading a large batch again, for its next fragment. When children want more of them than
+   * the cache holds, this lets each stay there for a while.
    */
   private final Pace rereads;
 

@@ -49,7 +49,9 @@ final class Child implements Link.Receiver {
   /** It has, or has been sent, everything through this position. */
   long cursor;
 
-  /** The fragments that it has been sent since its last frame, as a position and a count of bytes. */
+  /**
+   * The fragments that it has been sent since its last frame, as a position and a count of bytes.
+   */
   long fragmentedAfter;
 
   int fragmentedBytes;

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Joins the fragments that one parent sends. The frame that follows the last delivers their batch. */
+/**
+ * Joins the fragments that one parent sends. The frame that follows the last delivers their batch.
+ */
 final class FragmentIntake {
   private final Consumer<Assembly> onUnfinished;
   private @Nullable Assembly assembly;

@@ -9,8 +9,8 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.log.Codebook;
 import io.tidemark.stream.log.Codebooks;
-import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Fragment;
+import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Window;
 import java.util.HashMap;
 import java.util.List;
@@ -135,7 +135,9 @@ final class Frames {
 
   boolean lacksSeveralFrames(Child child) {
     Batch next = live.window().next(child.cursor);
-    return next != null && !isFragmented(next) && live.window().bytesAfter(child.cursor) > FRAME_BYTES;
+    return next != null
+        && !isFragmented(next)
+        && live.window().bytesAfter(child.cursor) > FRAME_BYTES;
   }
 
   void sendOneFrame(Child child) {
@@ -236,7 +238,8 @@ final class Frames {
       child.send(
           roundFragments.computeIfAbsent(
               new Cut(batch.after(), sent),
-              cut -> List.of(new Down.Fragmented(Fragment.of(batch, cut.offset(), bytes)).toBytes())));
+              cut ->
+                  List.of(new Down.Fragmented(Fragment.of(batch, cut.offset(), bytes)).toBytes())));
       sent += bytes;
     }
     child.fragmentedAfter = child.cursor;

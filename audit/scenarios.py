@@ -88,7 +88,7 @@ SCENARIOS = {
         seconds=120,
         traits=FOUR_HOSTS,
     ),
-    "tables-alone": Scenario(["kill", "reslice", "reboot", "wipe", "old_disk"], seconds=150, traits=FOUR_HOSTS),
+    "tables-alone": Scenario(["kill", "reslice", "reboot", "wipe", "old_disk"], seconds=100, traits=FOUR_HOSTS),
     "tables-chains": Scenario(["kill", "wipe", "wipe", "old_disk", *OF_HOSTS], seconds=180, traits=FOUR_HOSTS),
     "tables-clocks": Scenario(
         [*PROCESS, "kill_all", "isolate", "wipe", "old_disk"],

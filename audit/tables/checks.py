@@ -152,6 +152,10 @@ def stays_ready(history: History) -> Iterator[str]:
                 yield f"a view lasted under a second: {show(refusal)}"
 
 
+def watches_join_up(history: History) -> Iterator[str]:
+    yield from (f"`before` is not what it was last told: {show(event)}" for event in history.events["untold"])
+
+
 def keeps_to_grants(history: History) -> Iterator[str]:
     for event in history.events["overreach"]:
         if event["status"] < 400:
@@ -189,5 +193,5 @@ def recovers(history: History) -> Iterator[str]:
 
 CHECKS = [
     *(saved_once, whole_states, never_back, honest_staleness, true_time, true_log_time, right_refusals, stays_ready),
-    *(keeps_to_grants, published_once, never_diverges, recovers),
+    *(watches_join_up, keeps_to_grants, published_once, never_diverges, recovers),
 ]

@@ -47,7 +47,7 @@ def plants(events: Events) -> Iterator[tuple[str, Callable[[History], Iterator[s
     yield "a doubled write", checks.saved_once, add(part)
     bare = [{name: value for name, value in change.items() if name != "expires"} for change in part["changes"]]
     yield "deadlines lost in the log", checks.saved_once, alter(part, changes=bare)
-    for via in ("http", "java", "c", "go", "python"):
+    for via in ("http", "java", "c", "go", "python", "watch"):
         yield f"an expired tag shown by {via}", checks.whole_states, other_time(via, -1)
     yield "a tag gone a second early", checks.whole_states, other_time("http", 1)
     yield "a delta that was skipped", checks.whole_states, add(read | {"version": 1})
@@ -69,6 +69,7 @@ def plants(events: Events) -> Iterator[tuple[str, Callable[[History], Iterator[s
     yield "a missing row outside the slice", checks.right_refusals, add(dump | {"rows": {outside: None}})
     yield "a held key refused", checks.right_refusals, add(refusal | {"error": "not_held"})
     yield "a table that is gone for a moment", checks.stays_ready, add(refusal | {"error": "not_ready"})
+    yield "a change that a watch missed", checks.watches_join_up, add({"kind": "untold", "table": "ids"})
     yield "a table without its grant", checks.keeps_to_grants, alter(pick("overreach"), status=200)
     yield "an id published twice", checks.published_once, add(listing | {"versions": [first | {"version": 999}]})
     yield "a repair", checks.never_diverges, alter(status, tables={"ids": {"repairs": 1}})

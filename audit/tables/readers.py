@@ -1,15 +1,20 @@
-"""What reads the tables: HTTP callers, attached processes in four languages, and a caller that lacks the grant."""
+"""What reads the tables: HTTP callers, watchers, attached processes, and a caller that lacks the grant."""
 
+import http.client
+import itertools
 import json
 import random
 import subprocess
 import threading
+from contextlib import closing, suppress
+from typing import Iterable
 
 from ..cluster import Node
 from ..model import BUILD, MARK
 from ..record import Event, now
-from .fleet import ROWS, WHOLE, Fleet, call, share
-from .model import holds, row_of
+from ..wire import HTTP_PORT
+from .fleet import ROWS, WHOLE, Fleet, call, context, share
+from .model import Row, holds, row_of
 from .writers import draw_key, rows_of
 
 
@@ -58,6 +63,41 @@ class Reader:
     def keep_dumping(self, done: threading.Event) -> None:
         while not done.wait(3):
             self.dump(self.rng.choice(self.tables))
+
+    def watch(self, table: str, done: threading.Event) -> None:
+        while not done.wait(0.5):
+            connection = http.client.HTTPSConnection(self.node.host, HTTP_PORT, timeout=20, context=context("admin"))
+            with closing(connection), suppress(OSError, http.client.HTTPException):
+                t0 = now()
+                connection.request("GET", f"/v1/watch?table={table}")
+                if (response := connection.getresponse()).status == 200:
+                    lines = itertools.takewhile(lambda line: line.endswith(b"\n") and not done.is_set(), response)
+                    self.keep_copy(table, t0, map(json.loads, lines))
+
+    def keep_copy(self, table: str, t0: float, events: Iterable[Event]) -> None:
+        """Each `synced` counts as a read of some rows of the copy, and the first of each version as a dump."""
+        rows: dict[str, Row] = {}
+        part, version, life, changed = WHOLE, None, self.rng.getrandbits(32), set()
+        for event in events:
+            if event["event"] == "reset":
+                rows, part, version = {}, event.get("slice", WHOLE), None
+            elif event["event"] == "changed":
+                before, after = (
+                    event[side] and row_of({"tags": event[side], "expires": event.get(f"{side}_expires")})
+                    for side in ("before", "after")
+                )
+                if before != rows.get(event["key"]):
+                    self.fleet.record.add(
+                        "untold", node=self.node.name, table=table, had=rows.get(event["key"]), **event
+                    )
+                rows[event["key"]] = after
+                changed.add(event["key"])
+            elif event["event"] == "synced":
+                keys = {MARK, *changed, *(draw_key(self.rng, table) for _ in range(16))}
+                some = {"rows": {key: rows.get(key) for key in keys if holds(part, key)}}
+                whole: Event = {"rows": rows, "lines": len(rows), "slice": part}
+                self.note(table, t0, life, event | (some if version == event["version"] else whole))
+                version, changed = event["version"], set()
 
     def attach(self, done: threading.Event) -> None:
         """One process for each boot of the machine: it outlives the agents. Some views are held before they are read."""

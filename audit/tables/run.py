@@ -17,6 +17,7 @@ from .readers import Reader, overreach
 from .writers import Client, Pipeline, Writer
 
 LASTING = [*BUILT, "spend"]
+WATCHED = ["default", "ids", "default", "ids", "temp", "default"]  # At each host in turn.
 
 
 class Tables(Run):
@@ -55,6 +56,16 @@ class Tables(Run):
             writer.ask(f"DELETE /v1/tables/temp?log_id={log_id}", final=(200, 404))
             writer.note("dropped", t0=t0)
 
+    def drop_for_good(self) -> None:
+        """The table must leave every disk and reader, also of the nodes that are down at the time."""
+        fleet, client = self.cluster, Client(self.cluster, "temp", "drop", self.seed)
+        with self.faults.down(*(fleet.of(role)[1] for role in ("origin", "relay", "sidecar"))):
+            client.ask("DELETE /v1/tables/temp", final=(200, 404))
+        places = [f"{node.dir}/tables/temp*" for node in fleet.servers] + ["/run/shared/*/temp.*"]
+        self.wait(lambda: sh(f"find {' '.join(places)} -type f -size +0 2>/dev/null || true"))
+        readers = [each for each in self.callers + self.attached if "temp" in each.latest]
+        self.wait(lambda: [(each.node.name, each.via) for each in readers if each.latest["temp"]["t0"] > now() - 3])
+
     def level(self, tables: list[str] = LASTING) -> None:
         """Waits until every reader has the live version and the head of each table, and says that it is fresh."""
         t0 = now()
@@ -86,6 +97,8 @@ class Tables(Run):
         dumpers = [Reader(fleet, node, "dump") for node in fleet.subscribers]
         jobs = [each.poll for each in self.callers] + [each.attach for each in self.attached]
         readers = [self.spawn(job, self.stop_readers) for job in jobs + [each.keep_dumping for each in dumpers]]
+        for node, table in zip(fleet.subscribers * 2, WATCHED):
+            readers.append(self.spawn(Reader(fleet, node, "watch").watch, table, self.stop_readers))
         readers.append(self.spawn(overreach, fleet, self.stop_readers))
         for table in BUILT:
             self.pipelines[table].first()
@@ -110,6 +123,7 @@ class Tables(Run):
                 for line in (fleet.folder / f"{node.name}.log").read_text().splitlines():
                     if "digest does not match" in line:
                         self.record.add("mismatch", node=node.name, line=line)
+            self.drop_for_good()
             self.record.add("end")
         finally:  # So that the record of a run that has stalled can be checked too.
             self.stop_pipeline.set()
@@ -123,8 +137,7 @@ class Tables(Run):
         while not self.stop_pipeline.wait(0.2):
             pipeline.step(self.chained)
 
-    def hit(self, node: Node, faults: FleetFaults, outage: float) -> None:
-        kind = faults.rng.choice(self.scenario.faults)
+    def hit(self, node: Node, faults: FleetFaults, kind: str, outage: float) -> None:
         self.record.add("fault", fault=kind, node=node.name)
         for _ in getattr(faults, kind)(node):
             time.sleep(outage)
@@ -141,7 +154,7 @@ class Hosts(Tables):
         faults, until = FleetFaults(self.cluster, seed), now() + 40
         faults.tables = self.faults.tables
         while now() < until:
-            self.hit(node, faults, faults.rng.choice([0, 0, 1, 4]))
+            self.hit(node, faults, faults.rng.choice(self.scenario.faults), faults.rng.choice([0, 0, 1, 4]))
             faults.pause(1, 12)
 
     def round(self) -> None:
@@ -158,8 +171,11 @@ class Alone(Tables):
         time.sleep(10)
         links = (fleet.subscribers, fleet.nodes), (fleet.nodes, fleet.subscribers)
         with faults.dropping(*links) if faults.rng.random() < 0.6 else faults.down(*fleet.origins):
-            for node in fleet.subscribers * 2:
-                self.hit(node, faults, 0)
+            for node in fleet.subscribers:
+                # The first cannot take its readers' tables over, and has only an older state to start from.
+                drawn = faults.rng.choices(self.scenario.faults, k=2)
+                for kind in ["old_disk", "reslice"] if node is fleet.agents[0] else drawn:
+                    self.hit(node, faults, kind, 0)
             time.sleep(ALONE_S + 12)
         self.level()
 

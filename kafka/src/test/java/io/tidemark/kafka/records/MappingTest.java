@@ -51,6 +51,15 @@ class MappingTest {
   }
 
   @Test
+  void theCopyOfATombstoneNamesItsRowAndCanBeReplayed() {
+    String mapping = "{'op': 'delete', 'key': 'u-${@key}'}";
+    byte[] copy = reader(mapping).withKeys(json("17"), json("17"), null);
+    assertThat(copy).asString(UTF_8).contains("\"u-17\"");
+    var deleting = new RecordReader(null, null, new Mapping(json(mapping)), Tombstones.DELETE);
+    assertThat(deleting.readCopy(copy, null).changes().getFirst().key()).isEqualTo(json("u-17"));
+  }
+
+  @Test
   void aNullTagIsLeftOutUnlessItHasADefault() {
     gives(
         "{'op': 'put', 'key': 'k', 'tags': {'a': '${geo.city}', 'b': '${geo:-none}', 'c': '${absent:-}'}}",

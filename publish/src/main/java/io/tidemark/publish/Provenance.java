@@ -20,7 +20,7 @@ public final class Provenance {
     if (logId != null && !logId.equals(own)) {
       throw new RefusedException(
           "another_log",
-          "the stamp was cut from another cluster's log, and means nothing in this one (%s): build again from a new cut"
+          "the stamp was cut from another table's or another cluster's log, and means nothing in this one (%s): check --table, or build again from a new cut"
               .formatted(own));
     }
   }

@@ -80,6 +80,11 @@ public final class ForgetCommand extends Action {
             .path("forgotten")
             .forEach(name -> forgotten.add(name.asString()));
       } catch (RefusedException e) {
+        if (e.code().equals("not_silent") && tables.size() > 1) {
+          progress(
+              "refused in the table %s. For a host that has given up another table, name that with --table"
+                  .formatted(table));
+        }
         if (!e.code().equals("no_such_node") || ++unknownIn == tables.size()) {
           throw e;
         }

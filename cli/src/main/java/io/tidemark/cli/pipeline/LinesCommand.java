@@ -19,6 +19,7 @@ import io.tidemark.transfer.upload.StampFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -82,6 +83,9 @@ abstract class LinesCommand extends Action {
 
   /** Copies the answer to the output, and returns the exit code. */
   final int print(Call plain) throws IOException {
+    if (output != null && Files.isDirectory(output)) {
+      throw usage(output + " is a folder: give --output a file's name");
+    }
     Call call = WholeLines.counted(plain).query("log_id", logId).patience(PATIENCE);
     for (var tie : ties.entrySet()) {
       call = call.query(tie.getKey(), tie.getValue());

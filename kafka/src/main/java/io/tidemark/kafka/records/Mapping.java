@@ -116,7 +116,8 @@ public final class Mapping {
 
   /** The same for a record with no value, which any rule may be for. */
   byte[] keysOfTombstone(Fields fields) {
-    return Json.mapper().writeValueAsBytes(rules.stream().map(rule -> rule.key().fill(fields)).distinct().toList());
+    return Json.mapper()
+        .writeValueAsBytes(rules.stream().map(rule -> rule.key().fill(fields)).distinct().toList());
   }
 
   private byte @Nullable [] fill(Function<Rule, Template> part, Fields fields) {

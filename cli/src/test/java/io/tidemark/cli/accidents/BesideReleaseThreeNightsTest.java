@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Moves from a running cluster of 0.3.0, and back. Needs {@code -Dreleased=DIR}, a checkout of it.
@@ -37,13 +38,24 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
     running.forEach(process -> process.destroyForcibly().onExit().join());
   }
 
-  @Test
-  void allThatItKnowsMovesAndComesBack() throws Exception {
+  private void startOld() throws Exception {
     old = origins(dir, 3);
     for (NodeProcess origin : old.origins) {
       launch(OLD, origin.args.stream());
     }
     old.origins.forEach(NodeProcess::awaitReady);
+  }
+
+  @Test
+  @ExpectedToFail("a node of 0.3.0 passes over the table's name")
+  void aReadOfANamedTableDoesNotGetItsOnlyOne() throws Exception {
+    startOld();
+    assertThat(old.attempt("get", "user-9", "--table", "spend").code()).isOne();
+  }
+
+  @Test
+  void allThatItKnowsMovesAndComesBack() throws Exception {
+    startOld();
     try (var next = origins(dir.resolve("new"), 1).start()) {
       Object[] follow = {
         "follow", "--from", old.origins.getFirst().url(), "--reload", "--until-end"

@@ -159,6 +159,7 @@ public final class ChangeJson {
     private static final byte[] NONE = {};
 
     private final boolean logged;
+    private int seen;
     private int given;
     private String op = "";
     private byte[] key = NONE;
@@ -186,10 +187,7 @@ public final class ChangeJson {
       in.nextToken();
     }
 
-    private static @Nullable Duration ttl(JsonParser in) {
-      if (in.currentToken() == JsonToken.VALUE_NULL) {
-        return null;
-      }
+    private static Duration ttl(JsonParser in) {
       String text = in.getString();
       if (text.startsWith("-")) {
         throw new FormatException("a ttl cannot be negative");
@@ -206,9 +204,14 @@ public final class ChangeJson {
 
     void read(String field, JsonParser in) {
       int index = NAMES.indexOf(field);
-      if (index < 0 || (given & 1 << index) != 0) {
+      if (index < 0 || (seen & 1 << index) != 0) {
         String quoted = BytesJson.quote(field.getBytes(UTF_8));
         throw new FormatException((index < 0 ? "unknown field " : "repeated field ") + quoted);
+      }
+      seen |= 1 << index;
+      // Serializers write null for the fields that a change does not use.
+      if (in.currentToken() == JsonToken.VALUE_NULL && (1 << index & (OP | KEY)) == 0) {
+        return;
       }
       given |= 1 << index;
       switch (field) {

@@ -106,6 +106,17 @@ class ChangeJsonTest {
   }
 
   @Test
+  void aFieldThatIsNullCountsAsLeftOut() {
+    String unused = "\"names\":null,\"ttl\":null,\"expires\":null,\"offset\":null,\"tags\":null";
+    assertThat(parse("{\"op\":\"increment\",\"key\":\"k\",\"name\":\"n\",\"by\":2," + unused + "}"))
+        .isEqualTo(Change.increment("k", "n", 2));
+    assertThat(parse("{\"op\":\"delete\",\"key\":\"k\",\"name\":null,\"by\":null," + unused + "}"))
+        .isEqualTo(Change.delete("k"));
+    assertThatThrownBy(() -> parse("{\"op\":\"put\",\"key\":\"k\"," + unused + "}"))
+        .hasMessageContaining("put needs the field \"tags\"");
+  }
+
+  @Test
   void anOverlongEncodingIsNotTakenForTheCharacterThatItSpells() {
     byte[] json = "{\"op\":\"delete\",\"key\":\"??\"}".getBytes(UTF_8);
     json[json.length - 4] = (byte) 0xC1;

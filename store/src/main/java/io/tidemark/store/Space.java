@@ -44,6 +44,10 @@ final class Space {
 
   /** The container's memory limit, or else the machine's memory. */
   static long machineBytes() {
+    if (ModuleLayer.boot().findModule("jdk.management").isEmpty()) {
+      throw new IllegalStateException(
+          "Tidemark needs the JDK's module jdk.management, to learn the memory limit: add it to --add-modules");
+    }
     return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
         .getTotalMemorySize();
   }

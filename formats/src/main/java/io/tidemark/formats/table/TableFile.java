@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One file of a table. Its name gives its format. */
 public record TableFile(Path path, Format format, Packing packing, long bytes) {
+  /** The most that {@code zstd --long} can ask for. A file takes only the window that it names. */
+  private static final int ZSTD_WINDOW_LOG = 31;
+
   /** How rows are written. */
   public enum Format {
     JSONL,
@@ -206,7 +209,7 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
                 .setInputStream(new BufferedInputStream(in, 1 << 16))
                 .setDecompressConcatenated(true)
                 .get();
-        case ZSTD -> new ZstdInputStream(in);
+        case ZSTD -> new ZstdInputStream(in).setLongMax(ZSTD_WINDOW_LOG);
       };
     } catch (IOException e) {
       in.close();

@@ -1,5 +1,6 @@
 package io.tidemark.formats.table;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -44,6 +45,16 @@ class OtherToolsFilesTest {
 
   private String read(String name, byte[] content) throws IOException {
     return read(Files.write(folder.resolve(name), content), TableOptions.DEFAULTS);
+  }
+
+  @Test
+  void aFileFromZstdWithALongWindowIsRead() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new ZstdOutputStream(bytes).setWindowLog(30)) {
+      out.write("key,a\nk,1\n".getBytes(UTF_8));
+      out.flush(); // Or it would know the size, and name a small window.
+    }
+    assertThat(read("rows.csv.zst", bytes.toByteArray())).isEqualTo("{k={a=1}}");
   }
 
   private static byte[] packed(String ending, String text) throws IOException {

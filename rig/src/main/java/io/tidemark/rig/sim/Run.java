@@ -90,6 +90,12 @@ final class Run {
     return this;
   }
 
+  /** Gives each subscriber a watcher. */
+  Run watched() {
+    fleet.subscribers().forEach(host -> host.watched = true);
+    return this;
+  }
+
   /** Makes the subscribers agents with attached readers, and restarts them often. */
   Run attached() {
     restartsHosts = true;
@@ -199,6 +205,7 @@ final class Run {
       await("REPAIRS", () -> allLive() && allAtHead());
     }
     forEachReader(Reader::requireExact);
+    await("WATCHED", () -> fleets().stream().flatMap(each -> each.subscribers().stream()).allMatch(SimSubscriber::watcherIsLevel));
     forEachReader(reader -> {
       if (relayFaultsOnly && reader.snapshotLoads() != 1) {
         throw new AssertionError("NO_CASCADE: relay faults made a subscriber reload");

@@ -49,6 +49,9 @@ public final class SimCommand implements Callable<Integer> {
       description = "With any of those: hosts are agents with attached readers.")
   private boolean attached;
 
+  @Option(names = "--watch", description = "With any of those: each host has a watcher.")
+  private boolean watch;
+
   @Option(names = "--expiry", description = "Instead, publish often, and let tags expire.")
   private boolean expiry;
 
@@ -77,6 +80,7 @@ public final class SimCommand implements Callable<Integer> {
     try {
       var run = new Run(seed, mix, seeds == 1 ? System.out::println : _ -> {});
       run = attached ? run.attached() : run;
+      run = watch ? run.watched() : run;
       (slices ? run.sliced() : run).execute();
       return false;
     } catch (AssertionError | RuntimeException e) {
@@ -84,7 +88,7 @@ public final class SimCommand implements Callable<Integer> {
           "FAILED %s%n  replay: bin/rig sim --seed %d%s%s%n",
           Failures.describe(e),
           seed,
-          (slices ? " --slices" : "") + (attached ? " --attached" : ""),
+          (slices ? " --slices" : "") + (attached ? " --attached" : "") + (watch ? " --watch" : ""),
           mix == Run.Mix.USUAL
               ? ""
               : " --" + mix.name().toLowerCase(Locale.ROOT).replace('_', '-'));

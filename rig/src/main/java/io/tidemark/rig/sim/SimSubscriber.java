@@ -48,6 +48,10 @@ final class SimSubscriber extends Member {
   /** Whether every fourth start of an agent or so follows a reboot. */
   boolean drawsReboots;
 
+  /** Whether each of its processes has a watcher. */
+  boolean watched;
+
+  private @Nullable SimWatcher watcher;
   private @Nullable AttachedReader attached;
   private @Nullable Subscription subscription;
   private @Nullable Reader reader;
@@ -62,6 +66,7 @@ final class SimSubscriber extends Member {
     super(fleet, original);
     drawsSlices = original.drawsSlices;
     shares = original.shares;
+    watched = original.watched;
     drawsReboots = original.drawsReboots;
   }
 
@@ -106,6 +111,7 @@ final class SimSubscriber extends Member {
     everHeld.add(slice);
     reader.gainsGroups = everHeld.size() > 1;
     reader.everSpoiled = attached != null && attached.mayRefuse;
+    watcher = watched ? new SimWatcher(host, subscription.replica(), env.loop(), random.nextLong()) : null;
   }
 
   /** Holds its readers to the invariants. Called after every event. */
@@ -113,10 +119,17 @@ final class SimSubscriber extends Member {
     if (reader != null && host.isUp()) {
       reader.check();
     }
+    if (watcher != null && host.isUp()) {
+      watcher.check(fleet.sim().nanos());
+    }
     if (reader != null && attached != null) {
       attached.mayRefuse |= reader.wasSpoiled();
       attached.check();
     }
+  }
+
+  boolean watcherIsLevel() {
+    return watcher == null || !host.isUp() || watcher.catchUp();
   }
 
   AttachedReader attached() {

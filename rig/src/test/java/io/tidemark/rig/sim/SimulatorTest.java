@@ -80,6 +80,13 @@ class SimulatorTest {
   }
 
   @Test
+  void watchersFollowTheirHostsThroughFaultsBuildsAndExpiry() {
+    Stream.of(Run.Mix.USUAL, Run.Mix.EXPIRY)
+        .parallel()
+        .forEach(mix -> assertThat(new Run(21, mix, _ -> {}).watched().execute()).as("%s", mix).isPositive());
+  }
+
+  @Test
   void soDoesEachMixWithAgentsThatTakeOverFromEachOther() {
     Stream.of(Run.Mix.values())
         .parallel()

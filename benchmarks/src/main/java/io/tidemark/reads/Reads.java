@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       SizesCommand.class,
       HollowCommand.class,
       WideCommand.class,
+      WatchCommand.class,
       RacesCommand.class
     })
 public final class Reads {

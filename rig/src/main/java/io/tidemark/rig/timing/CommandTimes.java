@@ -24,7 +24,7 @@ record CommandTimes(Sheet sheet, Site site, Inputs inputs) {
   }
 
   void reads() throws IOException {
-    for (String words : List.of("--version", "--help", "versions", "sources")) {
+    for (String words : List.of("--version", "--help", "versions", "sources", "set-aside")) {
       time(words, words);
     }
     time("credentials", "credentials --out pki");
@@ -34,8 +34,7 @@ record CommandTimes(Sheet sheet, Site site, Inputs inputs) {
     time("cut", "cut --quiet");
     String cut = site.answer().strip();
     time("cut list", "cut list");
-    site.http("subscriber-1", "GET", "/v1/status", "");
-    long rows = site.json().path("rows").asLong();
+    long rows = site.rows();
     sheet.time("export", _ -> expect(site.tidemark("export --at " + cut), site.lines(), rows));
     String log = "log --after 0 --through " + inputs.changes();
     sheet.time("log", _ -> expect(site.tidemark(log), site.lines(), inputs.changes()));

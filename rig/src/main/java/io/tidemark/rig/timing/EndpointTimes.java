@@ -31,14 +31,13 @@ record EndpointTimes(Sheet sheet, Site site, Inputs inputs) {
       read(role, "many keys", inputs.keys());
       read(role, "one wide row", List.of(Inputs.WIDE_KEY));
     }
-    send(SIDECAR, "GET", "/v1/status");
-    long rows = site.json().path("rows").asLong();
+    long rows = site.rows();
     stream(SIDECAR, "/v1/dump", "", rows + 1);
     time(ORIGIN, "POST", "/v1/cuts");
     long cut = site.json().path("position").asLong();
     stream(ORIGIN, "/v1/export", "?at=" + cut, rows);
     stream(ORIGIN, "/v1/log", "?after=0&through=" + inputs.changes(), inputs.changes());
-    for (String path : List.of("/", "/v1/catalog", "/v1/cuts", "/v1/versions", "/v1/sources")) {
+    for (String path : List.of("/", "/v1/catalog", "/v1/cuts", "/v1/versions", "/v1/sources", "/v1/tables", "/v1/origins", "/v1/feeds", "/v1/set-aside", "/v1/erasures", "/v1/fleet/timeline")) {
       time(ORIGIN, "GET", path);
     }
     sheet.time(

@@ -1,5 +1,8 @@
 package io.tidemark.rig.timing;
 
+import java.io.BufferedOutputStream;
+import java.util.TreeMap;
+import io.tidemark.formats.Json;
 import io.tidemark.rig.workload.JsonLines;
 import io.tidemark.rig.workload.Workload;
 import java.io.IOException;
@@ -31,6 +34,18 @@ record Inputs(int rows, int changes, int batch, int tags) {
 
   void writeChanges(Path file) throws IOException {
     Files.write(file, changes(changes).toList());
+  }
+
+  /** One row in a hundred, with a tag that says which build it is of. */
+  void writeChangedRows(Path file, int build) throws IOException {
+    Workload workload = workload();
+    try (var out = new BufferedOutputStream(Files.newOutputStream(file))) {
+      for (int row = rows - 1; row >= 0; row -= 100) {
+        var tags = new TreeMap<>(workload.initialRow(row));
+        tags.put("build", String.valueOf(build));
+        out.write(Json.bytes(Json.object("key", workload.key(row), "tags", tags)));
+      }
+    }
   }
 
   /** A body for {@code POST /v1/changes}. */

@@ -1,5 +1,13 @@
 package io.tidemark.rig.timing;
 
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.client.http.Origins;
+import java.util.Set;
+import io.tidemark.client.http.Call;
+import java.util.Objects;
+import io.tidemark.net.tls.Grant;
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.formats.Json;
 import io.tidemark.rig.cluster.Commands;
 import java.io.IOException;
@@ -16,12 +24,32 @@ import tools.jackson.databind.JsonNode;
 
 /** A local cluster's folder, and the means to run commands and requests against it. */
 final class Site {
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final int STANDBY_PORTS = 100;
+  private static final int SPARE_PORTS = 190;
+
+  /** A node that closing stops. */
+  record Spare(Process process) implements AutoCloseable {
+    @Override
+    public void close() {
+      process.destroy();
+      process.onExit().join();
+    }
+  }
+
   private final Path launcher;
   private final Path folder;
   private final boolean secure;
+  private final @Nullable Integer portBase;
   private JsonNode cluster = Json.mapper().createObjectNode();
 
   Site(Path launcher, Path folder, boolean secure) throws IOException {
+    this(launcher, folder, secure, null);
+  }
+
+  /** With a first port, it has room for a standby and a spare node too. */
+  Site(Path launcher, Path folder, boolean secure, @Nullable Integer portBase) throws IOException {
+    this.portBase = portBase;
     this.launcher = launcher;
     this.folder = Files.createDirectories(folder);
     this.secure = secure;
@@ -43,8 +71,63 @@ final class Site {
         .start();
   }
 
+  /** Another cluster, which is not yet up. */
+  Site standby() throws IOException {
+    return new Site(launcher, file("standby"), secure, port(STANDBY_PORTS));
+  }
+
+  private int port(int offset) {
+    return Objects.requireNonNull(portBase) + offset;
+  }
+
+  String spareAddress() {
+    return "127.0.0.1:" + port(SPARE_PORTS);
+  }
+
+  private String spareHttp() {
+    return "127.0.0.1:" + port(SPARE_PORTS + 2);
+  }
+
+  /** Starts the one spare node, in a folder of its name. */
+  Spare startNode(String role, String name, String flags) throws IOException {
+    String words =
+        "%s --name %s --dir %s --listen %s --http %s %s".formatted(role, name, name, spareAddress(), spareHttp(), flags)
+            + (secure ? " --credentials " + credentials(role) : "");
+    return new Spare(start("spare.log", List.of(words.split(" ", -1))));
+  }
+
+  /** Waits until the spare node answers this path with success. */
+  void awaitSpare(String path) throws IOException {
+    Path pki = credentials("admin");
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    try (var node =
+        new Origins(
+            List.of((secure ? "https://" : "http://") + spareHttp()),
+            pki == null ? null : Credentials.load(pki),
+            Set.of(Grant.ORIGIN, Grant.SUBSCRIBER))) {
+      while (true) {
+        try {
+          node.call(Call.get(path).retryFor(Duration.ZERO));
+          return;
+        } catch (UnavailableException | RefusedException e) {
+          if (System.nanoTime() - deadline > 0) {
+            throw new IOException("gave up on a node: " + Files.readString(file("spare.log")), e);
+          }
+          LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+      }
+    }
+  }
+
+  /** How many rows the sidecar has. */
+  long rows() throws IOException {
+    http("subscriber-1", "GET", "/v1/status", "");
+    return json().path("rows").asLong();
+  }
+
   double up() throws IOException {
-    return local("up --relays 1 --subscribers 1" + (secure ? " --secure" : ""));
+    String ports = portBase == null ? "" : " --port-base " + portBase;
+    return local("up --relays 1 --subscribers 1" + ports + (secure ? " --secure" : ""));
   }
 
   double local(String words) throws IOException {
@@ -120,7 +203,7 @@ final class Site {
 
   /** Waits until an origin's answer at this path is as wanted. */
   void await(String path, Predicate<JsonNode> wanted) throws IOException {
-    long deadline = System.nanoTime() + Duration.ofMinutes(10).toNanos();
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
     do {
       if (System.nanoTime() - deadline > 0) {
         throw new IOException("gave up waiting on " + path + ": " + answer());

@@ -1,5 +1,7 @@
 package io.tidemark.rig.timing;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.tidemark.client.Subscriber;
 import io.tidemark.net.FileTrees;
 import java.io.IOException;
@@ -17,6 +19,8 @@ import picocli.CommandLine.Option;
     name = "timings",
     description = "Times every command and endpoint on small and large inputs. Needs curl.")
 public final class TimingsCommand implements Callable<Integer> {
+  private enum Group { READS, PORTS, BUILDS, TABLES, NODES, S3, KAFKA }
+
   @Option(names = "--rows", description = "Rows in the large table, and changes in the large file.")
   private int rows = 1_000_000;
 
@@ -31,6 +35,15 @@ public final class TimingsCommand implements Callable<Integer> {
 
   @Option(names = "--kafka", description = "A broker that creates topics, to time ingest too.")
   private @Nullable String kafka;
+
+  @Option(names = "--s3", description = "An s3:// folder to fill, to time object storage too.")
+  private @Nullable String s3;
+
+  @Option(names = "--only", split = ",", description = "Some of ${COMPLETION-CANDIDATES}.")
+  private Set<Group> only = EnumSet.allOf(Group.class);
+
+  @Option(names = "--port-base", description = "The first of 200 ports on loopback.")
+  private int portBase = 21_000;
 
   @Option(names = "--tidemark", description = "The launcher to time, such as a release's.")
   private Path launcher = Path.of(System.getProperty("tidemark.home", ""), "bin", "tidemark");
@@ -52,7 +65,7 @@ public final class TimingsCommand implements Callable<Integer> {
 
   private void measure(Sheet sheet, String column, Inputs inputs, int crowd) throws IOException {
     Path folder = Files.createTempDirectory(work.toAbsolutePath(), "rig-timings-");
-    var site = new Site(launcher.toAbsolutePath(), folder, tls);
+    var site = new Site(launcher.toAbsolutePath(), folder, tls, portBase);
     var commands = new CommandTimes(sheet, site, inputs);
     var endpoints = new EndpointTimes(sheet, site, inputs);
     sheet.column(column);
@@ -61,19 +74,10 @@ public final class TimingsCommand implements Callable<Integer> {
     sheet.add("local up", site.up());
     try {
       commands.fill();
-      commands.reads();
-      commands.fleet();
-      endpoints.writes();
-      endpoints.reads();
-      endpoints.everyNode();
-      endpoints.fleet();
-      try (var redis = new RedisTimes(sheet, site)) {
-        redis.all(inputs);
-      }
-      commands.rollouts();
-      commands.restarts();
-      if (kafka != null) {
-        new IngestTimes(sheet, site, inputs).from(kafka);
+      for (Group group : Group.values()) {
+        if (only.contains(group)) {
+          time(group, sheet, site, inputs);
+        }
       }
       if (crowd > 0) {
         List<Subscriber> fleet = join(site, crowd);
@@ -85,6 +89,52 @@ public final class TimingsCommand implements Callable<Integer> {
     } finally {
       site.local("down");
       FileTrees.delete(folder);
+    }
+  }
+
+  private void time(Group group, Sheet sheet, Site site, Inputs inputs) throws IOException {
+    var commands = new CommandTimes(sheet, site, inputs);
+    var endpoints = new EndpointTimes(sheet, site, inputs);
+    var tables = new TableTimes(sheet, site, inputs);
+    var nodes = new NodeTimes(sheet, site, inputs);
+    switch (group) {
+      case READS -> {
+        commands.reads();
+        commands.fleet();
+        nodes.watches();
+      }
+      case PORTS -> {
+        endpoints.writes();
+        endpoints.reads();
+        endpoints.everyNode();
+        endpoints.fleet();
+        try (var redis = new RedisTimes(sheet, site)) {
+          redis.all(inputs);
+        }
+      }
+      case BUILDS -> {
+        commands.rollouts();
+        tables.smallBuilds();
+      }
+      case TABLES -> {
+        tables.tables();
+        tables.copies();
+      }
+      case NODES -> {
+        nodes.hosts();
+        commands.restarts();
+        nodes.origins();
+      }
+      case S3 -> {
+        if (s3 != null) {
+          tables.objectStorage(s3);
+        }
+      }
+      case KAFKA -> {
+        if (kafka != null) {
+          new IngestTimes(sheet, site, inputs, kafka).all();
+        }
+      }
     }
   }
 

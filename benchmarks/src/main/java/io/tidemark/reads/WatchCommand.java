@@ -1,25 +1,25 @@
 package io.tidemark.reads;
 
-import io.tidemark.rig.workload.Churn;
-import org.jspecify.annotations.Nullable;
-import java.util.Locale;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import java.util.stream.LongStream;
-import io.tidemark.core.Change;
-import io.tidemark.net.SystemClock;
-import java.util.stream.Stream;
-import java.util.List;
-import io.tidemark.rig.workload.Workload;
-import io.tidemark.client.watch.WatchOptions;
-import io.tidemark.rig.workload.WorkloadOptions;
-import io.tidemark.client.watch.WatchSource;
 import io.tidemark.client.watch.Watch;
 import io.tidemark.client.watch.WatchEvent;
+import io.tidemark.client.watch.WatchOptions;
+import io.tidemark.client.watch.WatchSource;
+import io.tidemark.core.Change;
 import io.tidemark.core.io.Clock;
+import io.tidemark.net.SystemClock;
 import io.tidemark.reads.stores.TidemarkStore;
 import io.tidemark.rig.workload.Changes;
+import io.tidemark.rig.workload.Churn;
+import io.tidemark.rig.workload.Workload;
+import io.tidemark.rig.workload.WorkloadOptions;
 import io.tidemark.store.Stage;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 /** One thread is the table's writer and its watchers in turn, so that each side is timed alone. */
 @Command(name = "watch", description = "What watching costs the table's writer, and the watcher.")
@@ -65,7 +65,8 @@ final class WatchCommand implements Runnable, WatchSource {
   private static long pass(String name, Watch watch) {
     long start = System.nanoTime();
     long rows = drain(watch);
-    System.out.printf(Locale.ROOT, "%s: %,d rows in %,.0f ms%n", name, rows, (System.nanoTime() - start) / 1e6);
+    System.out.printf(
+        Locale.ROOT, "%s: %,d rows in %,.0f ms%n", name, rows, (System.nanoTime() - start) / 1e6);
     return rows;
   }
 
@@ -78,9 +79,12 @@ final class WatchCommand implements Runnable, WatchSource {
   }
 
   /** With no name, it only warms up. */
-  private void steps(@Nullable String name, Workload load, int watchers, String prefix, boolean reads) {
+  private void steps(
+      @Nullable String name, Workload load, int watchers, String prefix, boolean reads) {
     List<Watch> watches =
-        Stream.generate(() -> new Watch(this, WatchOptions.prefix(prefix).changesOnly())).limit(watchers).toList();
+        Stream.generate(() -> new Watch(this, WatchOptions.prefix(prefix).changesOnly()))
+            .limit(watchers)
+            .toList();
     watches.forEach(WatchCommand::drain);
     long writing = 0;
     long watching = 0;
@@ -88,7 +92,9 @@ final class WatchCommand implements Runnable, WatchSource {
       while (store.work()) {}
       long first = store.table().position();
       List<Change> changes =
-          LongStream.range(first, first + STEP_CHANGES).mapToObj(number -> Changes.of(load, number)).toList();
+          LongStream.range(first, first + STEP_CHANGES)
+              .mapToObj(number -> Changes.of(load, number))
+              .toList();
       long start = System.nanoTime();
       store.apply(changes);
       long applied = System.nanoTime();
@@ -101,7 +107,12 @@ final class WatchCommand implements Runnable, WatchSource {
     watches.forEach(Watch::close);
     if (name != null) {
       double scale = 1e3 * STEPS * STEP_CHANGES;
-      System.out.printf(Locale.ROOT, "%s: a change takes the writer %.2f us, and watchers %.2f%n", name, writing / scale, watching / scale);
+      System.out.printf(
+          Locale.ROOT,
+          "%s: a change takes the writer %.2f us, and watchers %.2f%n",
+          name,
+          writing / scale,
+          watching / scale);
     }
   }
 

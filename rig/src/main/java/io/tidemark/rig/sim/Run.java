@@ -205,7 +205,12 @@ final class Run {
       await("REPAIRS", () -> allLive() && allAtHead());
     }
     forEachReader(Reader::requireExact);
-    await("WATCHED", () -> fleets().stream().flatMap(each -> each.subscribers().stream()).allMatch(SimSubscriber::watcherIsLevel));
+    await(
+        "WATCHED",
+        () ->
+            fleets().stream()
+                .flatMap(each -> each.subscribers().stream())
+                .allMatch(SimSubscriber::watcherIsLevel));
     forEachReader(reader -> {
       if (relayFaultsOnly && reader.snapshotLoads() != 1) {
         throw new AssertionError("NO_CASCADE: relay faults made a subscriber reload");

@@ -111,7 +111,10 @@ final class SimSubscriber extends Member {
     everHeld.add(slice);
     reader.gainsGroups = everHeld.size() > 1;
     reader.everSpoiled = attached != null && attached.mayRefuse;
-    watcher = watched ? new SimWatcher(host, subscription.replica(), env.loop(), random.nextLong()) : null;
+    watcher =
+        watched
+            ? new SimWatcher(host, subscription.replica(), env.loop(), random.nextLong())
+            : null;
   }
 
   /** Holds its readers to the invariants. Called after every event. */

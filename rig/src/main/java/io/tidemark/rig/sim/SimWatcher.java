@@ -1,26 +1,26 @@
 package io.tidemark.rig.sim;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Executor;
-import java.util.HashMap;
-import io.tidemark.store.DivergedException;
-import io.tidemark.client.watch.WatchOptions;
-import java.util.SplittableRandom;
-import java.util.Objects;
-import io.tidemark.simkit.SimHost;
-import java.time.Duration;
-import io.tidemark.client.watch.WatchSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.tidemark.store.TableView;
-import io.tidemark.core.Shards;
-import io.tidemark.replica.Replica;
-import java.util.Map;
-import io.tidemark.core.Tags;
+
 import io.tidemark.client.watch.Watch;
 import io.tidemark.client.watch.WatchEvent;
+import io.tidemark.client.watch.WatchOptions;
+import io.tidemark.client.watch.WatchSource;
+import io.tidemark.core.Shards;
+import io.tidemark.core.Tags;
 import io.tidemark.core.io.Clock;
+import io.tidemark.replica.Replica;
+import io.tidemark.simkit.SimHost;
+import io.tidemark.store.DivergedException;
 import io.tidemark.store.Row;
-import io.tidemark.store.Table;
+import io.tidemark.store.TableView;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a map from a watch's events alone, with naps of any length. Whenever it has caught up, the
@@ -66,7 +66,9 @@ final class SimWatcher implements WatchSource {
     }
     try (TableView view = replica.table().newView().open()) {
       boolean level =
-          at.version() == view.version() && at.position() == view.position() && at.time() == view.time();
+          at.version() == view.version()
+              && at.position() == view.position()
+              && at.time() == view.time();
       require(!level || rows.equals(rowsOf(view)), "its rows are not those of a view");
       return level;
     } catch (DivergedException e) {
@@ -79,7 +81,9 @@ final class SimWatcher implements WatchSource {
     if (event instanceof WatchEvent.Reset) {
       rows.clear();
     } else if (event instanceof WatchEvent.Changed row) {
-      require(Objects.equals(rows.get(row.keyText()), row.before()), "it was never told that " + row.keyText() + " was so");
+      require(
+          Objects.equals(rows.get(row.keyText()), row.before()),
+          "it was never told that " + row.keyText() + " was so");
       rows.compute(row.keyText(), (_, _) -> row.after());
     }
   }
@@ -89,7 +93,8 @@ final class SimWatcher implements WatchSource {
     for (int number = 0; number < Traffic.KEYS; number++) {
       String key = Traffic.key(number);
       byte[] bytes = key.getBytes(UTF_8);
-      boolean watched = key.startsWith(prefix) && replica.table().groups().hasShard(Shards.of(bytes));
+      boolean watched =
+          key.startsWith(prefix) && replica.table().groups().hasShard(Shards.of(bytes));
       Row row = watched ? view.get(bytes) : null;
       if (row != null) {
         shown.put(key, row.tags());
@@ -100,7 +105,8 @@ final class SimWatcher implements WatchSource {
 
   private void require(boolean holds, String broken) {
     if (!holds) {
-      throw new AssertionError("%s's watcher at %s breaks WATCHED: %s".formatted(host, synced, broken));
+      throw new AssertionError(
+          "%s's watcher at %s breaks WATCHED: %s".formatted(host, synced, broken));
     }
   }
 

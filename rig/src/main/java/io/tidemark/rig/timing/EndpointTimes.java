@@ -37,7 +37,19 @@ record EndpointTimes(Sheet sheet, Site site, Inputs inputs) {
     long cut = site.json().path("position").asLong();
     stream(ORIGIN, "/v1/export", "?at=" + cut, rows);
     stream(ORIGIN, "/v1/log", "?after=0&through=" + inputs.changes(), inputs.changes());
-    for (String path : List.of("/", "/v1/catalog", "/v1/cuts", "/v1/versions", "/v1/sources", "/v1/tables", "/v1/origins", "/v1/feeds", "/v1/set-aside", "/v1/erasures", "/v1/fleet/timeline")) {
+    for (String path :
+        List.of(
+            "/",
+            "/v1/catalog",
+            "/v1/cuts",
+            "/v1/versions",
+            "/v1/sources",
+            "/v1/tables",
+            "/v1/origins",
+            "/v1/feeds",
+            "/v1/set-aside",
+            "/v1/erasures",
+            "/v1/fleet/timeline")) {
       time(ORIGIN, "GET", path);
     }
     sheet.time(

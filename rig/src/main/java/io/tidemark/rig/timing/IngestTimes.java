@@ -1,29 +1,29 @@
 package io.tidemark.rig.timing;
 
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.List;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.nio.file.Files;
-import io.tidemark.rig.workload.Workload;
-import java.io.ByteArrayOutputStream;
-import io.tidemark.formats.Json;
-import io.tidemark.net.tls.Permission;
-import java.util.UUID;
-import io.tidemark.rig.workload.JsonLines;
-import java.io.IOException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Map;
 import static io.tidemark.rig.timing.Site.expect;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
+import io.tidemark.formats.Json;
+import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Response;
+import io.tidemark.rig.workload.JsonLines;
+import io.tidemark.rig.workload.Workload;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.EncoderFactory;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Times {@code ingest kafka} on each format of record, with a new topic for each run. */
@@ -48,7 +48,10 @@ record IngestTimes(Sheet sheet, Site site, Inputs inputs, String broker) {
 
   void all() throws IOException {
     Workload workload = inputs.workload();
-    time("changes", "", (number, out) -> out.write(JsonLines.change(workload, number).getBytes(UTF_8)));
+    time(
+        "changes",
+        "",
+        (number, out) -> out.write(JsonLines.change(workload, number).getBytes(UTF_8)));
 
     Files.writeString(site.file("mapping.json"), MAPPING);
     Files.write(site.file("event.desc"), descriptors());
@@ -56,7 +59,8 @@ record IngestTimes(Sheet sheet, Site site, Inputs inputs, String broker) {
     time("JSON", mapped, IngestTimes::json);
     time("Protobuf", mapped + " --schema event.desc --message Event", IngestTimes::protobuf);
     try (var registry = new HttpServer()) {
-      registry.get("/schemas/ids/1", Permission.OPEN, _ -> Response.json(Map.of("schema", AVRO_SCHEMA)));
+      registry.get(
+          "/schemas/ids/1", Permission.OPEN, _ -> Response.json(Map.of("schema", AVRO_SCHEMA)));
       registry.start();
       time("Avro", mapped + " --schema-registry " + registry.url(), IngestTimes::avro);
     }
@@ -83,7 +87,9 @@ record IngestTimes(Sheet sheet, Site site, Inputs inputs, String broker) {
 
   private static void json(int number, OutputStream out) throws IOException {
     List<String> values = values(number);
-    out.write(Json.bytes(Json.object("user", values.get(0), "segment", values.get(1), "score", values.get(2))));
+    out.write(
+        Json.bytes(
+            Json.object("user", values.get(0), "segment", values.get(1), "score", values.get(2))));
   }
 
   /** Behind the schema's id, as Confluent's serializer writes it. */
@@ -109,7 +115,11 @@ record IngestTimes(Sheet sheet, Site site, Inputs inputs, String broker) {
     DescriptorProto.Builder event =
         files.addFileBuilder().setName("event.proto").addMessageTypeBuilder().setName("Event");
     for (String name : FIELDS) {
-      event.addFieldBuilder().setName(name).setNumber(FIELDS.indexOf(name) + 1).setType(FieldDescriptorProto.Type.TYPE_STRING);
+      event
+          .addFieldBuilder()
+          .setName(name)
+          .setNumber(FIELDS.indexOf(name) + 1)
+          .setType(FieldDescriptorProto.Type.TYPE_STRING);
     }
     return files.build().toByteArray();
   }

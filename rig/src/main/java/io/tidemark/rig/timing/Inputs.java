@@ -1,14 +1,14 @@
 package io.tidemark.rig.timing;
 
-import java.io.BufferedOutputStream;
-import java.util.TreeMap;
 import io.tidemark.formats.Json;
 import io.tidemark.rig.workload.JsonLines;
 import io.tidemark.rig.workload.Workload;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

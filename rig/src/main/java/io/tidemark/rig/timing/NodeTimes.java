@@ -1,10 +1,11 @@
 package io.tidemark.rig.timing;
 
+import static io.tidemark.rig.timing.Site.expect;
+
 import io.tidemark.net.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import static io.tidemark.rig.timing.Site.expect;
 
 /** What involves one more node, or a host's own copy: origins, agents, slices and watches. */
 record NodeTimes(Sheet sheet, Site site, Inputs inputs) {

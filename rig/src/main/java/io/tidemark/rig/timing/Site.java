@@ -1,14 +1,12 @@
 package io.tidemark.rig.timing;
 
-import io.tidemark.net.tls.Credentials;
-import io.tidemark.client.http.Origins;
-import java.util.Set;
-import io.tidemark.client.http.Call;
-import java.util.Objects;
-import io.tidemark.net.tls.Grant;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
 import io.tidemark.formats.Json;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.net.tls.Grant;
 import io.tidemark.rig.cluster.Commands;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -91,7 +91,8 @@ final class Site {
   /** Starts the one spare node, in a folder of its name. */
   Spare startNode(String role, String name, String flags) throws IOException {
     String words =
-        "%s --name %s --dir %s --listen %s --http %s %s".formatted(role, name, name, spareAddress(), spareHttp(), flags)
+        "%s --name %s --dir %s --listen %s --http %s %s"
+                .formatted(role, name, name, spareAddress(), spareHttp(), flags)
             + (secure ? " --credentials " + credentials(role) : "");
     return new Spare(start("spare.log", List.of(words.split(" ", -1))));
   }

@@ -1,10 +1,11 @@
 package io.tidemark.rig.timing;
 
+import static io.tidemark.rig.timing.Site.expect;
+
 import io.tidemark.net.FileTrees;
 import java.io.IOException;
-import java.util.UUID;
 import java.nio.file.Path;
-import static io.tidemark.rig.timing.Site.expect;
+import java.util.UUID;
 
 /** The commands that make, copy and drop tables. */
 record TableTimes(Sheet sheet, Site site, Inputs inputs) {
@@ -70,8 +71,11 @@ record TableTimes(Sheet sheet, Site site, Inputs inputs) {
   }
 
   private void exportAndPublish(String kind, String build) throws IOException {
-    sheet.add("export -o" + kind, site.tidemark("export --stamp " + build + " -o " + build + "rows.jsonl"));
-    sheet.add("publish --dry-run, one file" + kind, site.tidemark("publish " + build + " --dry-run"));
+    sheet.add(
+        "export -o" + kind,
+        site.tidemark("export --stamp " + build + " -o " + build + "rows.jsonl"));
+    sheet.add(
+        "publish --dry-run, one file" + kind, site.tidemark("publish " + build + " --dry-run"));
   }
 
   private void backUpAndRestore(String kind, String folder) throws IOException {

@@ -1,14 +1,14 @@
 package io.tidemark.rig.timing;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.tidemark.client.Subscriber;
 import io.tidemark.net.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,7 +19,15 @@ import picocli.CommandLine.Option;
     name = "timings",
     description = "Times every command and endpoint on small and large inputs. Needs curl.")
 public final class TimingsCommand implements Callable<Integer> {
-  private enum Group { READS, PORTS, BUILDS, TABLES, NODES, S3, KAFKA }
+  private enum Group {
+    READS,
+    PORTS,
+    BUILDS,
+    TABLES,
+    NODES,
+    S3,
+    KAFKA
+  }
 
   @Option(names = "--rows", description = "Rows in the large table, and changes in the large file.")
   private int rows = 1_000_000;

@@ -83,7 +83,8 @@ class SimulatorTest {
   void watchersFollowTheirHostsThroughFaultsBuildsAndExpiry() {
     Stream.of(Run.Mix.USUAL, Run.Mix.EXPIRY)
         .parallel()
-        .forEach(mix -> assertThat(new Run(21, mix, _ -> {}).watched().execute()).as("%s", mix).isPositive());
+        .forEach(mix ->
+            assertThat(new Run(21, mix, _ -> {}).watched().execute()).as("%s", mix).isPositive());
   }
 
   @Test

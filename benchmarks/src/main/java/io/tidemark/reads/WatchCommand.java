@@ -37,7 +37,7 @@ final class WatchCommand implements Runnable, WatchSource {
     var data = new Dataset(load);
     try (store) {
       store.load(data.snapshot());
-      passes(data, load);
+      passes(data);
       steps(null, load, 1, "", true);
       steps("no watcher", load, 0, "", true);
       steps("one, of no row", load, 1, "no such key", true);
@@ -47,7 +47,7 @@ final class WatchCommand implements Runnable, WatchSource {
     }
   }
 
-  private void passes(Dataset data, Workload load) {
+  private void passes(Dataset data) {
     try (var all = new Watch(this, WatchOptions.prefix(""));
         var one = new Watch(this, WatchOptions.prefix(data.key(0)))) {
       if (pass("first state, all rows", all) != store.table().rows()) {

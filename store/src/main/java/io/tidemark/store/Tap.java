@@ -98,6 +98,9 @@ public final class Tap implements AutoCloseable {
       return null;
     }
     queuedBytes.addAndGet(-next.bytes);
+    if (next.entry instanceof End && queue.isEmpty()) {
+      onWriter(taps::tend); // The next run may have waited for room.
+    }
     return next.entry;
   }
 

@@ -117,8 +117,6 @@ class WatchTest {
       watcher.take(1);
       host.apply(set(i, "1"));
     }
-    watcher.drain();
-    host.work();
     assertThat(watcher.drain().rows).isEqualTo(rows("1"));
     assertThat(watcher.resets).hasSize(1);
   }

@@ -214,6 +214,30 @@ class ExpiringBuildsTest {
     assertThat(live(now)).isEqualTo(before).containsKey("emptied").doesNotContainKey("expired");
   }
 
+  @Test
+  void soDoesOneWhoseDeadlineIsInNeitherTheBuildNorWhatItLacks() throws IOException {
+    publishPlain(10);
+    Map<String, Tags> built = live(now);
+    feed("fast", Change.setTags("u", Map.of("b", "")).withTtl(ofSeconds(100)));
+    feed("slow", Change.setTags("u", Map.of("a", "")));
+    feed("slow", Change.removeTags("u", "a"));
+    now += 200;
+    feed("fast", Change.removeTags("u", "b"));
+    assertThat(live(now)).isEqualTo(built);
+    publish(built, new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));
+    assertThat(live(now)).isEqualTo(built);
+  }
+
+  @Test
+  void aRowThatAnEarlierBuildDroppedIsNotTakenForExpired() throws IOException {
+    feed("slow", Change.setTags("u", Map.of("a", "")));
+    feed("fast", Change.removeTags("u", "a"));
+    Map<String, Tags> built = Map.of("other", Tags.of(Map.of("a", "")));
+    publish(built, Stamp.at(origin.log.head()));
+    publish(built, new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));
+    assertThat(live(now)).containsEntry("u", Tags.EMPTY);
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3})
   void aJobThatCopiesSourcesWhichLagUnevenlyGivesBackTheLiveTable(long seed) throws IOException {

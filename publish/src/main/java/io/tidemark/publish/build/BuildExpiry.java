@@ -28,12 +28,16 @@ final class BuildExpiry {
   /**
    * For a row that took its changes out of order. Whether its last tag was removed or expired, and
    * so whether it is empty or absent, depends on the order too.
+   *
+   * @param baseBuiltAt the base lacks a row that was made after this position only if it expired
    */
-  void fit(EncodedRow key, Crossing crossing) {
+  void fit(EncodedRow key, Crossing crossing, long baseBuiltAt) {
     takeWindows(key, crossing.reordered());
     EncodedRow built = shown(next, key);
     EncodedRow live = shown(base, key);
-    if (crossing.mayEndByExpiry() && isBare(built) && isBare(live) && !same(built, live)) {
+    boolean byExpiry =
+        crossing.mayEndByExpiry() || (live == null && crossing.isMadeAfter(baseBuiltAt));
+    if (byExpiry && isBare(built) && isBare(live) && !same(built, live)) {
       next.set(key, live);
       altered = true;
     }

@@ -51,7 +51,7 @@ final class Crossing {
 
   private boolean endsDeleted;
   private boolean crossed;
-  private boolean builtWithDeadlines;
+  private boolean hasDeadlines;
 
   /** Starts at the row's first change that the build lacks. */
   Crossing(long firstPosition) {
@@ -68,6 +68,7 @@ final class Crossing {
     var mark = new Mark(logged.position(), lacking);
     Op op = logged.change().op().effect();
     crossed |= !pastStamp;
+    hasDeadlines |= logged.change().tags().hasDeadlines();
     if (op != Op.REMOVE_TAGS) {
       lastMaker = mark;
       endsDeleted = op == Op.DELETE;
@@ -106,11 +107,14 @@ final class Crossing {
     return found;
   }
 
-  /**
-   * Whether the log has made the row, or the build had it with deadlines, and no delete ends it.
-   */
+  /** Whether the build's row or one of its changes has a deadline, and no delete ends it. */
   boolean mayEndByExpiry() {
-    return lastMaker.equals(Mark.NONE) ? builtWithDeadlines : !endsDeleted;
+    return hasDeadlines && !endsDeleted;
+  }
+
+  /** Whether a change after this position makes the row, and no delete ends it. */
+  boolean isMadeAfter(long position) {
+    return lastMaker.position() > position && !endsDeleted;
   }
 
   /** Whether the build holds any of the changes that were surveyed. */
@@ -144,7 +148,7 @@ final class Crossing {
 
   /** Makes the row exist, and takes from it what a lacking put or delete has ended. */
   private void prepare(byte[] key, @Nullable EncodedRow built, List<Change> needed) {
-    builtWithDeadlines = built != null && tags(built).hasDeadlines();
+    hasDeadlines |= built != null && tags(built).hasDeadlines();
     if (lastMaker.lacking()) {
       needed.add(Change.setTags(key, Tags.EMPTY));
     }

@@ -11,10 +11,15 @@ public final class Findings {
   private final AtomicReference<@Nullable String> misfit = new AtomicReference<>();
 
   private final boolean restores;
+  private final long baseBuiltAt;
   private volatile boolean fittedToBase;
 
-  /** {@code restores} says that the rows are a version's own, and must stay exactly so. */
-  Findings(ErasedRows erased, boolean restores) {
+  /**
+   * @param restores whether the rows are a version's own, and must stay exactly so
+   * @param baseBuiltAt the position of the first base's version
+   */
+  Findings(ErasedRows erased, boolean restores, long baseBuiltAt) {
+    this.baseBuiltAt = baseBuiltAt;
     this.restores = restores;
     this.erased = erased;
   }
@@ -31,7 +36,7 @@ public final class Findings {
     if (!restores) {
       var expiry = new BuildExpiry(next, firstBase == null ? new Rows() : firstBase, log.time());
       if (firstBase != null) {
-        misfits.reordered().forEach(expiry::fit);
+        misfits.reordered().forEach((key, crossing) -> expiry.fit(key, crossing, baseBuiltAt));
       }
       expiry.sweep();
       if (expiry.altered()) {

@@ -57,7 +57,8 @@ final class SnapshotDraft implements Draft {
     long dropped = site.catalog().logAfter();
     long first = scans.isEmpty() && erased.any() ? dropped : plan.logAfter(erased, dropped);
     long after = scans.stream().mapToLong(Scan::position).reduce(first, Math::min);
-    findings = new Findings(erased, plan.restores());
+    findings =
+        new Findings(erased, plan.restores(), bases.isEmpty() ? 0 : site.builtAt(bases.getFirst()));
     build = new Build(inputs, findings, plan.store() ? site.chunks() : null);
     committer = new Committer(site, job);
     try (var fresh = new RollForward(site, after)) {

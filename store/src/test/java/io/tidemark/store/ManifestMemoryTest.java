@@ -25,7 +25,7 @@ class ManifestMemoryTest {
 
   @Test
   void aSidecarFitsAFullRewrite() throws IOException {
-    long limit = limitBytes("bidder.yaml");
+    long limit = Math.min(limitBytes("bidder.yaml"), limitBytes("agent.yaml"));
     assertThat(holds(TableSettings.sidecarCap(limit, limit / 4), 2)).isTrue();
   }
 

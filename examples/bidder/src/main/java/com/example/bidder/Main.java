@@ -11,13 +11,17 @@ import io.tidemark.client.Writer;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 
-/** Bids on each user id of standard input. Arguments: ORIGINS DIRECTORY [CREDENTIALS]. */
+/**
+ * Bids on each user id of standard input. Arguments: ORIGINS DIRECTORY [CREDENTIALS]. With {@code
+ * -Dattach=true}, it reads the tables that an agent shares in DIRECTORY, and keeps no copy.
+ */
 public final class Main {
   private Main() {}
 
   public static void main(String[] args) throws Exception {
     System.out.println("this program's own Netty has epoll: " + Epoll.isAvailable());
     List<String> origins = List.of(args[0].split(","));
+    boolean attach = Boolean.getBoolean("attach");
     var reading = Subscriber.builder().origins(origins).directory(Path.of(args[1]));
     reading.tables(Bidder.USERS, Bidder.SPEND);
     var writing = Writer.builder().origins(origins).table(Bidder.SPEND);
@@ -25,7 +29,7 @@ public final class Main {
       reading.credentials(Path.of(args[2]));
       writing.credentials(Path.of(args[2]));
     }
-    try (Subscriber host = reading.start();
+    try (Subscriber host = attach ? Subscriber.attach(Path.of(args[1])) : reading.start();
         Writer writer = writing.connect()) {
       host.awaitReady(Duration.ofMinutes(10));
       var bidder = new Bidder(host);

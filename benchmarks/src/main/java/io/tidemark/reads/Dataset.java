@@ -39,9 +39,15 @@ final class Dataset {
   final int[] matchPrints;
   final Wanted wanted;
   final int[] nextRowPrints;
-  private final int[][] keysByShard = new int[Shards.COUNT][];
+  private final boolean deadlines;
+private final int[][] keysByShard = new int[Shards.COUNT][];
 
   Dataset(Workload workload) {
+this(workload, false);
+}
+
+Dataset(Workload workload, boolean deadlines) {
+this.deadlines = deadlines;
     this.workload = workload;
     rowPrints = new int[workload.rows()];
     tagPrints = new int[workload.rows()];
@@ -124,10 +130,19 @@ final class Dataset {
   }
 
   private int addRow(Encoder entries, int key, Map<String, String> row) {
-    byte[] tags = Tags.of(row).encoded();
+    byte[] tags = (deadlines ? withDeadlines(key, row) : Tags.of(row)).encoded();
     Encoder encoded = new Encoder(tags.length + 32).bytes(key(key)).raw(tags);
     RowChunk.addRow(entries, encoded.array(), 0, encoded.length());
     return fingerprint(tags);
+  }
+
+  /** Each tag expires in some second of a month that is far ahead. */
+  private static Tags withDeadlines(int key, Map<String, String> row) {
+    var random = new SplittableRandom(key);
+    var tags = new Tags.Builder();
+    row.forEach((name, value) ->
+        tags.put(name.getBytes(UTF_8), value.getBytes(UTF_8), 4_000_000_000L + random.nextInt(30 * 86_400)));
+    return tags.build();
   }
 
   private Stream<RowChunk> chunks(BiConsumer<Integer, Encoder> writer) {

@@ -36,7 +36,10 @@ abstract class Measurement implements Callable<Integer> {
   @Option(names = "--jvm", description = "A flag for the measured JVMs, as in --jvm=-XX:+UseZGC.")
   private List<String> jvmFlags = List.of();
 
-  /** Measures a loaded store. */
+  @Option(names = "--deadlines", description = "Give every tag of the table a deadline. Use with --rate 0.")
+private boolean deadlines;
+
+/** Measures a loaded store. */
   abstract void measure(Kind kind, Contender store, Dataset data) throws Exception;
 
   /** Flags beside the user's. Heaps get huge pages too, which speeds the stores that live there. */
@@ -72,7 +75,7 @@ abstract class Measurement implements Callable<Integer> {
   private void runHere(Kind kind) throws Exception {
     Path folder = Files.createTempDirectory(dir, "reads");
     try (Contender store = kind.create(folder)) {
-      var data = new Dataset(workload.workload());
+      var data = new Dataset(workload.workload(), deadlines);
       store.load(data.snapshot());
       measure(kind, store, data);
     } finally {

@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       HollowCommand.class,
       WideCommand.class,
       WatchCommand.class,
+ShareCommand.class,
       RacesCommand.class
     })
 public final class Reads {

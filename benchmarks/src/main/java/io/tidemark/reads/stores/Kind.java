@@ -1,10 +1,13 @@
 package io.tidemark.reads.stores;
 
+import java.io.IOException;
 import java.nio.file.Path;
 
 /** The stores by the names that {@code --store} takes. */
 public enum Kind {
   TIDEMARK,
+/** Tidemark's, read as an attached reader does. Its folder must be on a tmpfs. */
+ATTACHED,
   MAP,
   MAPS,
   ARRAYS,
@@ -15,10 +18,11 @@ public enum Kind {
   MAPPED;
 
   /** An empty store, with any files in the folder. */
-  public Contender create(Path folder) {
+  public Contender create(Path folder) throws IOException {
     return switch (this) {
       case TIDEMARK -> new TidemarkStore();
-      case MAP -> new MapStore();
+      case ATTACHED -> new TidemarkStore(folder.resolve("default.table"));
+case MAP -> new MapStore();
       case MAPS -> new ParsedStore.OfMaps();
       case ARRAYS -> new ParsedStore.OfArrays();
       case HOLLOW_LISTS -> new HollowLists(folder);

@@ -1,5 +1,11 @@
 package io.tidemark.reads.stores;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.store.AttachedTable;
+import io.tidemark.store.SharedTables;
 import io.tidemark.client.View;
 import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
@@ -17,7 +23,20 @@ import java.util.List;
 
 /** The product's table. Every lookup opens and closes a view of its own. */
 public final class TidemarkStore implements Contender {
-  private final Table table = new Table(TableSettings.defaults(), SystemClock.INSTANCE);
+  private final Table table;
+  private final @Nullable AttachedTable attached;
+
+  public TidemarkStore() {
+    table = new Table(TableSettings.defaults(), SystemClock.INSTANCE);
+    attached = null;
+  }
+
+  /** Shares the table in a file, and reads it from there. */
+  public TidemarkStore(Path file) throws IOException {
+    table = SharedTables.open(file, -1, TableSettings.defaults(), SystemClock.INSTANCE, _ -> {});
+    table.showToReaders();
+    attached = new AttachedTable(file, SystemClock.INSTANCE);
+  }
 
   public Table table() {
     return table;
@@ -25,7 +44,8 @@ public final class TidemarkStore implements Contender {
 
   @Override
   public void load(Iterator<RowChunk> chunks) {
-    Stage stage = table.stage(1, 0);
+    table.setTime(System.currentTimeMillis(), SystemClock.INSTANCE.nanos());
+Stage stage = table.stage(1, 0);
     chunks.forEachRemaining(stage::replace);
     stage.switchOver();
   }
@@ -53,9 +73,10 @@ public final class TidemarkStore implements Contender {
   /** The view that a subscriber hands out, without the fleet that a subscriber needs. */
   private View publicView() {
     try {
-      var constructor = View.class.getDeclaredConstructor(TableView.class, Clock.class);
+      var constructor = View.class.getDeclaredConstructor(TableView.class, UnaryOperator.class, Clock.class);
       constructor.setAccessible(true);
-      return constructor.newInstance(table.newView(), SystemClock.INSTANCE);
+      UnaryOperator<TableView> reopening = attached == null ? TableView::open : attached::open;
+return constructor.newInstance(table.newView(), reopening, SystemClock.INSTANCE);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * What a table's keys, names and values look like. Rows of every shape average about 1 KB, but an
+ * What a table's keys, names and values look like. Rows of most shapes average about 1 KB, but an
  * encoding that suits one may not suit another, so sizes and speeds are reported for each.
  */
 public enum Shape {
@@ -27,7 +27,9 @@ public enum Shape {
   /** Hostile: the segments' names, with random text as values. */
   TEXT(3.68, 0.45),
   /** Hostile: names that no two rows share, with expiry times. */
-  UNIQUE(3.68, 0.45);
+  UNIQUE(3.68, 0.45),
+/** Small rows, of about 40 bytes: one short name with a number. */
+SMALL(-1, 0);
 
   private static final String LOWER_CASE = "abcdefghijklmnopqrstuvwxyz";
   private static final String BASE_36 = LOWER_CASE + "0123456789";
@@ -72,13 +74,14 @@ public enum Shape {
         long rank = (long) Math.pow(EVENT_NAMES + 1, random.nextDouble());
         yield segmentName(new SplittableRandom(rank));
       }
-      case UNIQUE -> text(BASE_36, 11, 14, random);
+      case SMALL -> "id";
+case UNIQUE -> text(BASE_36, 11, 14, random);
     };
   }
 
   String value(String name, RandomGenerator random) {
     return switch (this) {
-      case SEGMENTS, UNIQUE -> Integer.toString(seconds(random));
+      case SEGMENTS, UNIQUE, SMALL -> Integer.toString(seconds(random));
       case DOTTED -> WORDS.get(random.nextInt(WORDS.size()));
       case SCORES -> "0." + Integer.toString(1000 + random.nextInt(1000)).substring(1);
       case EVENTS ->

@@ -20,6 +20,11 @@ import java.util.BitSet;
  */
 final class TagFinder {
 
+  /** By the bits of a column: the lowest bit of each in a word of them, and how many to put there. */
+  private static final long[] LANES = {0, -1, 0x5555555555555555L, 0x1249249249249249L};
+
+  private static final int[] SIFTED_TAGS = {60, 60, 28, 20};
+
   /** The value that the last search found. */
   final TagValue value = new TagValue();
 
@@ -30,7 +35,8 @@ final class TagFinder {
   private long fields;
   private long codes;
   private long escapes;
-  private int nextCodeBit;
+  /** Those of the tags that were last sifted, end to end. */
+private long siftedColumns;
 
   /** Whether the tags in this range of an image hold any name without an id, outside pages. */
   static boolean spellsNames(long tags, long end) {
@@ -62,10 +68,7 @@ final class TagFinder {
     return Block.near(address, bit >>> 3) >>> (bit & 7);
   }
 
-  /** Likewise, from a bit of the whole space. */
-  private static long bitsAt(long bit) {
-    return Block.near(bit >>> 3, 0) >>> (bit & 7);
-  }
+  
 
   /** Looks in an image's tags for a name, whose id is 0 if it has none. */
   boolean find(long tags, long end, int id, byte[] name) {
@@ -299,55 +302,71 @@ final class TagFinder {
     }
     int fieldBits = RowLayout.fieldBits(header);
     int columnBits = RowLayout.columnBits(header);
-    // Fields of no bits, all with id 0, must still be counted.
-    int stride = Math.max(1, fieldBits);
     long escape = escapes;
-    long last = 8 * fields + (long) RowLayout.tags(header) * stride;
-    nextCodeBit = 0;
-    for (long bit = 8 * fields; (bit = skip(bit, last, matcher.sieve)) < last; bit += stride) {
-      int field = (int) (bitsAt(bit) & mask(fieldBits));
-      int index;
-      if (field >>> columnBits != 0) {
-        index = matcher.indexOf(field >>> columnBits);
-      } else {
-        int length = lengthAt(escape, end);
-        escape += prefixBytes(length) + length;
-        index = matcher.indexOf(escape - length, length);
+    int codeBit = 0;
+    for (int first = 0; first < RowLayout.tags(header); ) {
+      int count = Math.min(RowLayout.tags(header) - first, SIFTED_TAGS[columnBits & 3]);
+      for (long passed = sift(first, count, matcher.sieve); passed != 0; passed &= passed - 1) {
+        int before = Long.numberOfTrailingZeros(passed);
+        int field = (int) (bitsAt(fields, (first + before) * fieldBits) & mask(fieldBits));
+        int index;
+        if (field >>> columnBits != 0) {
+          index = matcher.indexOf(field >>> columnBits);
+        } else {
+          int length = lengthAt(escape, end);
+          escape += prefixBytes(length) + length;
+          index = matcher.indexOf(escape - length, length);
+        }
+        if (index >= 0) {
+          take(field & (int) mask(columnBits), codeBit + codeBits(before));
+          matcher.add(index, value);
+        }
       }
-      if (index >= 0) {
-        take(field & (int) mask(columnBits), nextCodeBit);
-        matcher.add(index, value);
-      }
-      nextCodeBit += ofColumn(widths, field);
+      first += count;
+      codeBit += first < RowLayout.tags(header) ? codeBits(count) : 0;
     }
   }
 
   /**
-   * Passes over fields, two at a time, up to one whose id gets through a sieve. Returns the bit at
-   * which that starts, or one from {@code last} on.
+   * Gives a bit for each of these tags whose id gets through a sieve of ones and zeros. No branch
+   * depends on a tag, as one wrong guess costs as much as ten tags.
    */
-  private long skip(long first, long last, byte[] sieve) {
+  private long sift(int first, int count, byte[] sieve) {
     int fieldBits = RowLayout.fieldBits(header);
     int columnBits = RowLayout.columnBits(header);
     int idMask = (int) mask(fieldBits - columnBits);
-    long byField = widths;
-    int codeBit = nextCodeBit;
-    long bit = first;
-    for (; bit < last; bit += fieldBits) {
-      long two = bitsAt(bit);
-      if (sieve[(int) two >>> columnBits & idMask & (sieve.length - 1)] != 0) {
-        break;
-      }
-      codeBit += ofColumn(byField, (int) two);
-      bit += fieldBits;
-      int second = (int) (two >>> fieldBits);
-      if (sieve[second >>> columnBits & idMask & (sieve.length - 1)] != 0) {
-        break;
-      }
-      codeBit += ofColumn(byField, second);
+    long twoColumns = mask(columnBits) << fieldBits | mask(columnBits);
+    long passed = 0;
+    long columns = 0;
+    long firstBit = 8 * fields + (long) first * fieldBits;
+    // From the last pair back, and not as a counted loop, which is prepared for thousands of turns.
+    long bit = firstBit + (long) ((count - 1) & -2) * fieldBits;
+    for (long left = mask(count); left != 0; left >>>= 2, bit -= 2L * fieldBits) {
+      long two = Block.near(bit >>> 3, 0) >>> (bit & 7);
+      columns = columns << 2 * columnBits | Long.compress(two, twoColumns);
+      long ids = two >>> columnBits;
+      passed = 2 * passed + sieve[(int) (ids >>> fieldBits) & idMask & (sieve.length - 1)];
+      passed = 2 * passed + sieve[(int) ids & idMask & (sieve.length - 1)];
     }
-    nextCodeBit = codeBit;
-    return bit;
+    siftedColumns = columns;
+    return passed & mask(count);
+  }
+
+  /** The size of the codes of the first so many tags that were sifted. */
+  private int codeBits(int count) {
+    int columnBits = RowLayout.columnBits(header);
+    long lanes = LANES[columnBits & 3] & mask(count * columnBits);
+    if (columnBits <= 1) {
+      int ones = Long.bitCount(siftedColumns & lanes);
+      return ones * ofColumn(widths, 1) + (count - ones) * ofColumn(widths, 0);
+    }
+    int bits = 0;
+    for (int column = 0; column < RowLayout.columns(header); column++) {
+      long others = siftedColumns ^ lanes * column;
+      others |= others >>> 1 | others >>> (columnBits - 1);
+      bits += Long.bitCount(~others & lanes) * ofColumn(widths, column);
+    }
+    return bits;
   }
 
   private void matchPlain(long from, long end, TagMatcher matcher) {

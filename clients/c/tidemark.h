@@ -100,7 +100,7 @@ tidemark_status tidemark_read(tidemark_view *view, const tidemark_row *row, tide
 // Prepares to look for these names, which are copied and must differ. Keep it for many rows.
 tidemark_status tidemark_matcher_new(const tidemark_bytes *names, size_t count, tidemark_matcher **matcher);
 void tidemark_matcher_free(tidemark_matcher *matcher);
-// As tidemark_read, for only those tags that the matcher names.
+// As tidemark_read, for only those tags that the matcher names. Their names are the matcher's copies.
 tidemark_status tidemark_match(tidemark_view *view, const tidemark_row *row, tidemark_matcher *matcher,
                                tidemark_tags *tags);
 

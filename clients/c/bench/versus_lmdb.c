@@ -3,11 +3,12 @@
 #include <lmdb.h>
 #include <stdio.h>
 #include <time.h>
+#include <unistd.h>
 
 #include "src/cursor.h"
 #include "src/internal.h"
 
-enum { NAMES = 20, BATCH = 16, ROUNDS = 9, MAX_REQUESTS = 1 << 20 };
+enum { NAMES = 20, BATCH = 16, ROUNDS = 9, MAX_REQUESTS = 1 << 18 };
 
 #define MUST(call)                                  \
   do {                                              \
@@ -28,10 +29,21 @@ static tidemark_matcher *matcher;
 static MDB_txn *reading;
 static MDB_dbi database;
 
-static double seconds(void) {
+static double seconds(clockid_t clock) {
   struct timespec now;
-  clock_gettime(CLOCK_MONOTONIC, &now);
+  clock_gettime(clock, &now);
   return now.tv_sec + now.tv_nsec / 1e9;
+}
+
+// The memory that this process shares with no other: its own pages, and its page tables.
+static long own_kb(void) {
+  FILE *status = fopen("/proc/self/status", "r");
+  long sum = 0, kb;
+  for (char line[256]; fgets(line, sizeof line, status);) {
+    if (sscanf(line, "RssAnon: %ld", &kb) == 1 || sscanf(line, "VmPTE: %ld", &kb) == 1) sum += kb;
+  }
+  fclose(status);
+  return sum;
 }
 
 static bytes key_of(const request *of) { return (bytes){of->data, of->size}; }
@@ -69,7 +81,7 @@ static size_t one_in_lmdb(const request *next) {
   MUST(mdb_txn_renew(reading));
   MUST(mdb_get(reading, database, &key, &tags));
   uint64_t offset = (uintptr_t)tags.mv_data - (uintptr_t)view->file->base;
-  size_t found = matches(&(tidemark_row){true, tags.mv_size - 8, offset, view->opening});
+  size_t found = matches(&(tidemark_row){true, tags.mv_size, offset, view->opening});
   mdb_txn_reset(reading);
   return found;
 }
@@ -103,17 +115,17 @@ static void fill_lmdb(const char *path, const request *keys, size_t count) {
     tidemark_row row;
     MUST(tidemark_view_open(view));
     MUST(tidemark_get(view, keys[i].data, keys[i].size, &row));
-    // Matching loads whole words, so each row needs one to spare.
-    MDB_val key = {keys[i].size, (void *)keys[i].data}, tags = {row.size + 8, view->file->base + row.offset};
+    MDB_val key = {keys[i].size, (void *)keys[i].data}, tags = {row.size, view->file->base + row.offset};
     MUST(form_of((bytes){tags.mv_data, row.size}) == PAGES);
     MUST(mdb_put(writing, database, &key, &tags, MDB_APPEND));
   }
   MUST(mdb_txn_commit(writing));
+  MUST(truncate(path, 8 * view->file->mapped));  // Matching loads a little past a row.
   MUST(mdb_txn_begin(lmdb, NULL, MDB_RDONLY, &reading));
   mdb_txn_reset(reading);
 }
 
-// Takes the names from the first row that has enough.
+// The two counters that each of the rig's rows has, and others from the first row that has enough.
 static void choose_names(const request *keys, size_t count) {
   tidemark_tags tags = {0};
   for (size_t i = 0; tags.count < NAMES; i++) {
@@ -122,8 +134,11 @@ static void choose_names(const request *keys, size_t count) {
     MUST(tidemark_get(view, keys[i].data, keys[i].size, &row));
     MUST(tidemark_read(view, &row, &tags));
   }
-  bytes names[NAMES];
-  for (size_t i = 0; i < NAMES; i++) names[i] = tags.items[i * tags.count / NAMES].name;
+  bytes names[NAMES] = {{"seen", 4}, {"clicks", 6}};
+  for (size_t i = 0, chosen = 2; chosen < NAMES; i++) {
+    bytes name = tags.items[i].name;
+    if (!equal(name, names[0]) && !equal(name, names[1])) names[chosen++] = name;
+  }
   MUST(tidemark_matcher_new(names, NAMES, &matcher));
 }
 
@@ -134,11 +149,18 @@ int main(int argc, char **argv) {
   }
   tidemark_table *table;
   tidemark_row row;
-  double began = seconds();
+  long kb_before = own_kb();
+  double began = seconds(CLOCK_MONOTONIC);
   MUST(tidemark_attach(argv[1], "default", &table));
   MUST(tidemark_view_open(view = tidemark_view_new(table)));
   MUST(tidemark_get(view, "any", 3, &row));
-  printf("first_lookup_ms=%.2f", 1000 * (seconds() - began));
+  printf("first_lookup_ms=%.2f", 1000 * (seconds(CLOCK_MONOTONIC) - began));
+  for (uint32_t shard = 0; shard < TIDEMARK_SHARDS; shard++) {
+    tidemark_entries entries;
+    MUST(tidemark_view_open(view));
+    MUST(tidemark_scan(view, shard, &entries));
+  }
+  printf(" reader_kb=%ld", own_kb() - kb_before);
 
   size_t rows = 0;
   request *keys = sorted_keys(&rows);
@@ -156,13 +178,13 @@ int main(int argc, char **argv) {
   for (size_t round = 0; round < ROUNDS; round++) {
     for (size_t i = 0; i < count; i++) requests[i] = keys[random() % rows];
     for (size_t way = 0; way < 3; way++) {
-      began = seconds();
+      began = seconds(CLOCK_THREAD_CPUTIME_ID);
       for (size_t i = 0; i < count; i += ways[way].keys) {
         // LMDB's matches need a view too, for the dictionary.
         if (i % 4096 == 0) MUST(tidemark_view_open(view));
         ways[way].found += ways[way].run(requests + i);
       }
-      ways[way].rates[round] = count / (seconds() - began);
+      ways[way].rates[round] = count / (seconds(CLOCK_THREAD_CPUTIME_ID) - began);
       MUST(ways[way].found != ways[0].found);
     }
   }

@@ -34,6 +34,27 @@ static inline uint64_t bits_at(const char *start, uint64_t bit, unsigned width) 
   return low(u64(start + bit / 8) >> bit % 8, width);
 }
 
+// The input must lie in a mapping, as its last word is loaded whole.
+static inline uint64_t checksum(bytes input) {
+  size_t n = input.size;
+  uint64_t a = n, b = 1, c = 2, d = 3;
+  if (n < 32) {
+    for (size_t at = 0; at < n; at += 8) {
+      uint64_t word = u64(input.data + at);
+      a = mix(a, n - at < 8 ? low(word, 8 * (n - at)) : word);
+    }
+    return a;
+  }
+  for (size_t at = 0; at < n; at += 32) {
+    const char *in = input.data + (at < n - 32 ? at : n - 32);
+    a = mix(a, u64(in));
+    b = mix(b, u64(in + 8));
+    c = mix(c, u64(in + 16));
+    d = mix(d, u64(in + 24));
+  }
+  return mix(mix(a, b), mix(c, d));
+}
+
 static inline bool equal(bytes a, bytes b) { return a.size == b.size && (!a.size || !memcmp(a.data, b.data, a.size)); }
 
 static inline int compare(bytes a, bytes b) {

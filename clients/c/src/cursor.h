@@ -5,7 +5,7 @@
 #include "bytes.h"
 
 enum { PLAIN, PAGES, PACKED, PACKED_WITH_TEXT };
-enum { TIMED_BIT = 54 };
+enum { TIMED_BIT = 54, MAX_FIELD_BITS = 23 };
 enum { MAX_COLUMNS = 8, MAX_WIDTH = 56, MAX_SCALE = 8, TIMED_EMPTY = 9, TIMED_COUNT = 10, TIMED_NUMBER = 11 };
 
 typedef struct {
@@ -22,8 +22,8 @@ typedef struct {
 
   bool timed;
   unsigned left, columns, column_bits, field_bits;
-  uint8_t widths[MAX_COLUMNS], scales[MAX_COLUMNS];
-  uint64_t bases[MAX_COLUMNS];
+  uint64_t widths, formats;  // A byte for each column.
+  const char *bases;
   bytes fields, codes;  // The codes run on through the text.
   uint64_t field_bit, code_bit;
 
@@ -36,10 +36,18 @@ typedef struct {
 
 static inline unsigned form_of(bytes tags) { return tags.size ? u8(tags.data) & 3 : PLAIN; }
 
+static const uint64_t EACH_BYTE = 0x0101010101010101;
+
+static inline unsigned byte_of(uint64_t word, unsigned place) { return (uint8_t)(word >> 8 * (place % 8)); }
+
+// For each column, where its base ends.
+static inline uint64_t base_ends(uint64_t formats) { return (formats >> 4 & 7 * EACH_BYTE) * EACH_BYTE; }
+
 static inline bool cursor_open(cursor *at, bytes tags) {
   bytes part, widths, formats;
   at->form = form_of(tags);
   at->id = at->left = 0;
+  at->name = (bytes){0};
   if (at->form == PLAIN) {
     at->rest = tags;
     return take(&at->rest, tags.size > 0, &part);
@@ -52,15 +60,12 @@ static inline bool cursor_open(cursor *at, bytes tags) {
   at->left = low(header >> 10, 13);
   at->timed = header >> TIMED_BIT & 1;
   at->field_bit = at->code_bit = 0;
+  if (at->field_bits > MAX_FIELD_BITS) return false;
   if (!take(&tags, at->columns, &widths) || !take(&tags, at->columns, &formats)) return false;
-  for (unsigned i = 0; i < at->columns; i++) {
-    unsigned format = u8(formats.data + i);
-    at->widths[i] = u8(widths.data + i);
-    at->scales[i] = format & 15;
-    if (at->widths[i] > MAX_WIDTH || !take(&tags, format >> 4 & 7, &part)) return false;
-    uint64_t zigzag = bits_at(part.data, 0, 8 * part.size);
-    at->bases[i] = zigzag >> 1 ^ -(zigzag & 1);
-  }
+  at->widths = u64(widths.data);
+  at->formats = u64(formats.data);
+  at->bases = tags.data;
+  if (!take(&tags, byte_of(base_ends(at->formats), at->columns - 1), &part)) return false;
   at->rest = tags;
   return take(&at->rest, (at->left * at->field_bits + 7) / 8, &at->fields) &&
          take(&at->rest, at->rest.size - low(header >> 38, 15), &at->codes);
@@ -79,20 +84,25 @@ static inline bool next_plain(cursor *at) {
   return take_sized(&at->rest, &at->plain.text);
 }
 
+// Moves to the tag with this field, whose code starts at `code_bit`.
+static inline bool cursor_take(cursor *at, uint64_t field) {
+  at->column = low(field, at->column_bits);
+  at->id = low(field, at->field_bits) >> at->column_bits;
+  if (at->column >= at->columns) return false;
+  at->code_bit += byte_of(at->widths, at->column);
+  return at->id || take_sized(&at->rest, &at->name);
+}
+
 static inline bool cursor_next(cursor *at) {
   if (at->form == PLAIN) return next_plain(at);
   uint64_t field = bits_at(at->fields.data, at->field_bit, at->field_bits);
   at->field_bit += at->field_bits;
   at->left--;
-  at->column = low(field, at->column_bits);
-  at->id = field >> at->column_bits;
-  if (at->column >= at->columns) return false;
-  at->code_bit += at->widths[at->column];
-  return at->id || take_sized(&at->rest, &at->name);
+  return cursor_take(at, field);
 }
 
-static inline bool text_value(const cursor *at, uint64_t code, value *out) {
-  uint64_t back = code >> at->scales[0], shape = low(code, at->scales[0]);
+static inline bool text_value(const cursor *at, uint64_t code, unsigned scale, value *out) {
+  uint64_t back = code >> scale, shape = low(code, scale);
   if (back > at->codes.size) return false;
   bytes text = {at->codes.data + at->codes.size - back, back}, deadline;
   if (shape == 1 && at->timed) {
@@ -111,12 +121,13 @@ static inline bool cursor_value(const cursor *at, value *out) {
     *out = at->plain;
     return true;
   }
-  if (at->code_bit > 8 * at->codes.size) return false;
-  unsigned width = at->widths[at->column], scale = at->scales[at->column];
+  unsigned width = byte_of(at->widths, at->column), format = byte_of(at->formats, at->column), scale = format & 15;
+  if (at->code_bit > 8 * at->codes.size || width > MAX_WIDTH) return false;
   uint64_t code = bits_at(at->codes.data, at->code_bit - width, width);
   *out = (value){.kind = BYTES, .deadline = TIDEMARK_NEVER};
-  if (at->form == PACKED_WITH_TEXT && at->column == 0) return text_value(at, code, out);
-  int64_t n = at->bases[at->column] + code;
+  if (at->form == PACKED_WITH_TEXT && at->column == 0) return text_value(at, code, scale, out);
+  uint64_t base = bits_at(at->bases + byte_of(base_ends(at->formats) << 8, at->column), 0, 8 * (format >> 4 & 7));
+  int64_t n = (base >> 1 ^ -(base & 1)) + code;
   switch (scale) {
     case TIMED_EMPTY:
       out->deadline = n;

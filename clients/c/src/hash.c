@@ -1,4 +1,4 @@
-// The hash of keys and names, which is XXH3-64 with seed 0, and the checksum of blocks.
+// The hash of keys and names, which is XXH3-64 with seed 0.
 #include "internal.h"
 
 // The default secret of the XXH3 specification.
@@ -90,27 +90,6 @@ uint64_t tdm_xxh3(bytes input) {
   h = avalanche(h);
   for (size_t i = 8; i < n / 16; i++) h += mix16(in + 16 * i, 16 * (i - 8) + 3);
   return avalanche(h + mix16(in + n - 16, 119));
-}
-
-// The input must lie in a mapping, as its last word is loaded whole.
-uint64_t tdm_sum(bytes input) {
-  size_t n = input.size;
-  uint64_t a = n, b = 1, c = 2, d = 3;
-  if (n < 32) {
-    for (size_t at = 0; at < n; at += 8) {
-      uint64_t word = u64(input.data + at);
-      a = mix(a, n - at < 8 ? low(word, 8 * (n - at)) : word);
-    }
-    return a;
-  }
-  for (size_t at = 0; at < n; at += 32) {
-    const char *in = input.data + (at < n - 32 ? at : n - 32);
-    a = mix(a, u64(in));
-    b = mix(b, u64(in + 8));
-    c = mix(c, u64(in + 16));
-    d = mix(d, u64(in + 24));
-  }
-  return mix(mix(a, b), mix(c, d));
 }
 
 int tidemark_slice(const void *key, size_t size, int count) {

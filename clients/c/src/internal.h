@@ -7,8 +7,12 @@
 #include <stdlib.h>
 
 #include "bytes.h"
+#include "sieve.h"
 
 #pragma GCC visibility push(hidden)
+
+// For the calls that a bidder makes for each row, so that all their steps share registers.
+#define HOT __attribute__((flatten))
 
 enum {
   AT_STEP = 128,
@@ -43,6 +47,7 @@ typedef struct {
   _Atomic uint64_t mapped;
   atomic_size_t holders;
   atomic_bool closed;
+  atomic_int failure;  // The errno of the last try to map more, or 0.
   pthread_mutex_t lock;
   int descriptor;
 } mapping;
@@ -51,10 +56,13 @@ struct tidemark_table {
   char *path;
   int64_t boot_offset_nanos;
   _Atomic int64_t latest_time, guessed_time;
-  _Atomic int64_t former_until_nanos;  // 0 if there is no former file.
+  _Atomic int64_t check_at_nanos;  // By the coarse clock, as is `former_until_nanos`.
   atomic_size_t holders;
-  pthread_mutex_t lock;  // Guards the rest.
-  mapping *current, *former;
+  pthread_mutex_t lock;  // Guards changes to the rest.
+  mapping *_Atomic current, *_Atomic former;
+  int64_t former_until_nanos;
+  _Atomic int64_t declined_nanos;  // An earlier state must have been the head after this time, to be taken.
+  uint64_t reached[STATE_WORDS];   // The last state of the file that it has, or had until the writer removed that.
   bool detached;
 };
 
@@ -74,7 +82,6 @@ struct tidemark_view {
 };
 
 uint64_t tdm_xxh3(bytes input);
-uint64_t tdm_sum(bytes input);
 
 tidemark_status tdm_map(const char *path, mapping **file);
 bool tdm_is_at(const mapping *file, const char *path);
@@ -82,9 +89,18 @@ bool tdm_grow(mapping *file, uint64_t size);
 void tdm_close(mapping *file);
 void tdm_release(mapping *file);
 
-// Ends every read. An expired view explains whatever else went wrong.
-tidemark_status tdm_verdict(tidemark_view *view, bool sound);
+tidemark_status tdm_failure(tidemark_view *view);
 bool tdm_enlarge(tidemark_view *view, buffer *to, size_t size);
+
+static inline bool is_valid(const tidemark_view *view) {
+  atomic_thread_fence(memory_order_acquire);
+  return view->state[STEP] >= unscramble(acquire64(view->file->base + AT_FLOOR)) && !view->file->closed;
+}
+
+// Ends every read.
+static inline tidemark_status verdict(tidemark_view *view, bool sound) {
+  return sound && is_valid(view) ? TIDEMARK_OK : tdm_failure(view);
+}
 
 // Adds room at the end of one of the view's buffers, which may move. Returns it, or NULL.
 static inline void *extend(tidemark_view *view, buffer *to, size_t size) {
@@ -139,12 +155,29 @@ struct tidemark_matcher {
   char *text;
   const wanted **by_id;  // Open addressing.
   size_t mask;
+  sieve ids;           // Also has 0, which stands for any spelled name.
+  bool endings[1024];  // By `ending_of` each name. It turns most spelled names away unsearched.
   bool resolved, lacks_ids;
   uint64_t file_id, era, stamp;
 };
 
+static inline size_t ending_of(bytes name) {
+  uint64_t last = name.size < 2 ? 0 : u8(name.data + name.size - 2) << 8 | u8(name.data + name.size - 1);
+  return (name.size << 16 | last) * K >> 54;
+}
+
+bool tdm_resolve(tidemark_matcher *matcher, mapping *file, uint64_t era, uint64_t stamp);
+
+static inline bool ids_hold(const tidemark_matcher *matcher, const mapping *file, uint64_t era) {
+  return matcher->resolved && matcher->file_id == file->id && matcher->era == era;
+}
+
 // Brings the matcher's ids up to date.
-bool tdm_resolve(tidemark_matcher *matcher, mapping *file);
+static inline bool resolve(tidemark_matcher *matcher, mapping *file) {
+  uint64_t era = acquire64(file->base + AT_ERA), stamp = acquire64(file->base + AT_STAMP);
+  return (ids_hold(matcher, file, era) && (!matcher->lacks_ids || matcher->stamp == stamp)) ||
+         tdm_resolve(matcher, file, era, stamp);
+}
 
 // Says whether a row with these tags exists at the view's time.
 bool tdm_is_live(tidemark_view *view, bytes tags, bool *live);

@@ -4,7 +4,7 @@
 enum { ROW, TOMBSTONE, PAGED_ROW, NO_KIND };
 enum { HASH_BITS = 23, HASH_SHIFT = 41, DISTANCE_BITS = 39 };
 enum { INDEX, BUCKETS };
-enum { BATCH_KEYS = 16, CACHE_LINE = 64, ROW_LINES = 6, PREFETCH_PROBES = 8 };
+enum { BATCH_KEYS = 16, CACHE_LINE = 64, ROW_LINES = 8, PREFETCH_PROBES = 8 };
 
 // A shard's index, or the entries of its buckets.
 typedef struct {
@@ -20,10 +20,13 @@ static uint64_t target_of(uint64_t own, uint64_t slot) { return low(own + 8 * lo
 static bool has_hash(uint64_t slot, uint64_t hash) { return slot >> HASH_SHIFT == low(hash, HASH_BITS); }
 static bool is_held(const tidemark_view *view, uint32_t shard) { return view->state[GROUPS] >> shard / 64 & 1; }
 
+static const char *entry_of(const tidemark_view *view, uint32_t shard) {
+  return view->file->base + AT_DIRECTORIES + 16 * (view->state[DIRECTORY] % 8 * TIDEMARK_SHARDS + shard);
+}
+
 static inline bool open_array(const tidemark_view *view, uint32_t shard, unsigned which, array *out) {
   mapping *file = view->file;
-  const char *entry = file->base + AT_DIRECTORIES + 16 * (view->state[DIRECTORY] % 8 * TIDEMARK_SHARDS + shard);
-  uint64_t word = unscramble(acquire64(entry + 8 * which)) ^ shard;
+  uint64_t word = unscramble(acquire64(entry_of(view, shard) + 8 * which)) ^ shard;
   uint64_t offset = target_of(0, word), count = word >> HASH_SHIFT;
   *out = (array){0};
   if (!word) return true;
@@ -45,7 +48,15 @@ static uint64_t bucket_at(const array *buckets, uint64_t place, size_t *size) {
 
 // Inlined by force, as GCC drops calls to a function that only prefetches.
 static inline __attribute__((always_inline)) void prefetch_row(const mapping *file, uint64_t offset) {
+#pragma GCC unroll 16
   for (size_t i = 0; i < ROW_LINES; i++) __builtin_prefetch((void *)((uintptr_t)file->base + offset + CACHE_LINE * i));
+}
+
+// A search often runs on into the next cache line.
+static inline __attribute__((always_inline)) void prefetch_slots(const array *in, uint64_t hash) {
+  uintptr_t first = (uintptr_t)in->words + 8 * place_of(hash, in);
+  __builtin_prefetch((void *)first);
+  __builtin_prefetch((void *)(first + CACHE_LINE / 2));
 }
 
 static inline bool read_image(mapping *file, uint64_t own, uint64_t slot, uint32_t shard, block *image) {
@@ -58,7 +69,7 @@ static bool unseal(const block *image, uint64_t slot, bytes *key, bytes *tags) {
   bytes sealed = *tags = image->body;
   if (!take_sized(tags, key)) return false;
   if (kind_of(slot) == PAGED_ROW && tags->size) sealed.size -= tags->size - 1;
-  return image->seal == (tdm_sum(sealed) ^ (uint64_t)kind_of(slot) << DISTANCE_BITS);
+  return image->seal == (checksum(sealed) ^ (uint64_t)kind_of(slot) << DISTANCE_BITS);
 }
 
 typedef enum { DAMAGED, MISSING, DELETED, FOUND } outcome;
@@ -80,6 +91,7 @@ static outcome search_index(const tidemark_view *view, uint64_t hash, bytes key,
   array index;
   block image;
   if (!open_array(view, shard, INDEX, &index)) return DAMAGED;
+  prefetch_slots(&index, hash);
   uint64_t passed = 0;
   for (uint64_t place = place_of(hash, &index); passed < index.count; passed++, place = next_place(place, &index)) {
     uint64_t slot = slot_at(&index, place);
@@ -104,7 +116,7 @@ static bool open_bucket(mapping *file, const array *buckets, uint64_t place, uin
   uint64_t start = bucket_at(buckets, place, &size);
   if (size < 8 || !covers(file, start, size)) return false;
   *rows = (bytes){file->base + start + 8, size - 8};
-  return u64(file->base + start) == mix(tdm_sum(*rows), (buckets->count << HASH_BITS | place) << 16 | shard);
+  return u64(file->base + start) == mix(checksum(*rows), (buckets->count << HASH_BITS | place) << 16 | shard);
 }
 
 static bool take_small_row(bytes *rows, bytes *key, bytes *tags) {
@@ -132,46 +144,53 @@ static tidemark_status find(tidemark_view *view, uint64_t hash, bytes key, tidem
   outcome result = search_index(view, hash, key, &tags);
   if (result == MISSING) result = search_buckets(view, hash, key, &tags);
   bool live = false;
-  tidemark_status status = tdm_verdict(view, result == FOUND ? tdm_is_live(view, tags, &live) : result != DAMAGED);
+  tidemark_status status = verdict(view, result == FOUND ? tdm_is_live(view, tags, &live) : result != DAMAGED);
   if (!status && live) *row = (tidemark_row){true, tags.size, tags.data - view->file->base, view->opening};
   return status;
 }
 
-tidemark_status tidemark_get(tidemark_view *view, const void *key, size_t size, tidemark_row *row) {
+HOT tidemark_status tidemark_get(tidemark_view *view, const void *key, size_t size, tidemark_row *row) {
   return find(view, tdm_xxh3((bytes){key, size}), (bytes){key, size}, row);
 }
 
-// Hashes the keys, and starts the loads that their lookups will wait for: first of all slots, then of all rows.
-static void read_ahead(const tidemark_view *view, const bytes *keys, size_t count, uint64_t *hashes) {
+static inline __attribute__((always_inline)) void prefetch_likely_row(const mapping *file, uint64_t hash,
+                                                                      const array arrays[2]) {
+  const array *index = &arrays[INDEX], *buckets = &arrays[BUCKETS];
+  uint64_t place = place_of(hash, index);
+  for (size_t probe = 0; index->count && probe < PREFETCH_PROBES; probe++, place = next_place(place, index)) {
+    uint64_t slot = slot_at(index, place);
+    if (has_hash(slot, hash)) prefetch_row(file, target_of(index->offset, slot));
+    if (!slot || has_hash(slot, hash)) break;
+  }
+  size_t size;
+  if (buckets->count) prefetch_row(file, bucket_at(buckets, place_of(hash, buckets), &size));
+}
+
+// Each lookup is a chain of three loads. Taken a link at a time for all keys, their cache misses overlap.
+static tidemark_status find_batch(tidemark_view *view, const bytes *keys, size_t count, tidemark_row *rows) {
+  uint64_t hashes[BATCH_KEYS];
   array arrays[BATCH_KEYS][2];
   for (size_t i = 0; i < count; i++) {
     hashes[i] = tdm_xxh3(keys[i]);
-    for (unsigned which = INDEX; which <= BUCKETS; which++) {
-      array *in = &arrays[i][which];
-      if (open_array(view, shard_of(hashes[i]), which, in) && in->count) {
-        __builtin_prefetch(in->words + 8 * place_of(hashes[i], in));
-      }
-    }
+    __builtin_prefetch(entry_of(view, shard_of(hashes[i])));
   }
   for (size_t i = 0; i < count; i++) {
-    const array *index = &arrays[i][INDEX], *buckets = &arrays[i][BUCKETS];
-    uint64_t place = place_of(hashes[i], index);
-    for (size_t probe = 0; index->count && probe < PREFETCH_PROBES; probe++, place = next_place(place, index)) {
-      uint64_t slot = slot_at(index, place);
-      if (has_hash(slot, hashes[i])) prefetch_row(view->file, target_of(index->offset, slot));
-      if (!slot || has_hash(slot, hashes[i])) break;
+    for (unsigned which = INDEX; which <= BUCKETS; which++) {
+      array *in = &arrays[i][which];
+      if (open_array(view, shard_of(hashes[i]), which, in) && in->count) prefetch_slots(in, hashes[i]);
     }
-    size_t size;
-    if (buckets->count) prefetch_row(view->file, bucket_at(buckets, place_of(hashes[i], buckets), &size));
   }
+  for (size_t i = 0; i < count; i++) prefetch_likely_row(view->file, hashes[i], arrays[i]);
+  tidemark_status status = TIDEMARK_OK;
+  for (size_t i = 0; i < count && !status; i++) status = find(view, hashes[i], keys[i], &rows[i]);
+  return status;
 }
 
-tidemark_status tidemark_get_all(tidemark_view *view, const tidemark_bytes *keys, size_t count, tidemark_row *rows) {
+HOT tidemark_status tidemark_get_all(tidemark_view *view, const tidemark_bytes *keys, size_t count,
+                                     tidemark_row *rows) {
   tidemark_status status = view->open ? TIDEMARK_OK : TIDEMARK_EXPIRED;
-  uint64_t hashes[BATCH_KEYS];
-  for (size_t i = 0; i < count && !status; i++) {
-    if (i % BATCH_KEYS == 0) read_ahead(view, keys + i, count - i < BATCH_KEYS ? count - i : BATCH_KEYS, hashes);
-    status = find(view, hashes[i % BATCH_KEYS], keys[i], &rows[i]);
+  for (size_t i = 0; i < count && !status; i += BATCH_KEYS) {
+    status = find_batch(view, keys + i, count - i < BATCH_KEYS ? count - i : BATCH_KEYS, rows + i);
   }
   if (status && count) memset(rows, 0, count * sizeof *rows);
   return status;
@@ -211,7 +230,7 @@ tidemark_status tidemark_scan(tidemark_view *view, uint32_t shard, tidemark_entr
   if (!view->open) return TIDEMARK_EXPIRED;
   if (!is_held(view, shard)) return TIDEMARK_NOT_HELD;
   view->entries.size = view->keys.size = 0;
-  tidemark_status status = tdm_verdict(view, list_keys(view, shard));
+  tidemark_status status = verdict(view, list_keys(view, shard));
   tidemark_entry *entries = (tidemark_entry *)view->entries.data;
   size_t listed = view->entries.size / sizeof *entries, count = 0;
   if (status || !listed) return status;

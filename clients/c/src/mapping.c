@@ -96,7 +96,8 @@ tidemark_status tdm_map(const char *path, mapping **out) {
 
 bool tdm_grow(mapping *file, uint64_t size) {
   pthread_mutex_lock(&file->lock);
-  bool grown = !file->closed && map_the_rest(file) && size <= file->mapped;
+  if (!file->closed) file->failure = map_the_rest(file) ? 0 : errno;
+  bool grown = !file->closed && size <= file->mapped;
   pthread_mutex_unlock(&file->lock);
   return grown;
 }

@@ -45,14 +45,16 @@ tidemark_status tidemark_matcher_new(const tidemark_bytes *names, size_t count, 
   for (size_t i = 0; i < count; i++) size += names[i].size;
   // Sparse, as most of a row's tags are not wanted.
   while (cells < 16 * count) cells *= 2;
+  size_t sieve_size = cells < 4096 ? 16 * cells : 65536;
   tidemark_matcher *matcher = malloc(sizeof *matcher);
   if (!matcher) return TIDEMARK_SYSTEM;
   *matcher = (tidemark_matcher){.names = calloc(count + 1, sizeof(wanted)),
                                 .count = count,
                                 .text = malloc(size + 1),
                                 .by_id = calloc(cells, sizeof(wanted *)),
-                                .mask = cells - 1};
-  if (!matcher->names || !matcher->text || !matcher->by_id) {
+                                .mask = cells - 1,
+                                .ids = {.cells = malloc(sieve_size), .mask = sieve_size - 1}};
+  if (!matcher->names || !matcher->text || !matcher->by_id || !matcher->ids.cells) {
     tidemark_matcher_free(matcher);
     return TIDEMARK_SYSTEM;
   }
@@ -60,6 +62,7 @@ tidemark_status tidemark_matcher_new(const tidemark_bytes *names, size_t count, 
   for (size_t i = 0; i < count; text += names[i++].size) {
     if (names[i].size) memcpy(text, names[i].data, names[i].size);
     matcher->names[i] = (wanted){.name = {text, names[i].size}, .index = i};
+    matcher->endings[ending_of(names[i])] = true;
   }
   qsort(matcher->names, count, sizeof(wanted), by_bytes);
   for (size_t i = 1; i < count; i++) {
@@ -77,23 +80,25 @@ void tidemark_matcher_free(tidemark_matcher *matcher) {
   free(matcher->names);
   free(matcher->text);
   free(matcher->by_id);
+  free(matcher->ids.cells);
   free(matcher);
 }
 
-bool tdm_resolve(tidemark_matcher *matcher, mapping *file) {
-  uint64_t era = acquire64(file->base + AT_ERA), stamp = acquire64(file->base + AT_STAMP);
-  bool ids_hold = matcher->resolved && matcher->file_id == file->id && matcher->era == era;
-  if (ids_hold && (!matcher->lacks_ids || matcher->stamp == stamp)) return true;
+bool tdm_resolve(tidemark_matcher *matcher, mapping *file, uint64_t era, uint64_t stamp) {
+  bool keeps_ids = ids_hold(matcher, file, era);
   matcher->resolved = matcher->lacks_ids = false;
   block dictionary;
   if (!tdm_dictionary(file, &dictionary)) return false;
   memset(matcher->by_id, 0, (matcher->mask + 1) * sizeof(wanted *));
+  sieve_clear(&matcher->ids);
+  sieve_add(&matcher->ids, 0);
   for (wanted *name = matcher->names; name < matcher->names + matcher->count; name++) {
-    if (!(ids_hold && name->id) && !tdm_id_of(&dictionary, name->name, &name->id)) return false;
+    if (!(keeps_ids && name->id) && !tdm_id_of(&dictionary, name->name, &name->id)) return false;
     if (!name->id) {
       matcher->lacks_ids = true;
       continue;
     }
+    sieve_add(&matcher->ids, name->id);
     size_t cell = name->id;
     while (matcher->by_id[cell & matcher->mask]) cell++;
     matcher->by_id[cell & matcher->mask] = name;

@@ -9,6 +9,8 @@
 static const int64_t MILLION = 1000000, BILLION = 1000000000;
 // How long the views of a file last after another has taken its place.
 static const int64_t LINGER_NANOS = 10000000000;
+// How often a table makes sure that its file has not been deleted, and another made in its place.
+static const int64_t CHECK_NANOS = 1000000000;
 static const int64_t LEAST_PAUSE_MS = 1000, LONGEST_PAUSE_MS = INT64_C(365) * 24 * 3600 * 1000;
 static const int64_t MOST_SKEW_SECONDS = 60;
 
@@ -54,7 +56,7 @@ static tidemark_status read_boot_offset(int64_t *offset) {
   return TIDEMARK_OK;
 }
 
-static void let_go(mapping **file) {
+static void let_go(mapping *_Atomic *file) {
   if (*file) tdm_close(*file);
   tdm_release(*file);
   *file = NULL;
@@ -62,26 +64,54 @@ static void let_go(mapping **file) {
 
 static bool may_be_superseded(const mapping *file) { return !file || u8(file->base + AT_SUPERSEDED) || file->closed; }
 
+static uint64_t newest_step(const mapping *file) { return unscramble(acquire64(file->base + AT_STEP)); }
+
+static bool copy_newest_state(const mapping *file, uint64_t state[STATE_WORDS]) {
+  uint64_t step = newest_step(file), tried;
+  do {
+    uint64_t check = STATE_WORDS - 1;
+    for (size_t i = 0; i < STATE_WORDS; i++) state[i] = u64(file->base + AT_STATES + step % 64 * 128 + 8 * i);
+    for (size_t i = 0; i < STATE_WORDS - 1; i++) check = mix(check, state[i]);
+    atomic_thread_fence(memory_order_acquire);
+    if (state[STEP] == step && state[STATE_WORDS - 1] == check) return true;
+    tried = step;
+    step = newest_step(file);
+  } while (step != tried);
+  return false;
+}
+
+// An earlier state is taken only once it has proved to be the head, as after an adoption.
+static bool would_go_back(const tidemark_table *table, const mapping *next) {
+  const uint64_t *from = table->reached;
+  uint64_t to[STATE_WORDS];
+  if (!from[STEP]) return false;
+  if (!copy_newest_state(next, to)) return true;
+  bool proved = (int64_t)to[FRESH_NANOS] > table->declined_nanos;
+  return (to[POSITION] < from[POSITION] || to[VERSION] < from[VERSION]) && !proved;
+}
+
 // Moves the table to the file that is at its path now. Needs its lock.
 static tidemark_status follow(tidemark_table *table) {
   if (table->detached) return TIDEMARK_NOT_READY;
-  if (!may_be_superseded(table->current)) return TIDEMARK_OK;
   if (table->current && tdm_is_at(table->current, table->path)) return TIDEMARK_OK;
   mapping *next = NULL;
   tidemark_status status = tdm_map(table->path, &next);
+  if (status && !may_be_superseded(table->current)) return TIDEMARK_OK;
   if (status && status != TIDEMARK_NOT_READY) return status;
+  if (table->current && !copy_newest_state(table->current, table->reached)) table->reached[STEP] = 0;
+  if (next && would_go_back(table, next)) {
+    tdm_release(next);
+    if (table->declined_nanos == INT64_MAX) table->declined_nanos = boot_nanos(table);
+    return table->current ? TIDEMARK_OK : TIDEMARK_NOT_READY;
+  }
+  table->declined_nanos = next ? INT64_MAX : (int64_t)table->reached[FRESH_NANOS];
   // A writer removes a file when it needs the memory.
   if (!next) let_go(&table->current);
   let_go(&table->former);
   table->former = table->current;
-  table->former_until_nanos = table->former ? boot_nanos(table) + LINGER_NANOS : 0;
+  table->former_until_nanos = nanos(CLOCK_MONOTONIC_COARSE) + LINGER_NANOS;
   table->current = next;
   return status;
-}
-
-static bool former_is_due(const tidemark_table *table) {
-  int64_t until = table->former_until_nanos;
-  return until && boot_nanos(table) > until;
 }
 
 static void release_table(tidemark_table *table) {
@@ -104,7 +134,7 @@ tidemark_status tidemark_attach(const char *folder, const char *name, tidemark_t
     free(table);
     return TIDEMARK_SYSTEM;
   }
-  *table = (tidemark_table){.path = path, .holders = 1, .lock = PTHREAD_MUTEX_INITIALIZER};
+  *table = (tidemark_table){.path = path, .declined_nanos = INT64_MAX, .holders = 1, .lock = PTHREAD_MUTEX_INITIALIZER};
   tidemark_status status = read_boot_offset(&table->boot_offset_nanos);
   if (!status) status = follow(table);
   if (status && status != TIDEMARK_NOT_READY) {
@@ -150,10 +180,9 @@ void tidemark_view_free(tidemark_view *view) {
 static tidemark_status take_current_file(tidemark_view *view) {
   tidemark_table *table = view->table;
   pthread_mutex_lock(&table->lock);
-  if (former_is_due(table)) {
-    let_go(&table->former);
-    table->former_until_nanos = 0;
-  }
+  int64_t now = nanos(CLOCK_MONOTONIC_COARSE);
+  table->check_at_nanos = now + CHECK_NANOS;
+  if (now > table->former_until_nanos) let_go(&table->former);
   tidemark_status status = follow(table);
   if (!status) {
     table->current->holders++;
@@ -164,46 +193,39 @@ static tidemark_status take_current_file(tidemark_view *view) {
   return status;
 }
 
-static bool copy_newest_state(tidemark_view *view) {
-  const char *base = view->file->base;
-  uint64_t step = unscramble(acquire64(base + AT_STEP)), tried;
-  do {
-    uint64_t check = STATE_WORDS - 1;
-    for (size_t i = 0; i < STATE_WORDS; i++) view->state[i] = u64(base + AT_STATES + step % 64 * 128 + 8 * i);
-    for (size_t i = 0; i < STATE_WORDS - 1; i++) check = mix(check, view->state[i]);
-    atomic_thread_fence(memory_order_acquire);
-    if (view->state[STEP] == step && view->state[STATE_WORDS - 1] == check) return true;
-    tried = step;
-    step = unscramble(acquire64(base + AT_STEP));
-  } while (step != tried);
-  return false;
+static bool must_look_again(const tidemark_view *view) {
+  const tidemark_table *table = view->table;
+  return !view->file || view->file != table->current ||
+         (may_be_superseded(view->file) && table->declined_nanos == INT64_MAX) ||
+         nanos(CLOCK_MONOTONIC_COARSE) > table->check_at_nanos;
 }
 
 tidemark_status tidemark_view_open(tidemark_view *view) {
-  view->open = false;
   view->opening++;
   view->time = -1;
   do {
-    if (may_be_superseded(view->file) || former_is_due(view->table)) {
+    if (must_look_again(view)) {
+      view->open = false;
       tidemark_status status = take_current_file(view);
       if (status) return status;
     }
-    view->open = copy_newest_state(view);
+    view->open = copy_newest_state(view->file, view->state);
   } while (view->file->closed && !view->open);
   return view->open ? TIDEMARK_OK : TIDEMARK_DIVERGED;
 }
 
-tidemark_status tdm_verdict(tidemark_view *view, bool sound) {
+// An expired view explains whatever else went wrong.
+tidemark_status tdm_failure(tidemark_view *view) {
   if (view->out_of_memory) {
     view->out_of_memory = false;
     errno = ENOMEM;
     return TIDEMARK_SYSTEM;
   }
-  atomic_thread_fence(memory_order_acquire);
-  if (view->state[STEP] < unscramble(acquire64(view->file->base + AT_FLOOR)) || view->file->closed) {
-    return TIDEMARK_EXPIRED;
-  }
-  return sound ? TIDEMARK_OK : TIDEMARK_DIVERGED;
+  if (!is_valid(view)) return TIDEMARK_EXPIRED;
+  // What looks like damage may lie in a part of the file that could not be mapped.
+  int failure = view->file->failure;
+  if (failure) errno = failure;
+  return failure ? TIDEMARK_SYSTEM : TIDEMARK_DIVERGED;
 }
 
 bool tdm_enlarge(tidemark_view *view, buffer *to, size_t size) {

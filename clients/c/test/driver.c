@@ -3,6 +3,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/resource.h>
 
 #include "tidemark.h"
 
@@ -79,6 +80,14 @@ static tidemark_status answer(const char *folder, const char *command, const tid
   } else if (!strcmp(command, "names")) {
     tidemark_matcher_free(matcher);
     status = tidemark_matcher_new(words, count, &matcher);
+  } else if (!strcmp(command, "slices")) {
+    for (size_t i = 0; i < count; i++) printf("%d ", tidemark_slice(words[i].data, words[i].size, i % 64 + 1));
+  } else if (!strcmp(command, "get-with-no-addresses")) {
+    struct rlimit usual;
+    getrlimit(RLIMIT_AS, &usual);
+    setrlimit(RLIMIT_AS, &(struct rlimit){1, usual.rlim_max});
+    status = tidemark_get(view, words[0].data, words[0].size, rows);
+    setrlimit(RLIMIT_AS, &usual);
   } else if (!strcmp(command, "scan")) {
     status = scan();
   } else {

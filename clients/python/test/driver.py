@@ -39,6 +39,8 @@ class Driver:
                 return [-1 if staleness is None else staleness]
             case "names":
                 self.names, self.matcher = words, tidemark.Matcher(words)
+            case "slices":
+                return [str(tidemark.slice_of(key, i % 64 + 1)) for i, key in enumerate(words)]
             case "scan":
                 return [f"{key.hex()}:{show(row)}" for key, row in self.table.scan()]
             case "get":

@@ -82,6 +82,11 @@ func answer(command string, words []string) (err error) {
 		}
 	case "names":
 		matcher, err = tidemark.NewMatcher(words...)
+	case "slices":
+		for i, key := range words {
+			slice, _ := tidemark.SliceOf(key, i%64+1)
+			fmt.Fprint(out, slice, " ")
+		}
 	case "scan":
 		return table.Scan(nil, func(entry tidemark.Entry) error {
 			fmt.Fprintf(out, "%x:", entry.Key)

@@ -40,14 +40,14 @@ final class Dataset {
   final Wanted wanted;
   final int[] nextRowPrints;
   private final boolean deadlines;
-private final int[][] keysByShard = new int[Shards.COUNT][];
+  private final int[][] keysByShard = new int[Shards.COUNT][];
 
   Dataset(Workload workload) {
-this(workload, false);
-}
+    this(workload, false);
+  }
 
-Dataset(Workload workload, boolean deadlines) {
-this.deadlines = deadlines;
+  Dataset(Workload workload, boolean deadlines) {
+    this.deadlines = deadlines;
     this.workload = workload;
     rowPrints = new int[workload.rows()];
     tagPrints = new int[workload.rows()];
@@ -141,7 +141,10 @@ this.deadlines = deadlines;
     var random = new SplittableRandom(key);
     var tags = new Tags.Builder();
     row.forEach((name, value) ->
-        tags.put(name.getBytes(UTF_8), value.getBytes(UTF_8), 4_000_000_000L + random.nextInt(30 * 86_400)));
+        tags.put(
+            name.getBytes(UTF_8),
+            value.getBytes(UTF_8),
+            4_000_000_000L + random.nextInt(30 * 86_400)));
     return tags.build();
   }
 

@@ -36,10 +36,12 @@ abstract class Measurement implements Callable<Integer> {
   @Option(names = "--jvm", description = "A flag for the measured JVMs, as in --jvm=-XX:+UseZGC.")
   private List<String> jvmFlags = List.of();
 
-  @Option(names = "--deadlines", description = "Give every tag of the table a deadline. Use with --rate 0.")
-private boolean deadlines;
+  @Option(
+      names = "--deadlines",
+      description = "Give every tag of the table a deadline. Use with --rate 0.")
+  private boolean deadlines;
 
-/** Measures a loaded store. */
+  /** Measures a loaded store. */
   abstract void measure(Kind kind, Contender store, Dataset data) throws Exception;
 
   /** Flags beside the user's. Heaps get huge pages too, which speeds the stores that live there. */

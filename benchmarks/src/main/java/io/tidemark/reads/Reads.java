@@ -22,8 +22,9 @@ import picocli.CommandLine.ScopeType;
       SizesCommand.class,
       HollowCommand.class,
       WideCommand.class,
+      ShareCommand.class,
+      FirstReadCommand.class,
       WatchCommand.class,
-ShareCommand.class,
       RacesCommand.class
     })
 public final class Reads {

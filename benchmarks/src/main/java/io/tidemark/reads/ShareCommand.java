@@ -10,7 +10,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "share", description = "Leaves the workload's table in a folder, for readers to attach to.")
+@Command(
+    name = "share",
+    description = "Leaves the workload's table in a folder, for readers to attach to.")
 final class ShareCommand implements Callable<Integer> {
   @Mixin private WorkloadOptions workload;
 

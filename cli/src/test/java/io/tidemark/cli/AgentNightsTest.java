@@ -3,165 +3,254 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.cli.KilledAgent.Moment;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.client.Writer;
 import io.tidemark.core.Change;
+import io.tidemark.core.Tags;
 import io.tidemark.replica.Staleness;
-import io.tidemark.simkit.Ports;
 import io.tidemark.simkit.Seed;
+import io.tidemark.store.ReaderProcess;
 import io.tidemark.store.ViewExpiredException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /**
- * Kills a real agent during changes, refreshes, rollbacks and its own start, under an attached
- * reader. Each change adds one to a counter, which so equals the position. {@code -Dkills} runs
- * more.
+ * Kills real agents during changes, refreshes, rollbacks and their own takeovers, under attached
+ * readers in Java and C. {@code -Dkills}, {@code -Dagents} and {@code -Drows} make it longer.
+ *
+ * <p>Write number w adds one to a counter, and gives row w mod {@link #ROWS} the tag w.
  */
 class AgentNightsTest extends AgentStory {
-  private static final int ROWS = 50_000;
+  private static final int ROWS = Integer.getInteger("rows", 30_000);
+  private static final int KILLS = Integer.getInteger("kills", 10);
+  private static final int AGENTS = Integer.getInteger("agents", 1);
+  private static final int KILLS_PER_VERSION = 3 * AGENTS;
+
+  /** What a view showed. Unknown staleness is -1. */
+  private record Seen(long version, long position, long stalenessMillis, List<String> rows) {}
 
   private final SplittableRandom random = new SplittableRandom(Seed.fresh());
-  private final int port = Ports.three();
   private final Map<Long, Long> savedNanos = new ConcurrentHashMap<>();
 
   /** For each version, the one whose build it holds. */
   private final Map<Long, Long> builds = new ConcurrentHashMap<>();
 
+  private final Map<String, Integer> tally = new ConcurrentHashMap<>();
+  private final AtomicInteger kills = new AtomicInteger();
   private volatile boolean over;
 
   @Test
+  @Timeout(value = 3, unit = TimeUnit.HOURS) // Each wait has a limit of its own.
   void noReadFailsIsWrongOrUnderstatesItsAge() throws Exception {
     publish();
-    Process agent = startAgent();
-    try (Subscriber reader = Subscriber.attach(shared)) {
-      reader.awaitReady(LIMIT);
-      var writing = CompletableFuture.runAsync(this::write, task -> new Thread(task).start());
-      var reading =
-          CompletableFuture.runAsync(() -> read(reader), task -> new Thread(task).start());
-      for (int kill = 0; kill < Integer.getInteger("kills", 8) && !reading.isDone(); kill++) {
-        if (kill % 4 == 1) {
-          publish();
-        } else if (kill % 4 == 2) {
-          rollBack();
-        }
-        Thread.sleep(random.nextInt(1 << random.nextInt(11)));
-        agent.destroyForcibly().waitFor();
-        agent = startAgent();
-        if (kill % 4 == 3) {
-          await().atMost(LIMIT).until(() -> Files.size(dir.resolve("agent.log")) > 0);
-        } else {
-          awaitCurrent(reader);
-        }
+    var agents = new ArrayList<KilledAgent>();
+    var threads = Executors.newCachedThreadPool();
+    try (var spared = new KilledAgent("spared", origin, dir, shared)) {
+      var tasks = new ExecutorCompletionService<Void>(threads);
+      for (int number = 0; number < AGENTS; number++) {
+        var agent = new KilledAgent("agent-" + number, origin, dir, shared);
+        agents.add(agent);
+        Path built = Files.createDirectories(dir.resolve("built"));
+        var inC = new ReaderProcess(ReaderProcess.Language.C, built, agent.shared);
+        agent.reach(Moment.FOLLOWING);
+        SplittableRandom own = random.split();
+        tasks.submit(() -> readInJava(agent));
+        tasks.submit(() -> readInC(inC));
+        tasks.submit(() -> kill(agent, own));
       }
-      awaitCurrent(reader);
+      tasks.submit(this::write);
+      tasks.submit(this::changeVersions);
+      for (int ended = 0; ended < AGENTS + 1; ended++) {
+        tasks.take().get();
+      }
+      for (KilledAgent agent : agents) {
+        awaitCurrent(agent);
+      }
+      awaitCurrent(spared);
       over = true;
-      writing.join();
-      reading.join();
-      assertThat(Files.readString(dir.resolve("agent.log"))).contains("took over");
-      System.out.println(Files.size(shared.resolve("default.table")) + " bytes in the end");
+      for (int ended = 0; ended < 2 * AGENTS + 1; ended++) {
+        tasks.take().get();
+      }
+      System.out.printf("%d versions; %s%n", builds.size(), new TreeMap<>(tally));
+      for (KilledAgent agent : agents) {
+        System.out.printf("%d bytes, and %d unharmed%n", agent.fileBytes(), spared.fileBytes());
+        // So much garbage is left to a successor in a table of any size.
+        assertThat(agent.fileBytes())
+            .isLessThanOrEqualTo(spared.fileBytes() + Math.max(10 << 20, spared.fileBytes() / 5));
+      }
     } finally {
       over = true;
-      agent.destroyForcibly().waitFor();
+      threads.close();
+      agents.forEach(KilledAgent::close);
     }
   }
 
-  private void awaitCurrent(Subscriber reader) throws Exception {
-    reader.awaitPosition(origin.head(), LIMIT);
-    await().atMost(LIMIT).until(() -> reader.status().health().version() == builds.size());
-    await()
-        .atMost(LIMIT)
-        .until(
-            () -> origin.run("status", "--json").json().path("version").asInt() == builds.size());
+  private Void kill(KilledAgent agent, SplittableRandom own) throws Exception {
+    for (int kill; !over && (kill = kills.getAndIncrement()) < KILLS; ) {
+      agent.reach(Moment.values()[kill % Moment.values().length]);
+      Thread.sleep(own.nextInt(1 << own.nextInt(11)));
+      count("killed while " + agent.replace());
+      if (kill % 100 == 99) {
+        System.out.println(new TreeMap<>(tally));
+      }
+    }
+    return null;
   }
 
-  private Process startAgent() throws IOException {
-    return Launcher.launch(
-        List.of(
-            "subscriber",
-            "--origin",
-            origin.url(),
-            "--name",
-            "agent",
-            "--dir",
-            dir.resolve("agent").toString(),
-            "--share",
-            shared.toString(),
-            "--memory-cap",
-            "1GB",
-            "--listen",
-            "127.0.0.1:" + port,
-            "--http",
-            "127.0.0.1:" + (port + 1)),
-        dir.resolve("agent.log"));
+  private void count(String what) {
+    tally.merge(what, 1, Integer::sum);
   }
 
-  /** A tenth of the rows name the build. */
+  private void awaitCurrent(KilledAgent agent) throws Exception {
+    try (Subscriber reader = Subscriber.attach(agent.shared)) {
+      reader.awaitPosition(origin.head(), LIMIT);
+      await().atMost(LIMIT).until(() -> reader.status().health().version() == builds.size());
+    }
+  }
+
+  private Void changeVersions() throws Exception {
+    while (!over && kills.get() < KILLS) {
+      int next = Math.min(KILLS, kills.get() + KILLS_PER_VERSION);
+      if (builds.size() % 2 == 1) {
+        publish();
+      } else {
+        long version = builds.size() + 1L;
+        builds.put(version, builds.get(version - 2));
+        run("rollback", "--one-wave");
+      }
+      Callable<Boolean> live =
+          () -> origin.run("status", "--json").json().path("version").asInt() == builds.size();
+      await()
+          .atMost(LIMIT.multipliedBy(5))
+          .until(() -> over || (kills.get() >= next && live.call()));
+    }
+    return null;
+  }
+
+  /** A tenth of the rows name the build, and every other one is too large for a bucket. */
+  private static Map<String, String> row(int row, long build, long writes) {
+    var tags = new TreeMap<>(Map.of("v", "" + (row % 10 == 0 ? build : row)));
+    long last = writes - Math.floorMod(writes - row, ROWS);
+    if (last > 0) {
+      tags.put("w", "" + last);
+    }
+    if (row % 2 == 0) {
+      tags.put("text", ("of row " + row).repeat(50));
+    }
+    return tags;
+  }
+
   private void publish() throws IOException {
     long version = builds.size() + 1L;
     builds.put(version, version);
     long cut = run("cut", "--json").json().path("position").asLong();
-    var rows = new StringBuilder("{\"key\": \"count\", \"tags\": {\"n\": %d}}\n".formatted(cut));
+    var lines = new ArrayList<>(List.of("{'key': 'count', 'tags': {'n': %d}}".formatted(cut / 2)));
     for (int row = 0; row < ROWS; row++) {
-      rows.append(
-          "{\"key\": \"row-"
-              + row
-              + "\", \"tags\": {\"v\": "
-              + (row % 10 == 0 ? version : row)
-              + "}}\n");
+      var tags = new ArrayList<String>();
+      row(row, version, cut / 2)
+          .forEach((name, value) -> tags.add("'" + name + "': '" + value + "'"));
+      lines.add("{'key': 'row-" + row + "', 'tags': {" + String.join(", ", tags) + "}}");
     }
-    Path build = Files.writeString(dir.resolve("build.jsonl"), rows);
-    run("publish", build, "--at", cut);
+    run("publish", lines(String.join("\n", lines)), "--at", cut, "--one-wave");
   }
 
-  private void rollBack() {
-    long version = builds.size() + 1L;
-    builds.put(version, builds.get(version - 2));
-    run("rollback");
-  }
-
-  private void write() {
+  private Void write() {
     try (Writer writer = Writer.connect(List.of(origin.url()))) {
-      while (!over) {
-        savedNanos.put(
-            writer.write(Change.increment("count", "n", 1)).join().last(), System.nanoTime());
-        LockSupport.parkNanos(2_000_000);
+      for (long number = 1; !over; number++) {
+        var changes =
+            List.of(
+                Change.increment("count", "n", 1),
+                Change.setTags("row-" + number % ROWS, Map.of("w", "" + number)));
+        savedNanos.put(writer.write(changes).join().last(), System.nanoTime());
+        LockSupport.parkNanos(5_000_000);
       }
+    }
+    return null;
+  }
+
+  private Void readInJava(KilledAgent agent) {
+    try (Subscriber reader = Subscriber.attach(agent.shared)) {
+      return check(
+          "Java",
+          row -> {
+            try (View view = reader.view()) {
+              List<String> rows =
+                  List.of(
+                      ReaderProcess.show(view.get("count").tags()),
+                      ReaderProcess.show(view.get("row-" + row).tags()));
+              Staleness age = view.staleness();
+              return new Seen(
+                  view.version(), view.position(), age.known() ? age.millis() : -1, rows);
+            } catch (ViewExpiredException e) {
+              return null;
+            }
+          });
     }
   }
 
-  private void read(Subscriber reader) {
-    long version = 0;
-    long position = 0;
-    for (int row = 0; !over; row = (row + 1) % ROWS) {
-      long openedNanos = System.nanoTime();
-      try (View view = reader.view()) {
-        assertThat(view.version()).isGreaterThanOrEqualTo(version);
-        assertThat(view.position()).isGreaterThanOrEqualTo(position);
-        version = view.version();
-        position = view.position();
-        assertThat(view.get("count").tag("n")).isEqualTo("" + position);
-        assertThat(view.get("row-" + row).tag("v"))
-            .isEqualTo("" + (row % 10 == 0 ? builds.get(version) : row));
-        long lateMillis =
-            (openedNanos - savedNanos.getOrDefault(position + 1, openedNanos)) / 1_000_000;
-        Staleness staleness = view.staleness();
-        assertThat(!staleness.known() || staleness.millis() >= lateMillis)
-            .as("%s for %d ms", staleness, lateMillis)
-            .isTrue();
-      } catch (ViewExpiredException e) {
-        assertThat(System.nanoTime() - openedNanos).isGreaterThan(1_000_000_000);
-      }
-      LockSupport.parkNanos(50_000);
+  private Void readInC(ReaderProcess reader) throws IOException {
+    try (reader) {
+      reader.ask("attach", "default").ok();
+      return check(
+          "C",
+          row -> {
+            var state = reader.ask("open");
+            var rows = reader.ask("batch", "count", "row-" + row);
+            return rows.status().equals("expired")
+                ? null
+                : new Seen(
+                    state.number(0), state.number(1), reader.ask("staleness").number(0), rows.ok());
+          });
     }
+  }
+
+  /** The reader gives null for a view that expired. */
+  private Void check(String language, IntFunction<Seen> reader) {
+    var last = new Seen(0, 0, 0, List.of());
+    for (int turn = 0; !over; turn++, LockSupport.parkNanos(2_000_000)) {
+      // Every other read is of the row that is about to change.
+      int row = (int) ((turn % 2 == 0 ? turn / 2 : last.position / 2 + 1) % ROWS);
+      long openedNanos = System.nanoTime();
+      Seen seen = reader.apply(row);
+      count(language + (seen == null ? " expired" : " views"));
+      if (seen == null) {
+        assertThat(System.nanoTime() - openedNanos).isGreaterThan(1_000_000_000);
+        continue;
+      }
+      assertThat(seen.version).isGreaterThanOrEqualTo(last.version);
+      assertThat(seen.position).isGreaterThanOrEqualTo(last.position).isEven();
+      assertThat(seen.rows)
+          .as("%s at %d/%d", language, seen.version, seen.position)
+          .containsExactly(
+              ReaderProcess.show(Tags.of(Map.of("n", "" + seen.position / 2))),
+              ReaderProcess.show(Tags.of(row(row, builds.get(seen.version), seen.position / 2))));
+      long lateMillis =
+          (openedNanos - savedNanos.getOrDefault(seen.position + 2, openedNanos)) / 1_000_000;
+      if (seen.stalenessMillis < 0) {
+        count(language + " unsure");
+      } else {
+        assertThat(seen.stalenessMillis).as(language).isGreaterThanOrEqualTo(lateMillis);
+      }
+      last = seen;
+    }
+    return null;
   }
 }

@@ -1,15 +1,21 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
+import io.tidemark.core.Change;
 import io.tidemark.core.Health;
+import io.tidemark.net.FileTrees;
 import io.tidemark.store.NotReadyException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,5 +140,38 @@ class AttachTest extends AgentStory {
           .contains("no table has been shared");
       reader.table("ids").awaitPosition(put("ids", "unharmed"), LIMIT);
     }
+  }
+
+  @Test
+  void anAgentWhoseFolderIsDeletedSharesItsTableAfresh() throws Exception {
+    create("ids");
+    try (Subscriber _ = ready(agent("ids"))) {
+      awaitValue("ids", "ids");
+      FileTrees.delete(Files.move(shared, shared.resolveSibling(shared.getFileName() + "-gone")));
+      await().atMost(LIMIT).until(() -> reader.tables().equals(List.of("ids")));
+      put("ids", "afresh");
+      awaitValue("ids", "afresh");
+
+      var rows = new ArrayList<String>();
+      reader.table("ids").forEachRow((key, row) -> rows.add(new String(key, UTF_8) + row.tag("v")));
+      assertThat(rows).containsExactly("kafresh");
+    }
+  }
+
+  @Test
+  void aSuccessorZeroesARowThatWasErasedMeanwhileInBothVersions() throws Exception {
+    run("publish", build("private monday"), "--at", 0);
+    try (Subscriber _ = ready(agent("default"))) {
+      run("publish", build("private tuesday"), "--at", 0, "--wait", "--force");
+      awaitValue("default", "private tuesday");
+    }
+    Path file = shared.resolve("default.table");
+    assertThat(Files.readString(file, ISO_8859_1).contains("private monday")).isTrue();
+    write("default", List.of(Change.erase("k")));
+
+    try (Subscriber _ = ready(agent("default").viewLifetime(Duration.ofSeconds(1)))) {
+      await().atMost(LIMIT).until(() -> !Files.readString(file, ISO_8859_1).contains("private"));
+    }
+    assertThat(value(reader)).isNull();
   }
 }

@@ -60,6 +60,11 @@ final class Launcher {
 
   /** Runs a command as a process of its own. */
   static Process launch(List<String> arguments, Path log, String... flags) throws IOException {
+    return launchBehind(List.of(), arguments, log, flags);
+  }
+
+  static Process launchBehind(
+      List<String> prefix, List<String> arguments, Path log, String... flags) throws IOException {
     String java = ProcessHandle.current().info().command().orElseThrow();
     var command =
         new ArrayList<>(
@@ -69,6 +74,7 @@ final class Launcher {
                 "-Xmx256m",
                 "-cp",
                 System.getProperty("java.class.path")));
+    command.addAll(0, prefix);
     command.addAll(List.of(flags));
     command.add(Main.class.getName());
     command.addAll(arguments);

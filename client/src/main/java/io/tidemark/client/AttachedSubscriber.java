@@ -169,7 +169,7 @@ final class AttachedSubscriber extends TableSubscriber {
   @Override
   public Capture capture() {
     throw new UnsupportedOperationException(
-        "a scan would outlast a view, so ask the agent for it: GET /v1/dump");
+        "an attached reader keeps no state for longer than a view: use forEachRow, or the agent's GET /v1/dump");
   }
 
   @Override

@@ -28,6 +28,7 @@ record SharedFolder(Path path) {
     Path file = fileOf(table);
     return (settings, clock) -> {
       try {
+        create();
         return SharedTables.open(
             file,
             groups,

@@ -2,13 +2,16 @@ package io.tidemark.client;
 
 import io.tidemark.client.watch.Watch;
 import io.tidemark.client.watch.WatchOptions;
+import io.tidemark.core.Shards;
 import io.tidemark.core.TableName;
 import io.tidemark.store.NotHeldException;
+import io.tidemark.store.Row;
 import io.tidemark.store.Scan;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 
 /**
  * A copy of one or more tables in this process's memory, kept current by background threads.
@@ -38,8 +41,7 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
   /**
    * Reads in place the tables that an agent on this machine {@linkplain SubscriberBuilder#share
    * shares} in a folder, with no thread, socket or copy. Each table is ready once the agent has
-   * served it, and stays so while the agent is down or is replaced. It cannot be scanned or
-   * watched.
+   * served it, and stays so while the agent is down or is replaced. It cannot be watched.
    *
    * <p>The agent cannot see its views. So one expires when the agent's view lifetime has passed, or
    * a second while memory is short, even if no row has changed.
@@ -110,8 +112,22 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
    *
    * @throws io.tidemark.store.NotReadyException as {@link #view} does
    * @throws io.tidemark.store.DivergedException while any part of the table awaits repair
+   * @throws UnsupportedOperationException if it is attached, as no state then outlasts a view. Use
+   *     {@link #forEachRow}
    */
   Scan scan();
+
+  /**
+   * Visits each key and its row, which is valid during the call. Each shard is read in a view of
+   * its own, so no key comes twice, but the rows are not of one state. Throws as views do.
+   */
+  default void forEachRow(BiConsumer<byte[], Row> visitor) {
+    try (View view = view()) {
+      for (int shard = 0; shard < Shards.COUNT; shard++) {
+        view.reopen().forEachRow(shard, visitor);
+      }
+    }
+  }
 
   /**
    * As {@link #scan}, with where the sources and named writers stand in that state.

@@ -8,6 +8,7 @@ import io.tidemark.replica.Staleness;
 import io.tidemark.store.Row;
 import io.tidemark.store.TableView;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,14 @@ public final class View implements AutoCloseable {
    */
   public int getAll(byte[][] keys, int count, Row[] into) {
     return view.getAll(keys, count, into);
+  }
+
+  /**
+   * Visits the key and the row of each row in one of the 4,096 shards, in the order of their keys.
+   * A shard outside the slice has none.
+   */
+  public void forEachRow(int shard, BiConsumer<byte[], Row> visitor) {
+    view.forEachRow(shard, visitor);
   }
 
   public long version() {

@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import io.tidemark.core.io.Clock;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +19,23 @@ public final class AttachedTable implements AutoCloseable {
   /** How long the views of a file last after another has taken its place. */
   private static final long LINGER_NANOS = 10_000_000_000L;
 
+  /** How often it makes sure that its file has not been deleted, and another made in its place. */
+  private static final long CHECK_NANOS = 1_000_000_000;
+
   private final Path path;
   private final Clock clock;
   private final ViewClock viewClock;
   private volatile @Nullable FileSource source;
   private volatile @Nullable FileSource former;
-  private volatile long replacedNanos;
+  private long replacedNanos;
+  private volatile long checkedNanos;
+
+  /** An earlier state must have been the head after this time, to be taken. */
+  private volatile long declinedNanos = Long.MAX_VALUE;
+
+  /** The last state of the file that it has, or had until the writer removed that. */
+  private @Nullable FileState reached;
+
   private boolean closed;
 
   /**
@@ -36,6 +48,7 @@ public final class AttachedTable implements AutoCloseable {
     this.path = path;
     this.clock = clock;
     viewClock = new ViewClock(clock);
+    checkedNanos = clock.nanos();
     try {
       follow();
     } catch (NoSuchFileException e) {
@@ -54,8 +67,11 @@ public final class AttachedTable implements AutoCloseable {
     if (reused != null) {
       reused.close();
     }
+    if (clock.nanos() - checkedNanos > CHECK_NANOS) {
+      check();
+    }
     FileSource current = source;
-    if (current == null || current.mayBeSuperseded()) {
+    if (current == null || (current.mayBeSuperseded() && declinedNanos == Long.MAX_VALUE)) {
       try {
         current = follow();
       } catch (IOException e) {
@@ -65,10 +81,23 @@ public final class AttachedTable implements AutoCloseable {
                 : String.valueOf(e.getMessage()));
       }
     }
-    if (former != null && clock.nanos() - replacedNanos > LINGER_NANOS) {
+
+    return (reused != null && reused.isOf(current) ? reused : new TableView(current)).open();
+  }
+
+  private synchronized void check() {
+    checkedNanos = clock.nanos();
+    if (checkedNanos - replacedNanos > LINGER_NANOS) {
       closeFormer();
     }
-    return (reused != null && reused.isOf(current) ? reused : new TableView(current)).open();
+    try {
+      FileSource current = source;
+      if (current != null && (current.mayBeSuperseded() || Files.exists(path))) {
+        follow();
+      }
+    } catch (IOException e) {
+      // It goes on with the file that it has, whose staleness grows.
+    }
   }
 
   /** Moves to the file that is at the path now. */
@@ -77,11 +106,15 @@ public final class AttachedTable implements AutoCloseable {
       throw new IOException("the table is closed");
     }
     FileSource current = source;
+    reached = current == null ? reached : current.soundState();
     int descriptor;
     try {
       descriptor = Libc.open(path, false);
     } catch (NoSuchFileException e) {
-      // The writer needs its memory.
+      // The writer needs its memory, or the table was dropped.
+      if (reached != null) {
+        declinedNanos = reached.freshAsOfNanos();
+      }
       letGo();
       throw e;
     }
@@ -91,11 +124,28 @@ public final class AttachedTable implements AutoCloseable {
       return current;
     }
     var next = new FileSource(descriptor, label, clock, viewClock);
+    if (wouldGoBack(reached, next.soundState())) {
+      next.file.close();
+      declinedNanos = Math.min(declinedNanos, clock.nanos());
+      if (current == null) {
+        throw new IOException("the table at " + path + " is behind the one that was there before");
+      }
+      return current;
+    }
+    declinedNanos = Long.MAX_VALUE;
     closeFormer();
     replacedNanos = clock.nanos();
     former = current;
     source = next;
     return next;
+  }
+
+  /** An earlier state is taken only once it has proved to be the head, as after an adoption. */
+  private boolean wouldGoBack(@Nullable FileState from, @Nullable FileState to) {
+    return from != null
+        && (to == null
+            || ((to.position() < from.position() || to.version() < from.version())
+                && to.freshAsOfNanos() <= declinedNanos));
   }
 
   private synchronized void closeFormer() {

@@ -37,10 +37,19 @@ final class FileSource implements ViewSource {
   }
 
   @Override
-  public @Nullable ViewState newest() {
+  public @Nullable FileState newest() {
     FileState known = last;
     long step = FileLayout.load(file.origin + FileLayout.STEP);
     return known != null && known.step() == step && !file.isClosed() ? known : read(step);
+  }
+
+  /** The newest state, unless it is damaged. */
+  @Nullable FileState soundState() {
+    try {
+      return newest();
+    } catch (DivergedException e) {
+      return null;
+    }
   }
 
   private @Nullable FileState read(long first) {

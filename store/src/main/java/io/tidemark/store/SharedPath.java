@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The right to write the shared table at a path, which one process has at a time.
@@ -29,6 +31,7 @@ final class SharedPath implements AutoCloseable {
   private final Path path;
   private final Path draft;
   private final int lock;
+  private @Nullable Object fileKey;
   private boolean drafting;
   private boolean closed;
 
@@ -66,6 +69,7 @@ final class SharedPath implements AutoCloseable {
   MappedFile openExisting(long capBytes) throws IOException {
     Files.deleteIfExists(draft);
     long neededBytes = Math.min(capBytes, limitBytes(capBytes));
+    fileKey = keyOf(path);
     int descriptor = Libc.open(path, true);
     MappedFile file =
         MappedFile.map(descriptor, true, FileLabel.read(descriptor, path).limitBytes());
@@ -104,12 +108,28 @@ final class SharedPath implements AutoCloseable {
     if (drafting) {
       try {
         markSuperseded();
+        fileKey = keyOf(draft);
         Files.move(draft, path, ATOMIC_MOVE);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
       drafting = false;
     }
+  }
+
+  /** Throws if someone has deleted the file, as no reader could then attach. */
+  void requireInPlace() {
+    try {
+      if (!drafting && !keyOf(path).equals(fileKey)) {
+        throw new NoSuchFileException(path.toString());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("the shared table " + path + " has been deleted", e);
+    }
+  }
+
+  private static Object keyOf(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
   }
 
   /** Deletes the table. Its readers then let go of it. */

@@ -7,6 +7,8 @@ import java.util.Arrays;
 
 /** Shows a table's states to other processes, through its shared file. Belongs to the writer. */
 final class Sharing {
+  private static final long CHECK_NANOS = 1_000_000_000;
+
   final MappedFile file;
   final Floor floor;
   final NamesMirror names;
@@ -22,6 +24,7 @@ final class Sharing {
 
   private int directory;
   private boolean shown;
+  private long checkedNanos;
 
   Sharing(Engine engine, SharedPath path, MappedFile file, Floor floor, Clock clock) {
     this.engine = engine;
@@ -111,6 +114,14 @@ final class Sharing {
     floor.raiseTo(0);
     FileLayout.store(file.origin + FileLayout.SIZE, file.bytes());
     names.scrub(shard.number, shares);
+  }
+
+  /** Now and then makes sure that readers can still find the file. */
+  void checkPath() {
+    if (clock.nanos() - checkedNanos > CHECK_NANOS) {
+      checkedNanos = clock.nanos();
+      path.requireInPlace();
+    }
   }
 
   /** Says that memory is short. */

@@ -530,6 +530,9 @@ public final class Table implements AutoCloseable {
       return false;
     }
     requireWhole();
+    if (engine.sharing != null) {
+      engine.sharing.checkPath();
+    }
     for (var suspects = engine.suspects.iterator(); suspects.hasNext(); ) {
       scrub(shards[suspects.next()], true);
       suspects.remove();

@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import static io.tidemark.core.Decoder.require;
+
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowLayout;
@@ -8,6 +10,11 @@ import io.tidemark.core.TagCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,6 +236,59 @@ public final class TableView implements AutoCloseable {
     return found;
   }
 
+  /**
+   * Visits the key and the row of each of a shard's rows, in the order of their keys. A shard
+   * outside the slice has none. Throws as {@link #get} does.
+   */
+  public void forEachRow(int shard, BiConsumer<byte[], Row> visitor) {
+    Objects.checkIndex(shard, Shards.COUNT);
+    for (byte[] key : keysOf(state(), shard)) {
+      Row row = get(key);
+      if (row != null) {
+        visitor.accept(key, row);
+      }
+    }
+  }
+
+  /** Every key that may have a row. Rows move from the index to the buckets, so that goes first. */
+  private Set<byte[]> keysOf(ViewState pinned, int shard) {
+    while (true) {
+      long readable = source.readableBytes();
+      var keys = new TreeSet<byte[]>(Arrays::compareUnsigned);
+      LongConsumer list = slot -> keys.add(Block.key(Slot.address(slot)));
+      try {
+        if (holds(shard)) {
+          long index = pinned.index(shard);
+          for (int position = 0; position < Index.capacity(index); position++) {
+            long slot = Index.get(index, position);
+            if (slot != 0) {
+              require(Block.soundImage(slot, shard) && Seal.holdsFor(slot), "an image is damaged");
+              list.accept(slot);
+            }
+          }
+          Buckets.forEach(pinned.buckets(shard), shard, list);
+        }
+        requireValid(opening);
+        return keys;
+      } catch (DivergedException | MalformedException e) {
+        rethrowUnlessGrown(e, shard, readable);
+      }
+    }
+  }
+
+  private boolean holds(int shard) {
+    return (groups >>> Shards.groupOf(shard) & 1) != 0;
+  }
+
+  /** What looks like damage may lie in a part of a shared file that was yet to be mapped. */
+  private void rethrowUnlessGrown(RuntimeException damage, int shard, long readable) {
+    requireValid(opening);
+    suspect(shard);
+    if (source.readableBytes() == readable) {
+      throw damage instanceof DivergedException ? damage : Block.damaged(shard);
+    }
+  }
+
   private boolean get(long keyHash, byte[] key, int offset, int length, Row into) {
     into.clear();
     long found = find(keyHash, key, offset, length);
@@ -242,7 +302,7 @@ public final class TableView implements AutoCloseable {
   private long find(long keyHash, byte[] key, int offset, int length) {
     ViewState pinned = state();
     foundShard = Shards.of(keyHash);
-    if ((groups >>> Shards.groupOf(foundShard) & 1) == 0) {
+    if (!holds(foundShard)) {
       throw new NotHeldException("the key is outside the slice that this host holds");
     }
     while (true) {
@@ -252,11 +312,7 @@ public final class TableView implements AutoCloseable {
         requireValid(opening);
         return image;
       } catch (DivergedException | MalformedException e) {
-        requireValid(opening);
-        suspect(foundShard);
-        if (source.readableBytes() == readable) {
-          throw e instanceof DivergedException ? e : Block.damaged(foundShard);
-        }
+        rethrowUnlessGrown(e, foundShard, readable);
       }
     }
   }

@@ -20,7 +20,9 @@ import java.util.BitSet;
  */
 final class TagFinder {
 
-  /** By the bits of a column: the lowest bit of each in a word of them, and how many to put there. */
+  /**
+   * By the bits of a column: the lowest bit of each in a word of them, and how many to put there.
+   */
   private static final long[] LANES = {0, -1, 0x5555555555555555L, 0x1249249249249249L};
 
   private static final int[] SIFTED_TAGS = {60, 60, 28, 20};
@@ -35,8 +37,9 @@ final class TagFinder {
   private long fields;
   private long codes;
   private long escapes;
+
   /** Those of the tags that were last sifted, end to end. */
-private long siftedColumns;
+  private long siftedColumns;
 
   /** Whether the tags in this range of an image hold any name without an id, outside pages. */
   static boolean spellsNames(long tags, long end) {
@@ -67,8 +70,6 @@ private long siftedColumns;
   private static long bitsAt(long address, int bit) {
     return Block.near(address, bit >>> 3) >>> (bit & 7);
   }
-
-  
 
   /** Looks in an image's tags for a name, whose id is 0 if it has none. */
   boolean find(long tags, long end, int id, byte[] name) {
@@ -343,7 +344,7 @@ private long siftedColumns;
     long bit = firstBit + (long) ((count - 1) & -2) * fieldBits;
     for (long left = mask(count); left != 0; left >>>= 2, bit -= 2L * fieldBits) {
       long two = Block.near(bit >>> 3, 0) >>> (bit & 7);
-      columns = columns << 2 * columnBits | Long.compress(two, twoColumns);
+      columns = columns << (2 * columnBits) | Long.compress(two, twoColumns);
       long ids = two >>> columnBits;
       passed = 2 * passed + sieve[(int) (ids >>> fieldBits) & idMask & (sieve.length - 1)];
       passed = 2 * passed + sieve[(int) ids & idMask & (sieve.length - 1)];

@@ -5,16 +5,19 @@ import static io.tidemark.store.Model.bytes;
 import static io.tidemark.store.ReaderProcess.HEX;
 import static io.tidemark.store.ReaderProcess.show;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Shards;
+import io.tidemark.core.Slice;
 import io.tidemark.core.Tags;
 import io.tidemark.simkit.Seed;
 import io.tidemark.store.ReaderProcess.Answer;
 import io.tidemark.store.ReaderProcess.Language;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -23,10 +26,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,14 +129,20 @@ class OtherLanguagesTest {
   }
 
   private void compareScan(TableView view, List<byte[]> keys) {
-    compare(
-        reader.ask("scan"),
-        keys.stream()
-            .filter(key -> view.get(key) != null)
-            .sorted(
-                Comparator.<byte[]>comparingInt(Shards::of).thenComparing(Arrays::compareUnsigned))
-            .map(key -> HEX.formatHex(key) + ":" + show(view.get(key).tags()))
-            .toList());
+    var inJava = new ArrayList<String>();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      view.forEachRow(shard, (key, row) -> inJava.add(HEX.formatHex(key) + ":" + show(row.tags())));
+    }
+    compare(reader.ask("scan"), inJava);
+    assertThat(inJava)
+        .isEqualTo(
+            keys.stream()
+                .filter(key -> view.get(key) != null)
+                .sorted(
+                    Comparator.<byte[]>comparingInt(Shards::of)
+                        .thenComparing(Arrays::compareUnsigned))
+                .map(key -> HEX.formatHex(key) + ":" + show(view.get(key).tags()))
+                .toList());
   }
 
   private static void compare(Answer answer, List<String> expected) {
@@ -328,5 +339,93 @@ class OtherLanguagesTest {
     ProcessBuilder example = language.build(built, "example");
     example.command().addAll(List.of(folder.toString(), "user-17"));
     assertThat(ReaderProcess.run(example)).isEqualTo("may be stale\nage=34\ncity=Oslo\n");
+  }
+
+  @Test
+  void itLeavesADeletedFileForTheNextOnceThatHasCaughtUp() throws IOException {
+    apply(table, Fixtures.put("a", 10), Fixtures.put("b", 10));
+    long reached = openBoth().position();
+    table.close();
+    Files.delete(path);
+    holdsForASecond(reached);
+    openWriter();
+    Timeline.refreshBySnapshot(table);
+    holdsForASecond(reached);
+
+    apply(table, Fixtures.put("a", 10), Fixtures.put("b", 10), Fixtures.put("c", 10));
+    awaitTheWritersState();
+  }
+
+  @Test
+  void itGoesBackToAFileThatReplacesItsOwnOnlyOnceThatProvesToBeTheHead() throws IOException {
+    apply(table, Fixtures.put("a", 10));
+    long reached = openBoth().position();
+    table.close();
+    Files.write(path, new byte[] {'?'}, StandardOpenOption.WRITE);
+    openWriter();
+    Timeline.refreshBySnapshot(table);
+    holdsForASecond(reached);
+
+    table.freshAsOf(new BootClock().nanos() + clock.nanos());
+    awaitTheWritersState();
+  }
+
+  /** Readers look at the path once a second. */
+  private void holdsForASecond(long position) {
+    clock.advance(Duration.ofSeconds(2));
+    for (long end = System.nanoTime() + 1_100_000_000; System.nanoTime() < end; ) {
+      LockSupport.parkNanos(100_000_000);
+      assertThat(openBoth().position()).isEqualTo(position);
+    }
+  }
+
+  private void awaitTheWritersState() {
+    clock.advance(Duration.ofSeconds(2));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> reader.ask("open").number(1) == table.position());
+    compareReads(openBoth(), KEYS);
+  }
+
+  @Test
+  void manyNamesAreMatchedInLongRowsOfManyColumns() {
+    var keys = new ArrayList<byte[]>();
+    for (int row = 0; row < 60; row++) {
+      var tags = new HashMap<String, String>();
+      for (int tag = random.nextInt(300); tag >= 0; tag--) {
+        long digits = random.nextLong() >> random.nextInt(11, 64);
+        tags.put(
+            "t" + random.nextInt(600),
+            BigDecimal.valueOf(digits, random.nextInt(row % 9 + 1)).toPlainString());
+      }
+      keys.add(bytes("long-" + row));
+      apply(table, Change.put(keys.getLast(), Tags.of(tags)));
+    }
+    for (int count : new int[] {1, 20, 90, 400}) {
+      lookFor(IntStream.range(0, count).mapToObj(name -> bytes("t" + name)).toList());
+      compareReads(openBoth(), keys);
+    }
+  }
+
+  @Test
+  void slicesAgree() {
+    compare(
+        reader.ask("slices", KEYS),
+        IntStream.range(0, KEYS.size())
+            .mapToObj(i -> "" + Slice.holding(KEYS.get(i), i % 64 + 1).index())
+            .toList());
+  }
+
+  @Test
+  void aPartOfTheFileThatCannotBeMappedIsNotCalledDamage() throws IOException {
+
+    openBoth();
+    Timeline.KEYS.forEach(key -> apply(table, Fixtures.put(key, 10_000)));
+
+    if (language == Language.C) { // The others' runtimes need addresses themselves.
+      assertThat(reader.ask("get-with-no-addresses", Timeline.KEYS.getLast()).status())
+          .isEqualTo("system");
+    }
+    compareReads(openBoth(), KEYS);
   }
 }

@@ -19,15 +19,15 @@ import org.junit.jupiter.api.Assumptions;
  * A reader from {@code clients/}, driven through a pipe. The one in C runs under the sanitizers.
  *
  * <p>A command is a line, with its arguments in hex: {@code attach TABLE}, {@code detach}, {@code
- * open}, {@code staleness}, {@code scan}, {@code names NAME...}, or {@code get}, {@code batch} or
- * {@code match} with keys. The answer is a line whose last word is the status.
+ * open}, {@code staleness}, {@code scan}, {@code names NAME...}, or {@code slices}, {@code get},
+ * {@code batch} or {@code match} with keys. The answer is a line whose last word is the status.
  */
-final class ReaderProcess implements AutoCloseable {
+public final class ReaderProcess implements AutoCloseable {
   static final HexFormat HEX = HexFormat.of();
 
   private static final Path CLIENTS = Path.of("../clients").toAbsolutePath();
 
-  enum Language {
+  public enum Language {
     C,
     PYTHON,
     GO;
@@ -86,9 +86,11 @@ final class ReaderProcess implements AutoCloseable {
   private final Process process;
   private final Path errors;
 
-  ReaderProcess(Language language, Path built, Path shared) throws IOException {
+  public ReaderProcess(Language language, Path built, Path shared, String... prefix)
+      throws IOException {
     ProcessBuilder driver = language.build(built, "driver");
     driver.command().add(shared.toString());
+    driver.command().addAll(0, List.of(prefix));
     errors = Files.createTempFile(built, "errors", "");
     process = driver.redirectError(errors.toFile()).start();
   }
@@ -100,6 +102,13 @@ final class ReaderProcess implements AutoCloseable {
     }
   }
 
+  /** Skips the test unless a command can run behind this one, which may need root. */
+  public static void assumePossible(String... prefix) throws IOException {
+    require(prefix[0]);
+    var trial = new ProcessBuilder(Stream.concat(Stream.of(prefix), Stream.of("true")).toList());
+    Assumptions.assumeTrue(trial.start().onExit().join().exitValue() == 0, "needs namespaces");
+  }
+
   static String run(ProcessBuilder command) throws IOException {
     Process process = command.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
@@ -108,7 +117,7 @@ final class ReaderProcess implements AutoCloseable {
   }
 
   /** A row as the drivers write it. */
-  static String show(Tags tags) {
+  public static String show(Tags tags) {
     if (tags == null) {
       return "none";
     }
@@ -128,18 +137,18 @@ final class ReaderProcess implements AutoCloseable {
         + ",";
   }
 
-  record Answer(String status, List<String> words) {
-    List<String> ok() {
+  public record Answer(String status, List<String> words) {
+    public List<String> ok() {
       assertThat(status).isEqualTo("ok");
       return words;
     }
 
-    long number(int index) {
+    public long number(int index) {
       return Long.parseLong(ok().get(index));
     }
   }
 
-  Answer ask(String command, String... arguments) {
+  public Answer ask(String command, String... arguments) {
     return ask(command, Stream.of(arguments).map(Model::bytes).toList());
   }
 

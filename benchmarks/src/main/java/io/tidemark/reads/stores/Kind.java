@@ -6,8 +6,8 @@ import java.nio.file.Path;
 /** The stores by the names that {@code --store} takes. */
 public enum Kind {
   TIDEMARK,
-/** Tidemark's, read as an attached reader does. Its folder must be on a tmpfs. */
-ATTACHED,
+  /** Tidemark's, read as an attached reader does. Its folder must be on a tmpfs. */
+  ATTACHED,
   MAP,
   MAPS,
   ARRAYS,
@@ -22,7 +22,7 @@ ATTACHED,
     return switch (this) {
       case TIDEMARK -> new TidemarkStore();
       case ATTACHED -> new TidemarkStore(folder.resolve("default.table"));
-case MAP -> new MapStore();
+      case MAP -> new MapStore();
       case MAPS -> new ParsedStore.OfMaps();
       case ARRAYS -> new ParsedStore.OfArrays();
       case HOLLOW_LISTS -> new HollowLists(folder);

@@ -1,25 +1,25 @@
 package io.tidemark.reads.stores;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.store.AttachedTable;
-import io.tidemark.store.SharedTables;
 import io.tidemark.client.View;
 import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.io.Clock;
 import io.tidemark.net.SystemClock;
+import io.tidemark.store.AttachedTable;
 import io.tidemark.store.Row;
+import io.tidemark.store.SharedTables;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
 import io.tidemark.store.TagMatcher;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The product's table. Every lookup opens and closes a view of its own. */
 public final class TidemarkStore implements Contender {
@@ -45,7 +45,7 @@ public final class TidemarkStore implements Contender {
   @Override
   public void load(Iterator<RowChunk> chunks) {
     table.setTime(System.currentTimeMillis(), SystemClock.INSTANCE.nanos());
-Stage stage = table.stage(1, 0);
+    Stage stage = table.stage(1, 0);
     chunks.forEachRemaining(stage::replace);
     stage.switchOver();
   }
@@ -73,10 +73,11 @@ Stage stage = table.stage(1, 0);
   /** The view that a subscriber hands out, without the fleet that a subscriber needs. */
   private View publicView() {
     try {
-      var constructor = View.class.getDeclaredConstructor(TableView.class, UnaryOperator.class, Clock.class);
+      var constructor =
+          View.class.getDeclaredConstructor(TableView.class, UnaryOperator.class, Clock.class);
       constructor.setAccessible(true);
       UnaryOperator<TableView> reopening = attached == null ? TableView::open : attached::open;
-return constructor.newInstance(table.newView(), reopening, SystemClock.INSTANCE);
+      return constructor.newInstance(table.newView(), reopening, SystemClock.INSTANCE);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }

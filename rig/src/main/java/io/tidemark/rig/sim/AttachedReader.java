@@ -96,7 +96,8 @@ final class AttachedReader implements AutoCloseable {
       Era era = all.getFirst();
       Replica replica = agent.subscription().replica();
       require(
-          view.position() >= position && (view.version() >= version
+          view.position() >= position
+              && (view.version() >= version
                   || era.isUndone(version, era.catalog())
                   || era.isUndone(version, replica.catalog())),
           "NEVER_BACK: it is now at " + view.version() + "/" + view.position());

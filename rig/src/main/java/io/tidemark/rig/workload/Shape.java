@@ -28,8 +28,8 @@ public enum Shape {
   TEXT(3.68, 0.45),
   /** Hostile: names that no two rows share, with expiry times. */
   UNIQUE(3.68, 0.45),
-/** Small rows, of about 40 bytes: one short name with a number. */
-SMALL(-1, 0);
+  /** Small rows, of about 40 bytes: one short name with a number. */
+  SMALL(-1, 0);
 
   private static final String LOWER_CASE = "abcdefghijklmnopqrstuvwxyz";
   private static final String BASE_36 = LOWER_CASE + "0123456789";
@@ -75,7 +75,7 @@ SMALL(-1, 0);
         yield segmentName(new SplittableRandom(rank));
       }
       case SMALL -> "id";
-case UNIQUE -> text(BASE_36, 11, 14, random);
+      case UNIQUE -> text(BASE_36, 11, 14, random);
     };
   }
 

@@ -82,6 +82,9 @@ public final class ClientSetup {
         ConsumerConfig.GROUP_ID_CONFIG,
         "tidemark-" + topic + (table.isDefault() ? "" : ":" + table));
     properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
+    // A consumer has one fetch open with each broker. A partition that has just been located waits
+    // for that of the idle ones to end, and Kafka's default is 500 ms.
+    properties.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "50");
     // A killed connector's partitions wait this long, and Kafka's default is 45 s. Under the
     // consumer protocol the broker decides, and the client refuses these.
     if (isClassic(properties)) {

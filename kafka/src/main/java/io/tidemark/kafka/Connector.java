@@ -192,7 +192,10 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
         consumer.seek(id, located.position());
         consumer.resume(List.of(id));
         active.put(id, located.partition());
-        alive.put(id, located.partition().leader());
+        // Its records will show that it is alive, and should not wait for an empty write.
+        if (!located.partition().wasBehind()) {
+          alive.put(id, located.partition().leader());
+        }
         stands(id, located.partition());
       }
     }

@@ -47,6 +47,8 @@ final class Partition {
   /** Whether anything was read since {@link #agreeWithKafka}, whose check does not cover it. */
   private boolean moved;
 
+  private boolean behind;
+
   /** Up to which record of its epoch the leader has shown that an operator's answer holds. */
   private Epochs.@Nullable Point cleared;
 
@@ -68,6 +70,11 @@ final class Partition {
     return offset;
   }
 
+  /** Whether {@link #agreeWithKafka} saw that Kafka has more than is saved. */
+  boolean wasBehind() {
+    return behind;
+  }
+
   /** The leader against whose log the source was checked. */
   Leader leader() {
     return leader;
@@ -86,6 +93,7 @@ final class Partition {
       }
       boolean known = end.endOffset() >= 0;
       if (known && epochs.lastInCommon(end.leaderEpoch(), end.endOffset()) >= offset) {
+        behind = end.endOffset() > offset + 1;
         return true;
       }
       leader.sure();

@@ -200,6 +200,8 @@ public final class KafkaCommand extends Action {
               locator.survey();
               return untilEnd ? new Goal(feed) : null;
             });
+    // Once it has joined the group, its partitions wait for whatever it has left to do.
+    feed.writeSender().connect();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(finished)));
     try (var _ = untilEnd ? null : Prover.start(feed.origins(), feed.name(), feed::ends)) {
       var bootstrap = new Bootstrap(properties, feed.topic().leaders());

@@ -99,6 +99,17 @@ public final class WriteSender implements Carrier {
     origins.loop().terminationFuture().addListener(_ -> failAll(stopped()));
   }
 
+  /** Starts to connect now, so that the first call does not wait for that. */
+  public void connect() {
+    origins
+        .loop()
+        .execute(() -> {
+          if (idleLook == null) {
+            look();
+          }
+        });
+  }
+
   @Override
   public CompletableFuture<byte[]> send(Call call, long deadlineNanos, Runnable onDoubt) {
     var errand = new PendingCall(call, deadlineNanos, onDoubt);

@@ -1,0 +1,17 @@
+# A new connector was slow to save its first record
+
+**Seen:** `WarehouseNightsTest` kills each connector within four seconds of its getting partitions. At a load average of 200 on 32 cores it timed out three times, and once more on purpose on two of those cores.
+
+**Cause:** Most connectors died before they had saved a record. Timestamps in the loop showed what came first, one after another:
+
+1. Its connections to the origins, which were opened by the first write.
+2. One or two rounds of empty writes, which say that a partition is alive. They took 1 to 1.5 s on starved cores.
+3. About half a second in the first fetch. The likely reason is that a consumer has one fetch open with each broker, which Kafka holds for 500 ms if its partitions are idle.
+
+**Fix:** Connect before joining the group. Send no empty write for a partition that has records waiting. Ask Kafka to hold a fetch for 50 ms.
+
+**Gain:** The median time from getting partitions to the first saved record fell from 1.51 to 1.18 s with the last two, in one run each at load averages of 94 and 73. That is weak evidence, and the first change was not timed alone.
+
+**Left:** The test's connectors spend three quarters of their lives starting, and it produces 2,000 records a second whatever happens. A machine that gives a cold JVM and three origins under 8,000 records a second still fails it.
+
+**Tried and dropped:** Running the test with no other beside it. That eases a fault test.

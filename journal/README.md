@@ -129,6 +129,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Five thousand](five-thousand.md) | 5,000 subscribers passed every check at the second try. A table of 10 GB misses its times, and leaders still hand over needlessly |
 | [Beside Kafka and Valkey](peers.md) | Tidemark is the freshest with its leader lost. Valkey is twice as fresh otherwise |
 | [Several tables on a host](tables-on-a-host.md) | They share threads and budgets. Each claims memory that no other can take, and only a recorded drop deletes one |
+| [Watching rows](watching.md) | The writer copies packed rows into a queue. Whatever cannot be told row by row is found by comparing two scans |
 | [Slices](slices.md) | Rows are filtered in the store, digests are split only where held slices end, and a wider slice is a repair |
 | [A secure cluster](secure-cluster-trial.md) | A trial of the first release from its manual alone |
 

@@ -1,5 +1,7 @@
 package io.tidemark.client.write;
 
+import io.tidemark.core.io.TokenBucket;
+import java.time.Duration;
 import io.tidemark.api.write.Submission;
 import java.util.ArrayList;
 import java.util.LinkedList;
@@ -13,8 +15,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * The writes that wait to be sent, in order, with a bound on all that are not yet answered. They
- * leave at once if nothing is in flight. Otherwise small requests are spaced out.
+ * The writes that wait to be sent, in order, with a bound on all that are not yet answered. After a
+ * quiet spell they leave at once, and so do those of a caller that awaits each answer. Otherwise small requests are spaced out.
  *
  * <p>Each change takes its memory first, so it happens whole or not at all. An {@code ArrayDeque}
  * that cannot grow would lose all that it holds.
@@ -29,10 +31,13 @@ final class Outbox {
   private static final int MAX_LATE_WAITS = 5;
 
   /**
-   * Half of the leader's beat. More requests would each wake the leader, only to wait there: see
-   * journal/writer-lines.md.
+   * Between requests under load. It is a little over the leader's beat, so a lone writer's changes
+   * wait here and nowhere else: see journal/waiting-under-load.md.
    */
-  private static final long GAP_NANOS = 2_500_000;
+  static final Duration GAP = Duration.ofMillis(5);
+
+  /** How many requests need not wait after a quiet spell. */
+  static final int BURST = 6;
 
   /**
    * With each request in flight past these, the gap doubles. So the few that may be in flight span
@@ -51,15 +56,24 @@ final class Outbox {
   private long heldBytes;
   private long queuedBytes;
   private final LongSupplier clock;
+  private final LongSupplier paceClock;
+  private final TokenBucket pace;
   private long takenNanos;
+
+  /** How many more requests are paced, unless two writes overlap again. */
+  private int pacedRequests;
+
   private boolean closed;
 
   /**
    * @param spanNanos how far apart the deadlines in one request may be, which is tried until the
    *     last of them
-   * @param clock that of the deadlines
+   * @param clock that of the deadlines, which may stand still
+   * @param paceClock one that never does
    */
-  Outbox(long capacityBytes, long spanNanos, LongSupplier clock) {
+  Outbox(long capacityBytes, long spanNanos, LongSupplier clock, LongSupplier paceClock) {
+    this.paceClock = paceClock;
+    this.pace = new TokenBucket(GAP, BURST, paceClock.getAsLong());
     this.clock = clock;
     this.spanNanos = spanNanos;
     this.capacityBytes = capacityBytes;
@@ -79,6 +93,9 @@ final class Outbox {
         throw new IllegalStateException("the writer is closed");
       }
       queue.add(write);
+      if (heldBytes > 0) {
+        pacedRequests = BURST;
+      }
       heldBytes += write.bytes();
       queuedBytes += write.bytes();
       if (queue.size() == 1 || queuedBytes >= REQUEST_BYTES) {
@@ -137,18 +154,20 @@ final class Outbox {
     }
   }
 
-  private long nanosUntilDue() {
+  /** Zero or less if a request is due. */
+  long nanosUntilDue() {
     if (inFlight.stream().anyMatch(Flight::expired)) {
       return 0;
     }
     if (queue.isEmpty() || inFlight.size() == MAX_IN_FLIGHT) {
       return Long.MAX_VALUE;
     }
-    if (inFlight.isEmpty() || queuedBytes >= REQUEST_BYTES) {
+    if (pacedRequests == 0 || queuedBytes >= REQUEST_BYTES) {
       return 0;
     }
+    long now = paceClock.getAsLong();
     int extra = inFlight.size() - USUAL_IN_FLIGHT;
-    return takenNanos + (extra > 0 ? GAP_NANOS << (extra + 1) : GAP_NANOS) - System.nanoTime();
+    return extra > 0 ? takenNanos + (GAP.toNanos() << extra) - now : pace.waitNanos(now);
   }
 
   /** As many writes as fit in one request, once {@link #awaitWork} has found one due. */
@@ -173,7 +192,9 @@ final class Outbox {
         queue.remove();
       }
       queuedBytes -= bytes;
-      takenNanos = System.nanoTime();
+      takenNanos = paceClock.getAsLong();
+      pace.take(takenNanos);
+      pacedRequests = Math.max(0, pacedRequests - 1);
       return flight;
     } finally {
       lock.unlock();

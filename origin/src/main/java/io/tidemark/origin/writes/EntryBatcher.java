@@ -1,5 +1,7 @@
 package io.tidemark.origin.writes;
 
+import io.tidemark.core.io.Loop;
+import io.tidemark.core.io.TokenBucket;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Env;
@@ -24,17 +26,23 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns one table's proposals into Raft entries. This is the one place where writes wait to be
- * batched: while several callers write, entries leave on a beat, and otherwise at once. For Raft's
+ * Turns one table's proposals into Raft entries. They leave at once, until several callers write
+ * faster than the beat. Only then do writes wait here to be batched. For Raft's
  * loop, except where a method says otherwise.
  */
 public final class EntryBatcher {
   /**
    * An entry costs each member a sync and several wake-ups, whatever it holds, and each batch costs
-   * every subscriber something too. Beats fall on the log's clock, by which frames are cut too, so
-   * no frame waits for a beat. See journal/origin-speed.md.
+   * every subscriber something too. It is a little under a {@code Writer}'s gap, so that one writer's
+   * changes do not wait twice. See journal/waiting-under-load.md.
    */
-  static final Duration BEAT = Duration.ofMillis(5);
+  static final Duration BEAT = Duration.ofNanos(4_800_000);
+
+  /** How many entries need not wait for the beat after a quiet spell. */
+  static final int BURST = 8;
+
+  /** While writes come closer together than this, a tick waits to share the next one's entry. */
+  private static final long FLOWING_NANOS = Duration.ofMillis(7).toNanos();
 
   /** Small enough that the table applies one entry while the next is being checked. */
   static final int ENTRY_BYTES = 256 << 10;
@@ -96,6 +104,10 @@ public final class EntryBatcher {
   private final AtomicBoolean lookDue = new AtomicBoolean();
 
   private final Deque<Flight> flights = new ArrayDeque<>();
+  private final TokenBucket pace;
+  private long wroteNanos;
+  private long flowingUntilNanos;
+  private Loop.@Nullable Timer ticksDue;
   private long flightBytes;
   private boolean awaitingBeat;
   private @Nullable Unfinished unfinished;
@@ -105,6 +117,10 @@ public final class EntryBatcher {
     this.log = log;
     this.clock = clock;
     this.maxWriters = maxWriters;
+    long now = env.clock().nanos();
+    pace = new TokenBucket(BEAT, BURST, now);
+    wroteNanos = now - FLOWING_NANOS;
+    flowingUntilNanos = now;
   }
 
   /** Safe on any thread. Entries keep the order of the calls. */
@@ -132,7 +148,7 @@ public final class EntryBatcher {
     while (flightBytes < FLIGHT_BYTES && log.hasRoom(unfinished != null)) {
       if (unfinished != null) {
         appendPiece(unfinished);
-      } else if (!queue.isEmpty() && (!awaitingBeat || queuedBytes.get() >= ENTRY_BYTES)) {
+      } else if (!queue.isEmpty() && (queuedBytes.get() >= ENTRY_BYTES || !(awaitingBeat || holdTicks()))) {
         propose(take());
       } else {
         return;
@@ -140,7 +156,33 @@ public final class EntryBatcher {
     }
   }
 
+  /** Whether only ticks are queued, and a write is about to come. If none does, they go alone. */
+  private boolean holdTicks() {
+    long leftNanos = flowingUntilNanos - env.clock().nanos();
+    if (leftNanos <= 0) {
+      return false;
+    }
+    for (Waiting waiting : queue) {
+      if (!(waiting.proposal instanceof Proposal.Beat)) {
+        return false;
+      }
+    }
+    if (ticksDue == null) {
+      ticksDue = env.loop().schedule(Duration.ofNanos(leftNanos), this::releaseTicks);
+    }
+    return true;
+  }
+
+  private void releaseTicks() {
+    flowingUntilNanos = wroteNanos;
+    look();
+  }
+
   private List<Waiting> take() {
+    if (ticksDue != null) {
+      ticksDue.cancel();
+      ticksDue = null;
+    }
     var batch = new ArrayList<Waiting>();
     long bytes = 0;
     do {
@@ -161,14 +203,21 @@ public final class EntryBatcher {
     long millis = clock.millis(log.wallMillis());
     long down = clock.downMillis(millis, log.unixMillis());
     new Entry(log.offer(), millis, maxWriters, proposals, FeatureLevel.CURRENT, down).encode(out);
-    if (!appendPiece(new Unfinished(log.cut(out.toBytes()), batch))) {
-      return;
+    if (appendPiece(new Unfinished(log.cut(out.toBytes()), batch)) && callers(batch) > 0) {
+      onWritten();
     }
+  }
+
+  private void onWritten() {
+    long now = env.clock().nanos();
+    flowingUntilNanos = now - wroteNanos < FLOWING_NANOS ? now + FLOWING_NANOS : now;
+    wroteNanos = now;
+    pace.take(now);
     // A lone caller that waits for each answer would gain nothing from the beat.
-    if (!awaitingBeat && callers(batch) > 0 && hasSeveralCallers()) {
+    if (!awaitingBeat && pace.waitNanos(now) > 0 && hasSeveralCallers()) {
       awaitingBeat = true;
       lookDue.set(true);
-      env.loop().schedule(BEAT.minusMillis(millis % BEAT.toMillis()), this::onBeat);
+      env.loop().schedule(Duration.ofNanos(pace.waitNanos(now)), this::onBeat);
     }
   }
 

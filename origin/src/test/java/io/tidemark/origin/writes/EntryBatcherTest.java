@@ -1,5 +1,7 @@
 package io.tidemark.origin.writes;
 
+import io.tidemark.core.Role;
+import io.tidemark.core.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.raft.EntryId;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.Test;
 
 class EntryBatcherTest implements EntryBatcher.Log {
   private static final Duration COMMIT = Duration.ofMillis(1);
+  private static final Duration MOMENT = Duration.ofNanos(300_000);
+  private static final Duration WRITERS_GAP = Duration.ofMillis(5);
   private static final Outcome DONE = new Outcome.Answered(0, new byte[0]);
 
   private final Simulation sim = new Simulation(1);
@@ -89,14 +93,65 @@ class EntryBatcherTest implements EntryBatcher.Log {
     sim.runFor(Duration.ofMillis(10));
 
     assertThat((long) entries.size())
-        .isLessThan(Duration.ofSeconds(1).dividedBy(EntryBatcher.BEAT) + 5);
+        .isLessThan(Duration.ofSeconds(1).dividedBy(EntryBatcher.BEAT) + EntryBatcher.BURST + 2);
     long limit = EntryBatcher.BEAT.plus(COMMIT).toNanos() + 500_000;
     assertThat(waits).hasSize(2000).allMatch(nanos -> nanos <= limit);
     assertThat(entries.stream().flatMap(entry -> entry.proposals().stream()))
         .map(save -> ((IdempotencyKey.Numbered) ((Proposal.Save) save).claim()).seq())
         .isSorted();
-    assertThat(entries.subList(5, entries.size()))
-        .allMatch(entry -> entry.wallMillis() % EntryBatcher.BEAT.toMillis() <= 1);
+    }
+
+  private void writeTwoParts() {
+    var write = Write.of(List.of(Change.delete("k")));
+    var claim = new IdempotencyKey.Numbered("w", ++seq, 0);
+    proposer.submit(new Proposal.Save(claim, List.of(write, write), true, List.of()));
+  }
+
+  private void tick() {
+    var member = new Node("o1", Role.ORIGIN, "", "o1:1", "");
+    proposer.submit(new Proposal.Beat(member, 1, 0, false, List.of()));
+  }
+
+  @Test
+  void aFewWritesAfterAQuietSpellEachLeaveAtOnce() {
+    for (int i = 1; i <= EntryBatcher.BURST; i++) {
+      writeTwoParts();
+      sim.runFor(MOMENT);
+      assertThat(entries).hasSize(i);
+    }
+  }
+
+  @Test
+  void aWriterThatPacesItselfSoonWaitsNoMoreAfterACrowd() {
+    for (int i = 0; i < 200; i++) {
+      writeTwoParts();
+      sim.runFor(i < 100 ? MOMENT : WRITERS_GAP);
+    }
+    for (int i = 0; i < 100; i++) {
+      int before = entries.size();
+      writeTwoParts();
+      sim.runFor(MOMENT);
+      assertThat(entries).hasSize(before + 1);
+      sim.runFor(WRITERS_GAP.minus(MOMENT));
+    }
+  }
+
+  @Test
+  void ticksShareTheEntriesOfFlowingWritesAndGoAloneOnceThoseStop() {
+    for (int i = 0; i < 20; i++) {
+      writeTwoParts();
+      sim.runFor(MOMENT);
+      if (i > 0) {
+        tick();
+      }
+      sim.runFor(WRITERS_GAP);
+    }
+    assertThat(entries).hasSize(20);
+    sim.runFor(WRITERS_GAP);
+    assertThat(entries).hasSize(21);
+    tick();
+    sim.runFor(MOMENT);
+    assertThat(entries).hasSize(22);
   }
 
   @Test

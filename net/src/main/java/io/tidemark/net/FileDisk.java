@@ -20,7 +20,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
- * A folder on the real disk. It uses no {@code FileChannel}, because interrupting any thread that
+ * A folder on the real disk. It reads and writes with no {@code FileChannel}, because interrupting any thread that
  * is inside one closes it for all the others. What it creates is open to its owner alone.
  */
 public final class FileDisk implements Disk {
@@ -175,6 +175,11 @@ public final class FileDisk implements Disk {
     @Override
     public void sync() throws IOException {
       file.getFD().sync();
+    }
+
+    @Override
+    public void syncData() throws IOException {
+      file.getChannel().force(false);
     }
 
     @Override

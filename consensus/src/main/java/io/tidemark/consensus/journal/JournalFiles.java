@@ -20,6 +20,9 @@ final class JournalFiles {
   private static final String SPARE = "spare";
   private static final int ZEROS_BYTES = 1 << 20;
 
+  /** Linux caches a longer write as one large page, and counts all of it at each later sync. */
+  private static final int PAGE_BYTES = 4 << 10;
+
   /** Where a frame lies, and its bytes as they were read. */
   private record Found(String segment, int position, byte[] bytes) {}
 
@@ -110,7 +113,7 @@ final class JournalFiles {
     Disk.File segment = file != null ? file : open();
     Frame.seal(frame, salt + number, position);
     segment.write(position, frame.array(), 0, frame.length());
-    segment.sync();
+    segment.syncData();
     starts.merge(number, content.previous().index(), Math::min);
     position += frame.length();
   }
@@ -151,11 +154,13 @@ final class JournalFiles {
     if (hasSpare) {
       return;
     }
-    byte[] zeros = new byte[Math.min(ZEROS_BYTES, segmentBytes)];
+    byte[] zeros = new byte[Math.min(PAGE_BYTES, segmentBytes)];
     try (Disk.File spare = disk.open(SPARE)) {
-      for (long size = spare.size(); size < segmentBytes; size += zeros.length) {
+      for (long size = spare.size(); size < segmentBytes; ) {
         // In steps, since a long sync here would hold up those of the entries.
-        spare.write(size, zeros, 0, zeros.length);
+        for (long end = Math.min(size + ZEROS_BYTES, segmentBytes); size < end; size += zeros.length) {
+          spare.write(size, zeros, 0, zeros.length);
+        }
         spare.sync();
       }
     }

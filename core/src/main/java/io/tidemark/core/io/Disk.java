@@ -35,6 +35,14 @@ public interface Disk {
      */
     void sync() throws IOException;
 
+    /**
+     * As {@link #sync}, but may leave out the file's times, which spares an overwrite the file
+     * system's own journal. An interrupt may close the file.
+     */
+    default void syncData() throws IOException {
+      sync();
+    }
+
     /** Writes a stretch again as it reads, so that the next {@link #sync} covers it. */
     default void rewrite(long position, long length) throws IOException {
       byte[] step = new byte[(int) Math.min(length, 1 << 20)];

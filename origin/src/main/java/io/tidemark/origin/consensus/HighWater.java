@@ -159,7 +159,7 @@ public final class HighWater {
       if (first) {
         file.truncate(bytes.length);
       }
-      file.sync();
+      file.syncData();
     }
     if (first) {
       disk.sync();

@@ -1,5 +1,6 @@
 package io.tidemark.consensus;
 
+import java.util.function.Consumer;
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Message;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A far peer also gets a {@link StripedLink}, which takes the first one's place while it is up.
  * Messages may pass each other as it does, which Raft allows.
  *
+ * <p>A third link carries nothing. It is a {@linkplain Link#becomeTripwire tripwire}, whose end tells
+ * the peer that this process may have died.
+ *
  * <p>If the log and the settings give a peer different addresses, they are tried in turn. Either
  * may be out of date.
  */
@@ -67,6 +71,9 @@ final class Links {
 
   interface Inbox {
     void receive(String from, Envelope envelope);
+
+    /** The peer has closed its tripwire, as it does when it dies or dials again. */
+    void onTripped(String peer);
   }
 
   private final Env env;
@@ -154,6 +161,9 @@ final class Links {
     if (now >= pingAt) {
       pingAt = now + PING_NANOS;
       for (Incoming caller : List.copyOf(incoming)) {
+        if (caller.isTripwire) {
+          continue; // Nobody would read a ping, and TCP's own find out if its machine is gone.
+        }
         if (now - caller.heardAt > ABANDONED_NANOS) {
           caller.drop();
         } else {
@@ -210,6 +220,7 @@ final class Links {
     private String otherAddress;
     private boolean answered = true;
     private @Nullable Link link;
+    private @Nullable Tripwire tripwire;
 
     /** A snapshot's pieces that are not yet encoded, and what must follow them. */
     private final Queue<Envelope> unsent = new ArrayDeque<>();
@@ -266,24 +277,19 @@ final class Links {
       answered = false;
       if (equals(striped.get(peer))) {
         long bundle = env.random().nextLong(1, Long.MAX_VALUE);
-        link = new StripedLink(this, (stripe, receiver) -> connect(receiver, bundle, stripe));
+        link = new StripedLink(this, (stripe, receiver) -> connect(receiver, out -> out.uint(4, bundle).uint(5, stripe)));
       } else {
-        link = connect(this, 0, 0);
+        link = connect(this, _ -> {});
       }
       deadline = now + CONNECT_NANOS;
     }
 
-    private Link connect(Link.Receiver receiver, long bundle, int stripe) {
+    private Link connect(Link.Receiver receiver, Consumer<FieldWriter> purpose) {
       Link opened = env.network().connect(address, Plane.RAFT, receiver);
       opened.send(
           FieldWriter.toBytes(
               FORMAT,
-              out ->
-                  out.string(1, settings.self())
-                      .strings(2, founders())
-                      .string(3, peer)
-                      .uint(4, bundle)
-                      .uint(5, stripe)));
+              out -> purpose.accept(out.string(1, settings.self()).strings(2, founders()).string(3, peer))));
       return opened;
     }
 
@@ -291,8 +297,16 @@ final class Links {
       return link != null && answered;
     }
 
+    private void dropTripwire() {
+      if (tripwire != null) {
+        tripwire.link.close();
+        tripwire = null;
+      }
+    }
+
     void drop() {
       unsent.clear();
+      dropTripwire();
       if (link != null) {
         link.close();
         link = null;
@@ -312,6 +326,9 @@ final class Links {
       }
       problem = "";
       answered = true;
+      if (tripwire == null && equals(Objects.requireNonNull(pairs.get(peer)).prompt)) {
+        tripwire = new Tripwire(this);
+      }
       deadline = env.clock().nanos() + SILENCE_NANOS;
     }
 
@@ -319,11 +336,29 @@ final class Links {
     public void onClose(String reason) {
       link = null;
       unsent.clear();
+      dropTripwire();
       deadline =
           env.clock().nanos()
               + (members.removed().containsKey(peer) ? REDIAL_REMOVED_NANOS : REDIAL_NANOS);
       problem = reason;
     }
+  }
+
+  /** It hears nothing once it is set, so it lasts as long as the link beside which it is laid. */
+  private static final class Tripwire implements Link.Receiver {
+    private final Link link;
+
+    Tripwire(Outgoing beside) {
+      link = beside.connect(this, out -> out.bool(6, true));
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+      link.becomeTripwire();
+    }
+
+    @Override
+    public void onClose(String reason) {}
   }
 
   /**
@@ -344,6 +379,8 @@ final class Links {
 
     /** What the stripes of one link have in common, and which of them this is. */
     private long bundle;
+
+    private boolean isTripwire;
 
     private StripedLink.@Nullable Assembler assembler;
     private int stripe;
@@ -386,6 +423,7 @@ final class Links {
         drop();
         return;
       }
+      isTripwire = in.bool(6);
       bundle = in.uint(4);
       stripe = in.upTo(5, StripedLink.STRIPES - 1);
       if (bundle != 0) {
@@ -408,6 +446,10 @@ final class Links {
     @Override
     public void onClose(String reason) {
       incoming.remove(this);
+      // A reset is the network's doing.
+      if (isTripwire && from != null && reason.equals(Link.CLOSED_BY_PEER)) {
+        inbox.onTripped(from);
+      }
     }
   }
 }

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * A member whose journal is open. Inputs only change Raft's state, and one task then settles all
  * that came in the same turn of the loop. A commit leaves the loop once, for its sync.
  */
-final class Running implements Output {
+final class Running implements Output, Links.Inbox {
   private static final Logger LOG = LoggerFactory.getLogger(RaftDriver.class);
   private static final long CHORES_NANOS = Duration.ofMillis(500).toNanos();
   private static final long STATUS_NANOS = Duration.ofMillis(100).toNanos();
@@ -100,7 +100,7 @@ final class Running implements Output {
     this.machine = machine;
     this.reporter = reporter;
     this.failed = failed;
-    this.links = new Links(env, settings, this::receive);
+    this.links = new Links(env, settings, this);
     this.tickedAt = env.clock().nanos();
     this.meter = new LinkMeter(settings.self(), tickedAt, onLinkDelay);
     this.raft = new Raft(settings, opened.stored(), tickedAt, env.random(), this);
@@ -152,7 +152,13 @@ final class Running implements Output {
     settle();
   }
 
-  private void receive(String from, Envelope envelope) {
+  @Override
+  public void onTripped(String peer) {
+    guard(() -> raft.onNoticeOfDeath(env.clock().nanos(), peer));
+  }
+
+  @Override
+  public void receive(String from, Envelope envelope) {
     guard(() -> {
       long now = env.clock().nanos();
       raft.receive(now, from, envelope);

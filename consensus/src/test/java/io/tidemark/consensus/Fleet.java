@@ -173,6 +173,7 @@ final class Fleet {
     private double overload = 1;
 
     private long overloadedAt;
+    final List<Link> tripwires = new ArrayList<>();
     Duration stallAtNextPulse;
     long lastWrite;
     int restores;
@@ -294,7 +295,12 @@ final class Fleet {
             frame -> {
               mostQueuedBytes = Math.max(mostQueuedBytes, link.queuedBytes());
               return stallsBefore(frame);
-            });
+            }) {
+          @Override
+          public void becomeTripwire() {
+            tripwires.add(this);
+          }
+        };
       }
     }
   }

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * a round trip after the next, and after 200 ms if that is lost too. All behind it waits. Or a
  * queue that other traffic has filled.
  */
-final class LossyLink implements Link {
+class LossyLink implements Link {
   private final Env env;
   private final Link link;
   private final DoubleSupplier loss;

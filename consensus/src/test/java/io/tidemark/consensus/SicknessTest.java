@@ -1,5 +1,6 @@
 package io.tidemark.consensus;
 
+import io.tidemark.core.io.Link;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -263,6 +264,29 @@ class SicknessTest {
     Origin deaf = fleet.leader();
     fleet.sim.network().block(fleet.sim.hosts(), List.of(deaf.host));
     assertThat(fleet.worstMillisOver(ofSeconds(2))).isLessThan(700);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aKilledLeaderIsReplacedAfterOneMissedHeartbeat(int size) {
+    var fleet = new Fleet(seed, size).settle();
+    long term = fleet.term();
+    fleet.leader().host.kill();
+    assertThat(fleet.worstMillisOver(ofSeconds(1))).isLessThan(55);
+    assertThat(fleet.term()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void aFalseNoticeOfDeathToAllFollowersDeposesNobodyThenOrLater() {
+    var fleet = new Fleet(seed, 3).settle();
+    long term = fleet.term();
+    Origin leader = fleet.leader();
+    assertThat(leader.tripwires).hasSizeGreaterThan(1);
+    leader.host.env().loop().execute(() -> leader.tripwires.forEach(Link::close));
+    fleet.sim.runFor(ofMillis(100));
+    leader.stallAtNextPulse = ofMillis(60);
+    fleet.sim.runFor(ofSeconds(1));
+    assertThat(fleet.term()).isEqualTo(term);
   }
 
   @Test

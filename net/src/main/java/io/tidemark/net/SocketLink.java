@@ -42,6 +42,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private @Nullable Receiver receiver;
   private @Nullable Channel channel;
   private @Nullable Peer peer;
+  private @Nullable Runnable releaseTripwire;
   private volatile Set<Grant> grants = Set.of();
   private long retireAtMillis = Long.MAX_VALUE;
   private boolean guest = true;
@@ -274,7 +275,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    fail("closed by the peer");
+    fail(CLOSED_BY_PEER);
   }
 
   @Override
@@ -300,7 +301,26 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
+  public void becomeTripwire() {
+    if (closed || !(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+      return;
+    }
+    releaseTripwire = Tripwires.hold(socket.fd());
+    if (releaseTripwire != null) {
+      receiver = null;
+      channel = null;
+      fail("it is a tripwire");
+      // Epoll would go on watching the other copy. The close passes by TLS, which would tell the peer.
+      socket.deregister().addListener(_ -> socket.unsafe().close(socket.newPromise()));
+    }
+  }
+
+  @Override
   public void close() {
+    if (releaseTripwire != null) {
+      releaseTripwire.run();
+      releaseTripwire = null;
+    }
     if (closed) {
       return;
     }

@@ -50,9 +50,9 @@ public enum Urgency {
   private static final int RUNTIME_AT = 24;
 
   private static final MethodHandle GETPRIORITY =
-      function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+      Libc.function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
   private static final MethodHandle SYSCALL =
-      function(
+      Libc.function(
           "syscall",
           FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
           Linker.Option.firstVariadicArg(1));
@@ -111,9 +111,5 @@ public enum Urgency {
     return task -> plain.newThread(around(task));
   }
 
-  private static MethodHandle function(
-      String name, FunctionDescriptor descriptor, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
-  }
+  
 }

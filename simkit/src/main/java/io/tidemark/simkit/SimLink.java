@@ -168,7 +168,7 @@ final class SimLink implements Link {
     waiting = false;
     if (owesGoodbye) {
       owesGoodbye = false;
-      transmit(to, 0, () -> to.fail("closed by peer"));
+      transmit(to, 0, () -> to.fail(CLOSED_BY_PEER));
     } else if (!queue.isEmpty() && roomBytes() > 0) {
       sendSegment(to);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.cli.node;
 
+import io.tidemark.net.Tripwires;
 import io.tidemark.cli.Quantities;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
@@ -142,6 +143,7 @@ public final class OriginCommand extends NodeCommand {
     var addresses = new LinkedHashMap<String, String>();
     peers.forEach((member, address) -> addresses.put(member, address.toString()));
     HeapTarget.set();
+    Tripwires.start();
     return OriginNode.start(
         options(
             Role.ORIGIN, joinUrls(), credentials == null ? null : Credentials.load(credentials)),

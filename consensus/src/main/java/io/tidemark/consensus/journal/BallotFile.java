@@ -61,7 +61,7 @@ final class BallotFile {
     byte[] bytes = slot.encode();
     try (Disk.File file = disk.open(NAME)) {
       file.write(position(slot), bytes, 0, bytes.length);
-      file.sync();
+      file.syncData();
     }
   }
 

@@ -38,6 +38,9 @@ final class Follower implements Role {
   /** A minority may poll in vain for as long as it likes. */
   private static final long LONGEST_STANDSTILL = 100 * MS;
 
+  /** A leader that is said to be dead must still miss a heartbeat. */
+  private static final long MISSED_HEARTBEAT = FailureDetector.PULSE_EVERY + 2 * MS;
+
   final String leader;
   final long epoch;
   private final Self self;
@@ -56,6 +59,7 @@ final class Follower implements Role {
   private Snapshot.Header arriving = Snapshot.NONE.header();
   private Rope.Builder pieces = new Rope.Builder();
   private long heardAt;
+  private long saidDeadAt = Time.LONG_AGO;
   private long busyUntil;
   private long announced = -1;
   private long awaited = -1;
@@ -227,8 +231,18 @@ final class Follower implements Role {
     return announced > order.last().index();
   }
 
+  void onNoticeOfDeath() {
+    saidDeadAt = time.now();
+  }
+
   boolean isSilent() {
-    return time.since(heardAt) > health.patience(leader) && !isExcused();
+    return seemsDead() || (time.since(heardAt) > health.patience(leader) && !isExcused());
+  }
+
+  /** What was on its way may come after the notice. Anything later disproves that. */
+  private boolean seemsDead() {
+    return time.since(heardAt) > MISSED_HEARTBEAT
+        && heardAt - saidDeadAt < Time.TICK + health.allowance(leader);
   }
 
   private boolean isExcused() {

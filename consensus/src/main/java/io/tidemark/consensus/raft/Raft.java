@@ -154,6 +154,14 @@ public final class Raft {
     }
   }
 
+  /** Takes a sign that the peer's process has ended. It need not be true. */
+  public void onNoticeOfDeath(long clock, String peer) {
+    self.time.advance(clock);
+    if (role instanceof Follower follower && follower.leader.equals(peer)) {
+      follower.onNoticeOfDeath();
+    }
+  }
+
   private void sawIncarnation(String member, long incarnation) {
     if (self.sawIncarnation(member, incarnation)) {
       election.onNewRound();

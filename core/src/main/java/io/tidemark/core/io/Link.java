@@ -9,6 +9,9 @@ import io.tidemark.core.TableName;
  * just goes quiet, so protocols need deadlines of their own.
  */
 public interface Link {
+  /** The reason for a close that the other end made in good order. */
+  String CLOSED_BY_PEER = "closed by the peer";
+
   /** What a link tells its owner. */
   interface Receiver {
     /** Throwing {@link MalformedException} closes the link. */
@@ -69,6 +72,12 @@ public interface Link {
 
   /** States the memory that the owner holds for the peer. A link that holds too much is closed. */
   default void holding(long bytes) {}
+
+  /**
+   * From now on the link need carry nothing either way, nor call back. It stays open until it is
+   * closed or this process dies, which the peer then sees as soon as can be.
+   */
+  default void becomeTripwire() {}
 
   /** Closes after a brief try at sending what is queued. No callback follows. */
   void close();

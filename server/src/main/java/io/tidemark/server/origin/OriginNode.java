@@ -202,7 +202,7 @@ public final class OriginNode implements RunningNode {
     chores.every(
         SELDOM,
         "rehearse leading",
-        new Rehearsal(origin.feed(), warmUp, () -> origin.member().whyNotReady() == null));
+        new Rehearsal(origin.feed(), warmUp, () -> origin.member().whyNotReady() == null, () -> origin.tables().liveTable().isPresent()));
     chores.every(
         SELDOM,
         "size the heap",

@@ -1,5 +1,8 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.formats.JsonStreams;
+import io.tidemark.formats.ChangeJson;
+import java.io.ByteArrayOutputStream;
 import io.tidemark.api.write.Submission;
 import io.tidemark.consensus.raft.MockElection;
 import io.tidemark.core.Batch;
@@ -15,7 +18,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Runs a leader's code in every origin, once it is ready, on copies of the first changes that it
- * sees. A follower has never run that code, and would load and interpret it while the fleet waits:
+ * sees, and again once it has a table to check them against. A follower has never run that code, and would load and interpret it while the fleet waits:
  * see journal/origin-speed.md. For one thread, which it blocks.
  */
 final class Rehearsal implements Chores.Chore {
@@ -23,6 +26,7 @@ final class Rehearsal implements Chores.Chore {
   private static final int WRITES = 500;
 
   private static final int CHANGES_A_WRITE = 8;
+  private static final String NAME = "rehearsal";
 
   /** A larger batch is passed over, as its check could hold up real ones. */
   private static final int BATCH_BYTES = 256 << 10;
@@ -30,10 +34,13 @@ final class Rehearsal implements Chores.Chore {
   private final OriginFeed feed;
   private final WarmUp warmUp;
   private final BooleanSupplier ready;
+  private final BooleanSupplier hasTable;
+  private boolean hadTable;
   private long after = -1;
   private int writes;
 
-  Rehearsal(OriginFeed feed, WarmUp warmUp, BooleanSupplier ready) {
+  Rehearsal(OriginFeed feed, WarmUp warmUp, BooleanSupplier ready, BooleanSupplier hasTable) {
+    this.hasTable = hasTable;
     this.feed = feed;
     this.warmUp = warmUp;
     this.ready = ready;
@@ -42,6 +49,10 @@ final class Rehearsal implements Chores.Chore {
   /** Plays the batches that have come since the last call. */
   @Override
   public void run() throws Exception {
+    if (!hadTable && hasTable.getAsBoolean()) {
+      hadTable = true;
+      writes = 0;
+    }
     if (writes == WRITES || !ready.getAsBoolean()) {
       return;
     }
@@ -56,11 +67,33 @@ final class Rehearsal implements Chores.Chore {
       Batch batch = batches.next();
       writes++;
       if (batch.rawLength() <= BATCH_BYTES) {
-        List<List<Change>> parts =
-            batch.changes().stream().limit(CHANGES_A_WRITE).map(List::of).toList();
-        byte[] body = new Submission("rehearsal", writes, parts).toBytes();
-        WriteRoutes.submission(body, _ -> {}, new WriteIntake(warmUp::rehearse)).get();
+        play(batch.changes().stream().filter(change -> change.op() != Change.Op.SWEEP).limit(CHANGES_A_WRITE).toList());
       }
     }
+  }
+
+  /** As a {@code Writer} sends them, and as a connector does. */
+  private void play(List<Change> changes) throws Exception {
+    var intake = new WriteIntake(warmUp::rehearse);
+    List<List<Change>> parts = changes.stream().map(List::of).toList();
+    WriteRoutes.submission(new Submission(NAME, writes, parts).toBytes(), _ -> {}, intake).get();
+    WriteRoutes.json(fromSource(changes), _ -> {}, intake).get();
+  }
+
+  private static byte[] fromSource(List<Change> changes) {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = JsonStreams.generator(bytes)) {
+      out.writeStartObject().writeStringProperty("source", NAME);
+      out.writeStringProperty("identity", NAME).writeStringProperty("mark", NAME);
+      out.writeNumberProperty("after", 0).writeNumberProperty("through", 1);
+      out.writeObjectPropertyStart("passed_over").writeEndObject();
+      out.writeArrayPropertyStart("unusable").writeEndArray().writeArrayPropertyStart("changes");
+      for (Change change : changes) {
+        ChangeJson.writeFields(out.writeStartObject(), change);
+        out.writeNumberProperty("offset", 1).writeEndObject();
+      }
+      out.writeEndArray().writeEndObject();
+    }
+    return bytes.toByteArray();
   }
 }

@@ -179,7 +179,12 @@ public final class WriteRoutes {
       @Nullable String contentType, byte[] body, LongConsumer hold) {
     return Submission.CONTENT_TYPE.equals(contentType)
         ? submission(body, hold, intake)
-        : intake.submit(body, true, hold, WriteBody::fromJson).thenApply(WriteRoutes::withEpoch);
+        : json(body, hold, intake);
+  }
+
+  /** Answers a write in JSON. */
+  public static CompletableFuture<Response> json(byte[] body, LongConsumer hold, WriteIntake intake) {
+    return intake.submit(body, true, hold, WriteBody::fromJson).thenApply(WriteRoutes::withEpoch);
   }
 
   /** Answers the body of a {@code Writer}'s request. */

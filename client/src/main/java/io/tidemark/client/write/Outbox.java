@@ -1,6 +1,6 @@
 package io.tidemark.client.write;
 
-import io.tidemark.core.io.TokenBucket;
+import io.tidemark.core.io.BatchPacer;
 import java.time.Duration;
 import io.tidemark.api.write.Submission;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class Outbox {
   private static final int MAX_LATE_WAITS = 5;
 
   /**
-   * Between requests under load. It is a little over the leader's beat, so a lone writer's changes
+   * The least time between requests under load. It is a little over the leader's beat, so a lone writer's changes
    * wait here and nowhere else: see journal/waiting-under-load.md.
    */
   static final Duration GAP = Duration.ofMillis(5);
@@ -57,7 +57,7 @@ final class Outbox {
   private long queuedBytes;
   private final LongSupplier clock;
   private final LongSupplier paceClock;
-  private final TokenBucket pace;
+  private final BatchPacer pace;
   private long takenNanos;
 
   /** How many more requests are paced, unless two writes overlap again. */
@@ -73,7 +73,7 @@ final class Outbox {
    */
   Outbox(long capacityBytes, long spanNanos, LongSupplier clock, LongSupplier paceClock) {
     this.paceClock = paceClock;
-    this.pace = new TokenBucket(GAP, BURST, paceClock.getAsLong());
+    this.pace = new BatchPacer(GAP, BURST, paceClock.getAsLong());
     this.clock = clock;
     this.spanNanos = spanNanos;
     this.capacityBytes = capacityBytes;
@@ -93,6 +93,7 @@ final class Outbox {
         throw new IllegalStateException("the writer is closed");
       }
       queue.add(write);
+      pace.onWrite(paceClock.getAsLong());
       if (heldBytes > 0) {
         pacedRequests = BURST;
       }
@@ -193,7 +194,7 @@ final class Outbox {
       }
       queuedBytes -= bytes;
       takenNanos = paceClock.getAsLong();
-      pace.take(takenNanos);
+      pace.onSent(takenNanos);
       pacedRequests = Math.max(0, pacedRequests - 1);
       return flight;
     } finally {

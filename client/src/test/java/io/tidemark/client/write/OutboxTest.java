@@ -44,7 +44,7 @@ class OutboxTest {
         requests++;
       }
     }
-    assertThat(requests).isBetween(200, 200 + Outbox.BURST);
+    assertThat(requests).isBetween(100, 101 + Outbox.BURST);
   }
 
   @Test

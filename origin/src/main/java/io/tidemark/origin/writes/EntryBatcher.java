@@ -1,7 +1,7 @@
 package io.tidemark.origin.writes;
 
 import io.tidemark.core.io.Loop;
-import io.tidemark.core.io.TokenBucket;
+import io.tidemark.core.io.BatchPacer;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Env;
@@ -42,7 +42,7 @@ public final class EntryBatcher {
   static final int BURST = 8;
 
   /** While writes come closer together than this, a tick waits to share the next one's entry. */
-  private static final long FLOWING_NANOS = Duration.ofMillis(7).toNanos();
+  private static final long FLOWING_NANOS = Duration.ofMillis(12).toNanos();
 
   /** Small enough that the table applies one entry while the next is being checked. */
   static final int ENTRY_BYTES = 256 << 10;
@@ -86,7 +86,7 @@ public final class EntryBatcher {
     }
   }
 
-  private record Waiting(Proposal proposal, int weight, CompletableFuture<Outcome> result) {}
+  private record Waiting(Proposal proposal, int weight, long atNanos, CompletableFuture<Outcome> result) {}
 
   private record Flight(EntryId id, int bytes, List<Waiting> batch) {}
 
@@ -104,7 +104,7 @@ public final class EntryBatcher {
   private final AtomicBoolean lookDue = new AtomicBoolean();
 
   private final Deque<Flight> flights = new ArrayDeque<>();
-  private final TokenBucket pace;
+  private final BatchPacer pace;
   private long wroteNanos;
   private long flowingUntilNanos;
   private Loop.@Nullable Timer ticksDue;
@@ -118,7 +118,7 @@ public final class EntryBatcher {
     this.clock = clock;
     this.maxWriters = maxWriters;
     long now = env.clock().nanos();
-    pace = new TokenBucket(BEAT, BURST, now);
+    pace = new BatchPacer(BEAT, BURST, now);
     wroteNanos = now - FLOWING_NANOS;
     flowingUntilNanos = now;
   }
@@ -133,7 +133,7 @@ public final class EntryBatcher {
         > (proposal instanceof Proposal.Save ? QUEUE_BYTES : 2 * QUEUE_BYTES)) {
       return CompletableFuture.completedFuture(Router.BUSY);
     }
-    var waiting = new Waiting(proposal, weight, new CompletableFuture<>());
+    var waiting = new Waiting(proposal, weight, env.clock().nanos(), new CompletableFuture<>());
     queue.add(waiting);
     boolean full = queuedBytes.addAndGet(weight) >= ENTRY_BYTES;
     if (lookDue.compareAndSet(false, true) || full) {
@@ -204,15 +204,20 @@ public final class EntryBatcher {
     long down = clock.downMillis(millis, log.unixMillis());
     new Entry(log.offer(), millis, maxWriters, proposals, FeatureLevel.CURRENT, down).encode(out);
     if (appendPiece(new Unfinished(log.cut(out.toBytes()), batch)) && callers(batch) > 0) {
-      onWritten();
+      onWritten(batch);
     }
   }
 
-  private void onWritten() {
+  private void onWritten(List<Waiting> batch) {
+    for (Waiting waiting : batch) {
+      if (waiting.proposal instanceof Proposal.Save) {
+        pace.onWrite(waiting.atNanos);
+      }
+    }
     long now = env.clock().nanos();
     flowingUntilNanos = now - wroteNanos < FLOWING_NANOS ? now + FLOWING_NANOS : now;
     wroteNanos = now;
-    pace.take(now);
+    pace.onSent(now);
     // A lone caller that waits for each answer would gain nothing from the beat.
     if (!awaitingBeat && pace.waitNanos(now) > 0 && hasSeveralCallers()) {
       awaitingBeat = true;

@@ -83,7 +83,7 @@ class EntryBatcherTest implements EntryBatcher.Log {
   }
 
   @Test
-  void aSteadyStreamLeavesOnTheBeatInOrderAndNothingWaitsLonger() {
+  void aSteadyStreamLeavesOnEverySecondBeatInOrderAndNothingWaitsLonger() {
     var waits = new ArrayList<Long>();
     for (int i = 0; i < 2000; i++) {
       long at = sim.nanos();
@@ -93,8 +93,8 @@ class EntryBatcherTest implements EntryBatcher.Log {
     sim.runFor(Duration.ofMillis(10));
 
     assertThat((long) entries.size())
-        .isLessThan(Duration.ofSeconds(1).dividedBy(EntryBatcher.BEAT) + EntryBatcher.BURST + 2);
-    long limit = EntryBatcher.BEAT.plus(COMMIT).toNanos() + 500_000;
+        .isLessThan(Duration.ofSeconds(1).dividedBy(EntryBatcher.BEAT) / 2 + EntryBatcher.BURST + 2);
+    long limit = EntryBatcher.BEAT.multipliedBy(2).plus(COMMIT).toNanos() + 500_000;
     assertThat(waits).hasSize(2000).allMatch(nanos -> nanos <= limit);
     assertThat(entries.stream().flatMap(entry -> entry.proposals().stream()))
         .map(save -> ((IdempotencyKey.Numbered) ((Proposal.Save) save).claim()).seq())
@@ -147,7 +147,7 @@ class EntryBatcherTest implements EntryBatcher.Log {
       sim.runFor(WRITERS_GAP);
     }
     assertThat(entries).hasSize(20);
-    sim.runFor(WRITERS_GAP);
+    sim.runFor(WRITERS_GAP.multipliedBy(2));
     assertThat(entries).hasSize(21);
     tick();
     sim.runFor(MOMENT);

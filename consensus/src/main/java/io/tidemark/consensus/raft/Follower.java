@@ -56,6 +56,7 @@ final class Follower implements Role {
   private long statedMatched = -1;
   private long statedSynced = -1;
   private boolean answerDue;
+  private long advancedAt = Time.LONG_AGO;
   private Snapshot.Header arriving = Snapshot.NONE.header();
   private Rope.Builder pieces = new Rope.Builder();
   private long heardAt;
@@ -123,9 +124,10 @@ final class Follower implements Role {
   }
 
   private void onHeartbeat(Heartbeat beat) {
+    // While entries flow, their answers show that this member lives.
+    answerDue |= beat.round() > round || time.since(advancedAt) > Time.STALL;
     round = Math.max(round, beat.round());
     leaderCommit = Math.max(leaderCommit, beat.commit());
-    answerDue = true;
     long busy = Math.min(beat.flightBytes() * BUSY_NANOS_A_BYTE, Time.SECOND);
     busyUntil = Math.max(busyUntil, time.now() + busy);
     announced = Math.max(announced, beat.sent());
@@ -204,6 +206,7 @@ final class Follower implements Role {
     if (answerDue || synced > statedSynced || unstated > self.sizes.windowBytes() / 4) {
       self.send(leader, new Ack(self.term(), round, matched, synced));
       answerDue = false;
+      advancedAt = synced > statedSynced ? time.now() : advancedAt;
       statedMatched = matched;
       statedSynced = synced;
     }

@@ -12,6 +12,9 @@ final class PeerWatch {
   static final int CHOKED = 8;
 
   private static final long MIN_PATIENCE = 100 * MS;
+  /** What a leader may add to its longest recent silence, which on a calm machine is one pulse. */
+  private static final long HEADROOM = 60 * MS;
+
   private static final long MAX_PATIENCE = SECOND;
 
   /** A process that has just started is slow. */
@@ -66,7 +69,8 @@ final class PeerWatch {
   private long suspected;
   private long lateness;
   private int veryLate;
-  private double patience = FIRST_PATIENCE;
+  private double longestSilence;
+  private double newness = FIRST_PATIENCE;
   private double tolerance = FIRST_PATIENCE;
 
   PeerWatch(Time time, Pulse first) {
@@ -101,7 +105,8 @@ final class PeerWatch {
     boolean stalled = pulse.stamp() - pulse.unbroken() > last.stamp();
     blame(stalled ? 0 : suspected);
     suspected = Math.clamp(offset - baseline - RESENDS * distance(), 0, time.unbroken());
-    patience = learn(patience, silence());
+    longestSilence = Math.max(faded(longestSilence), unlessOutage(silence()));
+    newness = faded(newness);
     tolerance = learn(tolerance, stalled ? pulse.stamp() - last.stamp() : 0);
     last = pulse;
     heardAt = time.now();
@@ -122,11 +127,17 @@ final class PeerWatch {
     }
   }
 
-  /** A silence past the most patience was an outage, and says nothing of the next. */
   private double learn(double limit, long pause) {
-    double faded = limit > MIN_PATIENCE ? limit * Math.pow(0.5, silence() / HALF_LIFE) : limit;
-    double earned = pause < MAX_PATIENCE ? MARGIN * pause : 0;
-    return Math.clamp(Math.max(faded, earned), MIN_PATIENCE, MAX_PATIENCE);
+    return Math.clamp(Math.max(faded(limit), MARGIN * unlessOutage(pause)), MIN_PATIENCE, MAX_PATIENCE);
+  }
+
+  private double faded(double nanos) {
+    return nanos * Math.pow(0.5, silence() / HALF_LIFE);
+  }
+
+  /** A silence past the most patience was an outage, and says nothing of the next. */
+  private static double unlessOutage(long pause) {
+    return pause < MAX_PATIENCE ? (double) pause : 0;
   }
 
   /** By how much its round trip is longer than one within a region; 0 until that is known. */
@@ -148,7 +159,8 @@ final class PeerWatch {
    * How long a silence to bear from it as leader: longer, if it has lately paused and come back.
    */
   long patience() {
-    return Math.max((long) patience, MIN_PATIENCE + allowance());
+    long earned = (long) Math.clamp(Math.max(longestSilence + HEADROOM, MARGIN * longestSilence), newness, MAX_PATIENCE);
+    return distance() == 0 ? earned : Math.max(earned, MIN_PATIENCE + allowance());
   }
 
   long silence() {

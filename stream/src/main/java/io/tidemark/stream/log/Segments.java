@@ -283,7 +283,8 @@ final class Segments {
     }
     long position = 0;
     for (long from = starts.isEmpty() ? 0 : starts.get(low); ; from = position) {
-      List<Batch> batches = read(from, Long.MAX_VALUE, Batches.READ_BYTES);
+      // Mostly no batch is that old, as the first shows.
+      List<Batch> batches = read(from, Long.MAX_VALUE, position == 0 ? 1 : Batches.READ_BYTES);
       for (Batch batch : batches) {
         if (batch.savedAtMillis() >= wallMillis) {
           return position;

@@ -1,6 +1,5 @@
 package io.tidemark.consensus;
 
-import java.util.function.Consumer;
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Message;
@@ -23,6 +22,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A far peer also gets a {@link StripedLink}, which takes the first one's place while it is up.
  * Messages may pass each other as it does, which Raft allows.
  *
- * <p>A third link carries nothing. It is a {@linkplain Link#becomeTripwire tripwire}, whose end tells
- * the peer that this process may have died.
+ * <p>A third link carries nothing. It is a {@linkplain Link#becomeTripwire tripwire}, whose end
+ * tells the peer that this process may have died.
  *
  * <p>If the log and the settings give a peer different addresses, they are tried in turn. Either
  * may be out of date.
@@ -277,7 +277,11 @@ final class Links {
       answered = false;
       if (equals(striped.get(peer))) {
         long bundle = env.random().nextLong(1, Long.MAX_VALUE);
-        link = new StripedLink(this, (stripe, receiver) -> connect(receiver, out -> out.uint(4, bundle).uint(5, stripe)));
+        link =
+            new StripedLink(
+                this,
+                (stripe, receiver) ->
+                    connect(receiver, out -> out.uint(4, bundle).uint(5, stripe)));
       } else {
         link = connect(this, _ -> {});
       }
@@ -289,7 +293,9 @@ final class Links {
       opened.send(
           FieldWriter.toBytes(
               FORMAT,
-              out -> purpose.accept(out.string(1, settings.self()).strings(2, founders()).string(3, peer))));
+              out ->
+                  purpose.accept(
+                      out.string(1, settings.self()).strings(2, founders()).string(3, peer))));
       return opened;
     }
 

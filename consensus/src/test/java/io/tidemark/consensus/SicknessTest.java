@@ -1,11 +1,11 @@
 package io.tidemark.consensus;
 
-import io.tidemark.core.io.Link;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.Fleet.Origin;
+import io.tidemark.core.io.Link;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -238,9 +238,11 @@ class SicknessTest {
   @Test
   @ExpectedToFail("when few packets happen to be lost at first, a lossy leader stays for over 2 s")
   void aLossyLeaderIsReplacedInTimeHoweverTheLossesFall() {
-    for (int size : new int[] {3, 5}) {
-      var fleet = new Fleet(174, size).settle();
-      endure(fleet, fleet.leader(), FailureDetector.LOSSY_LINK);
+    for (long unlucky : new long[] {174, 14, 15, 302}) {
+      for (int size : new int[] {3, 5}) {
+        var fleet = new Fleet(unlucky, size).settle();
+        endure(fleet, fleet.leader(), FailureDetector.LOSSY_LINK);
+      }
     }
   }
 

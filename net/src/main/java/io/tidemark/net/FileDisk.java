@@ -20,8 +20,9 @@ import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
- * A folder on the real disk. It reads and writes with no {@code FileChannel}, because interrupting any thread that
- * is inside one closes it for all the others. What it creates is open to its owner alone.
+ * A folder on the real disk. It reads and writes with no {@code FileChannel}, because interrupting
+ * any thread that is inside one closes it for all the others. What it creates is open to its owner
+ * alone.
  */
 public final class FileDisk implements Disk {
   private final Path path;

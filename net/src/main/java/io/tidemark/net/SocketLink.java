@@ -310,7 +310,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
       receiver = null;
       channel = null;
       fail("it is a tripwire");
-      // Epoll would go on watching the other copy. The close passes by TLS, which would tell the peer.
+      // Epoll would go on watching the other copy. The close passes by TLS, which would tell the
+      // peer.
       socket.deregister().addListener(_ -> socket.unsafe().close(socket.newPromise()));
     }
   }

@@ -20,13 +20,14 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds sockets so that they close the moment that this process dies. Linux closes a process's files
- * only once it has freed its memory, which takes 100 ms for each gigabyte or two. A thread that has
- * a table of files to itself closes those as it ends, unless it is the last. See
+ * Holds sockets so that they close the moment that this process dies. Linux closes a process's
+ * files only once it has freed its memory, which takes 100 ms for each gigabyte or two. A thread
+ * that has a table of files to itself closes those as it ends, unless it is the last. See
  * journal/notice-of-death.md.
  *
- * <p>That thread sees no file that is opened later, so it must do nothing but take sockets and close
- * them. It keeps a copy of each file that was open before, as the JVM uses its own from any thread.
+ * <p>That thread sees no file that is opened later, so it must do nothing but take sockets and
+ * close them. It keeps a copy of each file that was open before, as the JVM uses its own from any
+ * thread.
  */
 public final class Tripwires {
   private static final long CLOSE_RANGE = 436;
@@ -78,7 +79,8 @@ public final class Tripwires {
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
     try {
-      return (long) syscall.invokeExact(CLOSE_RANGE, NO_SUCH_FILE, NO_SUCH_FILE, CLOSE_RANGE_UNSHARE)
+      return (long)
+              syscall.invokeExact(CLOSE_RANGE, NO_SUCH_FILE, NO_SUCH_FILE, CLOSE_RANGE_UNSHARE)
           == 0;
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call close_range", e);

@@ -110,6 +110,4 @@ public enum Urgency {
     ThreadFactory plain = Thread.ofPlatform().name(prefix, 1).daemon().factory();
     return task -> plain.newThread(around(task));
   }
-
-  
 }

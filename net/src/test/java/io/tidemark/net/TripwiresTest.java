@@ -41,10 +41,15 @@ class TripwiresTest {
   void aTripwireLeavesTheSharedFilesAndLastsUntilItIsClosedOrItsProcessDies() throws Exception {
     var events = new Events();
     try (var server = new Transport(Address.ANY_LOOPBACK_PORT, null, Throwable::printStackTrace)) {
-      server.streamEnv().network().listen(Plane.RAFT, link -> {
-        link.send(new byte[1]);
-        return events;
-      });
+      server
+          .streamEnv()
+          .network()
+          .listen(
+              Plane.RAFT,
+              link -> {
+                link.send(new byte[1]);
+                return events;
+              });
       Process holder =
           new ProcessBuilder(
                   Path.of(System.getProperty("java.home"), "bin", "java").toString(),

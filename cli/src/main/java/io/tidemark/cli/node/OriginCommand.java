@@ -1,10 +1,10 @@
 package io.tidemark.cli.node;
 
-import io.tidemark.net.Tripwires;
 import io.tidemark.cli.Quantities;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Role;
 import io.tidemark.net.Address;
+import io.tidemark.net.Tripwires;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.node.RunningNode;
 import io.tidemark.publish.build.HeapTarget;

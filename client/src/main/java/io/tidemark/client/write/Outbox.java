@@ -1,8 +1,8 @@
 package io.tidemark.client.write;
 
+import io.tidemark.api.write.Submission;
 import io.tidemark.core.io.BatchPacer;
 import java.time.Duration;
-import io.tidemark.api.write.Submission;
 import java.util.ArrayList;
 import java.util.LinkedList;
 import java.util.List;
@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * The writes that wait to be sent, in order, with a bound on all that are not yet answered. After a
- * quiet spell they leave at once, and so do those of a caller that awaits each answer. Otherwise small requests are spaced out.
+ * quiet spell they leave at once, and so do those of a caller that awaits each answer. Otherwise
+ * small requests are spaced out.
  *
  * <p>Each change takes its memory first, so it happens whole or not at all. An {@code ArrayDeque}
  * that cannot grow would lose all that it holds.
@@ -31,8 +32,8 @@ final class Outbox {
   private static final int MAX_LATE_WAITS = 5;
 
   /**
-   * The least time between requests under load. It is a little over the leader's beat, so a lone writer's changes
-   * wait here and nowhere else: see journal/waiting-under-load.md.
+   * The least time between requests under load. It is a little over the leader's beat, so a lone
+   * writer's changes wait here and nowhere else: see journal/waiting-under-load.md.
    */
   static final Duration GAP = Duration.ofMillis(5);
 

@@ -54,7 +54,9 @@ public final class Pipeline {
   Pipeline(Carrier carrier, long queueBytes, Duration timeout, Erased erased, Executor threads) {
     this.erased = erased;
     this.carrier = carrier;
-    this.outbox = new Outbox(queueBytes, timeout.toNanos() / SPANS_PER_TIMEOUT, carrier::nanos, System::nanoTime);
+    this.outbox =
+        new Outbox(
+            queueBytes, timeout.toNanos() / SPANS_PER_TIMEOUT, carrier::nanos, System::nanoTime);
     carrier.onNewLog(losses::moved);
     this.timeout = timeout;
     callbacks = new CallbackRunner(outbox, losses, unheard, threads);

@@ -158,7 +158,9 @@ final class JournalFiles {
     try (Disk.File spare = disk.open(SPARE)) {
       for (long size = spare.size(); size < segmentBytes; ) {
         // In steps, since a long sync here would hold up those of the entries.
-        for (long end = Math.min(size + ZEROS_BYTES, segmentBytes); size < end; size += zeros.length) {
+        for (long end = Math.min(size + ZEROS_BYTES, segmentBytes);
+            size < end;
+            size += zeros.length) {
           spare.write(size, zeros, 0, zeros.length);
         }
         spare.sync();

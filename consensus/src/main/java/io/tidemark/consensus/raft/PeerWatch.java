@@ -12,6 +12,7 @@ final class PeerWatch {
   static final int CHOKED = 8;
 
   private static final long MIN_PATIENCE = 100 * MS;
+
   /** What a leader may add to its longest recent silence, which on a calm machine is one pulse. */
   private static final long HEADROOM = 60 * MS;
 
@@ -128,7 +129,8 @@ final class PeerWatch {
   }
 
   private double learn(double limit, long pause) {
-    return Math.clamp(Math.max(faded(limit), MARGIN * unlessOutage(pause)), MIN_PATIENCE, MAX_PATIENCE);
+    return Math.clamp(
+        Math.max(faded(limit), MARGIN * unlessOutage(pause)), MIN_PATIENCE, MAX_PATIENCE);
   }
 
   private double faded(double nanos) {
@@ -159,7 +161,12 @@ final class PeerWatch {
    * How long a silence to bear from it as leader: longer, if it has lately paused and come back.
    */
   long patience() {
-    long earned = (long) Math.clamp(Math.max(longestSilence + HEADROOM, MARGIN * longestSilence), newness, MAX_PATIENCE);
+    long earned =
+        (long)
+            Math.clamp(
+                Math.max(longestSilence + HEADROOM, MARGIN * longestSilence),
+                newness,
+                MAX_PATIENCE);
     return distance() == 0 ? earned : Math.max(earned, MIN_PATIENCE + allowance());
   }
 

@@ -3,10 +3,10 @@ package io.tidemark.core.io;
 import java.time.Duration;
 
 /**
- * Says when the next batch of writes may leave. It is a token bucket: after a quiet spell a few leave
- * at once, and then one in each gap. The gap is doubled for as long as its second half keeps bringing
- * more writes. Callers that await each answer bring none then, and would only be slowed. See
- * journal/waiting-under-load.md. For one thread at a time.
+ * Says when the next batch of writes may leave. It is a token bucket: after a quiet spell a few
+ * leave at once, and then one in each gap. The gap is doubled for as long as its second half keeps
+ * bringing more writes. Callers that await each answer bring none then, and would only be slowed.
+ * See journal/waiting-under-load.md. For one thread at a time.
  */
 public final class BatchPacer {
   /** So many writes in one gap make it worth the wait. */

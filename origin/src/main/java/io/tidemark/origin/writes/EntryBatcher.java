@@ -1,10 +1,10 @@
 package io.tidemark.origin.writes;
 
-import io.tidemark.core.io.Loop;
-import io.tidemark.core.io.BatchPacer;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.io.BatchPacer;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
 import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.FeatureLevel;
@@ -27,14 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one table's proposals into Raft entries. They leave at once, until several callers write
- * faster than the beat. Only then do writes wait here to be batched. For Raft's
- * loop, except where a method says otherwise.
+ * faster than the beat. Only then do writes wait here to be batched. For Raft's loop, except where
+ * a method says otherwise.
  */
 public final class EntryBatcher {
   /**
    * An entry costs each member a sync and several wake-ups, whatever it holds, and each batch costs
-   * every subscriber something too. It is a little under a {@code Writer}'s gap, so that one writer's
-   * changes do not wait twice. See journal/waiting-under-load.md.
+   * every subscriber something too. It is a little under a {@code Writer}'s gap, so that one
+   * writer's changes do not wait twice. See journal/waiting-under-load.md.
    */
   static final Duration BEAT = Duration.ofNanos(4_800_000);
 
@@ -86,7 +86,8 @@ public final class EntryBatcher {
     }
   }
 
-  private record Waiting(Proposal proposal, int weight, long atNanos, CompletableFuture<Outcome> result) {}
+  private record Waiting(
+      Proposal proposal, int weight, long atNanos, CompletableFuture<Outcome> result) {}
 
   private record Flight(EntryId id, int bytes, List<Waiting> batch) {}
 
@@ -148,7 +149,8 @@ public final class EntryBatcher {
     while (flightBytes < FLIGHT_BYTES && log.hasRoom(unfinished != null)) {
       if (unfinished != null) {
         appendPiece(unfinished);
-      } else if (!queue.isEmpty() && (queuedBytes.get() >= ENTRY_BYTES || !(awaitingBeat || holdTicks()))) {
+      } else if (!queue.isEmpty()
+          && (queuedBytes.get() >= ENTRY_BYTES || !(awaitingBeat || holdTicks()))) {
         propose(take());
       } else {
         return;

@@ -1,13 +1,13 @@
 package io.tidemark.origin.writes;
 
-import io.tidemark.core.Role;
-import io.tidemark.core.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.peers.Router;
@@ -93,13 +93,14 @@ class EntryBatcherTest implements EntryBatcher.Log {
     sim.runFor(Duration.ofMillis(10));
 
     assertThat((long) entries.size())
-        .isLessThan(Duration.ofSeconds(1).dividedBy(EntryBatcher.BEAT) / 2 + EntryBatcher.BURST + 2);
+        .isLessThan(
+            Duration.ofSeconds(1).dividedBy(EntryBatcher.BEAT) / 2 + EntryBatcher.BURST + 2);
     long limit = EntryBatcher.BEAT.multipliedBy(2).plus(COMMIT).toNanos() + 500_000;
     assertThat(waits).hasSize(2000).allMatch(nanos -> nanos <= limit);
     assertThat(entries.stream().flatMap(entry -> entry.proposals().stream()))
         .map(save -> ((IdempotencyKey.Numbered) ((Proposal.Save) save).claim()).seq())
         .isSorted();
-    }
+  }
 
   private void writeTwoParts() {
     var write = Write.of(List.of(Change.delete("k")));

@@ -202,7 +202,11 @@ public final class OriginNode implements RunningNode {
     chores.every(
         SELDOM,
         "rehearse leading",
-        new Rehearsal(origin.feed(), warmUp, () -> origin.member().whyNotReady() == null, () -> origin.tables().liveTable().isPresent()));
+        new Rehearsal(
+            origin.feed(),
+            warmUp,
+            () -> origin.member().whyNotReady() == null,
+            () -> origin.tables().liveTable().isPresent()));
     chores.every(
         SELDOM,
         "size the heap",

@@ -1,25 +1,26 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.formats.JsonStreams;
-import io.tidemark.formats.ChangeJson;
-import java.io.ByteArrayOutputStream;
 import io.tidemark.api.write.Submission;
 import io.tidemark.consensus.raft.MockElection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
+import io.tidemark.formats.ChangeJson;
+import io.tidemark.formats.JsonStreams;
 import io.tidemark.origin.member.Chores;
 import io.tidemark.origin.writes.WarmUp;
 import io.tidemark.server.routes.WriteIntake;
 import io.tidemark.server.routes.WriteRoutes;
 import io.tidemark.stream.OriginFeed;
+import java.io.ByteArrayOutputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
  * Runs a leader's code in every origin, once it is ready, on copies of the first changes that it
- * sees, and again once it has a table to check them against. A follower has never run that code, and would load and interpret it while the fleet waits:
- * see journal/origin-speed.md. For one thread, which it blocks.
+ * sees, and again once it has a table to check them against. A follower has never run that code,
+ * and would load and interpret it while the fleet waits: see journal/origin-speed.md. For one
+ * thread, which it blocks.
  */
 final class Rehearsal implements Chores.Chore {
   /** Enough for the JVM to compile what each write runs. */
@@ -67,7 +68,11 @@ final class Rehearsal implements Chores.Chore {
       Batch batch = batches.next();
       writes++;
       if (batch.rawLength() <= BATCH_BYTES) {
-        play(batch.changes().stream().filter(change -> change.op() != Change.Op.SWEEP).limit(CHANGES_A_WRITE).toList());
+        play(
+            batch.changes().stream()
+                .filter(change -> change.op() != Change.Op.SWEEP)
+                .limit(CHANGES_A_WRITE)
+                .toList());
       }
     }
   }

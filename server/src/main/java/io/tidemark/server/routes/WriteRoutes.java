@@ -183,7 +183,8 @@ public final class WriteRoutes {
   }
 
   /** Answers a write in JSON. */
-  public static CompletableFuture<Response> json(byte[] body, LongConsumer hold, WriteIntake intake) {
+  public static CompletableFuture<Response> json(
+      byte[] body, LongConsumer hold, WriteIntake intake) {
     return intake.submit(body, true, hold, WriteBody::fromJson).thenApply(WriteRoutes::withEpoch);
   }
 

@@ -2,29 +2,38 @@
 """Times builds and rollbacks on three origins, a relay and four subscribers, through the commands alone.
 
 Run it from the checkout that is to be measured, which may be of an earlier release:
-    benchmarks/refresh.py ROWS [SHAPE [STEP...]]
-A step is changed:PERCENT, files:PERCENT, rewrite, rollback, newcomer or restart. 2,000 changes a second flow throughout.
+    benchmarks/refresh.py [--reference] [--rate N] [--subscribers N] [--fleet-work FOLDER] ROWS [SHAPE [STEP...]]
+A step is changed:PERCENT, files:PERCENT, rewrite, rollback, newcomer or restart. Increments flow throughout.
 Each time runs from the command's start until every subscriber serves the version, whose digest each has checked.
+"Oldest" is the longest that a change took, from when it was due, until a subscriber showed it.
 """
 
+import argparse
+import http.client
 import json
+import multiprocessing
 import os
 import random
+import re
+import resource
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import urllib.request
 from pathlib import Path
 from typing import Any
+
+import network
 
 STEPS = ["changed:1", "files:1", "files:10", "rollback", "newcomer", "restart", "rewrite", "rollback"]
 ORIGINS = ["origin-1", "origin-2", "origin-3"]
 FIRST_PORT = int(os.environ.get("PORT_BASE", "21000"))
 # Stands for the hours of a job, in which the origins may prepare for its build.
 JOB_SECONDS_PER_ROW = 4e-6
+FORK = multiprocessing.get_context("fork")
 
 
 def call(url: str, body: object = None) -> Any:
@@ -46,15 +55,16 @@ def retry(url: str, body: object = None) -> Any:
 
 
 class Fleet:
-    def __init__(self, work: Path, rows: int, shape: str) -> None:
+    def __init__(self, work: Path, rows: int, shape: str, reference: bool = False, others: Path | None = None) -> None:
         self.work, self.rows, self.shape = work, rows, shape
+        self.reference, self.others = reference, others or work
         self.names = list(ORIGINS)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.urls = ",".join(self.url(origin) for origin in ORIGINS)
-        self.nights = 0
 
     def address(self, name: str, offset: int = 0) -> str:
-        return f"127.0.0.1:{FIRST_PORT + 2 * self.names.index(name) + offset}"
+        number = self.names.index(name)
+        return f"{network.address(number) if self.reference else '127.0.0.1'}:{FIRST_PORT + 2 * number + offset}"
 
     def url(self, name: str) -> str:
         return "http://" + self.address(name, 1)
@@ -62,11 +72,17 @@ class Fleet:
     def start(self, role: str, name: str, *flags: str) -> None:
         if name not in self.names:
             self.names.append(name)
+        if self.reference and name not in self.processes:
+            mbit = network.SUBSCRIBER_MBIT if role == "subscriber" else network.SERVER_MBIT
+            network.add_host(name, self.names.index(name), mbit)
         peers = ",".join(f"{origin}={self.address(origin)}" for origin in ORIGINS)
-        words = f"bin/tidemark {role} --name {name} --dir {self.work / name} --listen {self.address(name)}"
+        folder = (self.work if role == "origin" else self.others) / name
+        words = f"ip netns exec {name} " if self.reference else ""
+        words += f"bin/tidemark {role} --name {name} --dir {folder} --listen {self.address(name)}"
         words += f" --http {self.address(name, 1)} " + (
             f"--peers {peers}" if role == "origin" else f"--origin {self.urls}"
         )
+        words += " --insecure" if self.reference else ""
         with (self.work / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen([*words.split(), *flags], stdout=log, stderr=log)
 
@@ -81,42 +97,115 @@ class Fleet:
         if done.returncode != 0:
             raise RuntimeError(done.stderr)
 
+    def write(self, keys: list[str], rate: int = 2000, writer: int = 1) -> None:
+        draw, start = random.Random(writer), time.monotonic()
+        for seq in range(1, sys.maxsize):
+            busy = (keys[int(len(keys) * draw.random() ** 4)] for _ in range(rate // 50))
+            changes = [{"op": "increment", "key": key, "name": "bids", "by": 1} for key in busy]
+            retry(self.url(ORIGINS[0]) + "/v1/changes", {"writer": f"load-{writer}", "seq": seq, "changes": changes})
+            time.sleep(max(0, start + seq / 50 - time.monotonic()))
+
+
+def probe(origin: str, subscriber: str, out: Path) -> None:
+    """Writes down how long each of 20 changes a second takes to show. It has a process of its own."""
+    connections = {address: http.client.HTTPConnection(address, timeout=60) for address in (origin, subscriber)}
+
+    def post(address: str, path: str, body: object, field: str, least: int) -> int:
+        while True:
+            try:
+                connections[address].request(
+                    "POST", path, json.dumps(body).encode(), {"Content-Type": "application/json"}
+                )
+                if (got := int(json.loads(connections[address].getresponse().read()).get(field, 0))) >= least:
+                    return got
+            except (OSError, http.client.HTTPException):
+                connections[address].close()
+                time.sleep(0.02)
+            time.sleep(0.001)
+
+    start = time.monotonic()
+    with out.open("w", buffering=1) as times:
+        for seq in range(1, sys.maxsize):
+            due = start + seq / 20
+            time.sleep(max(0, due - time.monotonic()))
+            change = {"op": "increment", "key": "timed", "name": "n", "by": 1}
+            last = post(origin, "/v1/changes", {"writer": "timed", "seq": seq, "changes": [change]}, "last", 1)
+            saved = time.monotonic()
+            post(subscriber, "/v1/read", {"keys": ["timed"]}, "position", last)
+            print(due, time.monotonic() - due, saved - due, file=times)
+
+
+class Refreshes(Fleet):
+    nights = 0
+
     def sent_bytes(self) -> int:
         return sum(json.loads(retry(self.url(origin) + "/v1/status"))["bulk_bytes_sent"] for origin in ORIGINS)
 
+    def processor_seconds(self) -> list[float]:
+        """Of the commands, each origin and one subscriber."""
+        stats = [Path(f"/proc/{self.processes[name].pid}/stat").read_text().split() for name in [*ORIGINS, "bidder-0"]]
+        commands = resource.getrusage(resource.RUSAGE_CHILDREN)
+        return [commands.ru_utime + commands.ru_stime, *((int(stat[13]) + int(stat[14])) / 100 for stat in stats)]
+
+    def oldest(self, start: float, end: float) -> str:
+        while True:
+            samples = [[*map(float, line.split())] for line in (self.work / "probe.log").read_text().split("\n")[:-1]]
+            if samples and samples[-1][0] > end:
+                due, wait, saved = max(
+                    (got for got in samples if start <= got[0] <= end + 0.05), key=lambda got: got[1]
+                )
+                return f"oldest {wait * 1000:.0f} ms (saved in {saved * 1000:.0f}) at {due - start:.1f} s"
+            time.sleep(0.1)
+
+    def stages(self) -> str:
+        """The long stages of the last publish, from its origin's log, each by the first and last word of its name."""
+        lines = [line for origin in ORIGINS for line in (self.work / f"{origin}.log").read_text().splitlines()]
+        last = max((line for line in lines if "publish done" in line), default="")
+        found = [(name.split(), int(ms)) for name, ms in re.findall(r"[;,] ([a-z' ]+) (\d+) ms", last)]
+        return ", ".join(f"{'-'.join(name[:1] + name[1:][-1:])} {ms / 1000:.1f}" for name, ms in found if ms >= 300)
+
     def timed(self, words: str) -> str:
         os.sync()
-        sent, start = self.sent_bytes(), time.monotonic()
+        time.sleep(1)
+        sent, spent, start = self.sent_bytes(), self.processor_seconds(), time.monotonic()
         self.run(words + " --one-wave --wait")
-        return f"{time.monotonic() - start:.1f} s, origins sent {(self.sent_bytes() - sent) / 1e6:.1f} MB"
+        end = time.monotonic()
+        costs = "/".join(f"{now - before:.0f}" for now, before in zip(self.processor_seconds(), spent, strict=True))
+        sent = self.sent_bytes() - sent
+        stages = "" if words == "rollback" else f" ({self.stages()})"
+        return f"{end - start:.1f} s{stages}, CPU {costs} s, sent {sent / 1e6:.1f} MB, {self.oldest(start, end)}"
 
     def generate(self, flags: str) -> Path:
         folder = self.work / "table"
         subprocess.run(f"bin/rig table {folder} --rows {self.rows} --shape {self.shape} {flags}".split(), check=True)
         return folder
 
-    def write(self, keys: list[str]) -> None:
-        draw, start = random.Random(1), time.monotonic()
-        for seq in range(1, sys.maxsize):
-            busy = (keys[int(len(keys) * draw.random() ** 4)] for _ in range(40))
-            changes = [{"op": "increment", "key": key, "name": "bids", "by": 1} for key in busy]
-            retry(self.url(ORIGINS[0]) + "/v1/changes", {"writer": "load", "seq": seq, "changes": changes})
-            time.sleep(max(0, start + seq / 50 - time.monotonic()))
-
-    def first(self) -> str:
+    def first(self, subscribers: int, rate: int) -> str:
         table = self.generate("")
         subprocess.run(["bin/tidemark", "--version"], check=True, capture_output=True)
         for origin in ORIGINS:
             self.start("origin", origin)
         self.start("relay", "relay")
         retry(self.url("relay") + "/readyz")
-        for number in range(4):
+        for number in range(subscribers):
             self.start("subscriber", f"bidder-{number}")
         with (table / "part-0.jsonl").open() as part:
             keys = [line.split('"', 4)[3] for line in part]
-        threading.Thread(target=self.write, args=(keys,), daemon=True).start()
+        FORK.Process(target=self.write, args=(keys,), daemon=True).start()
         time.sleep(5)
-        return self.timed(f"publish {table} --at 0")
+        start = time.monotonic()
+        self.run(f"publish {table} --at 0 --one-wave --wait")
+        result = f"{time.monotonic() - start:.1f} s ({self.stages()})"
+        shutil.rmtree(table)
+        for name in self.names:
+            retry(self.url(name) + "/readyz")
+        ends = (self.address(ORIGINS[0], 1), self.address("bidder-0", 1), self.work / "probe.log")
+        FORK.Process(target=probe, args=ends, daemon=True).start()
+        for writer in range(2, 6) if rate > 2000 else []:
+            FORK.Process(target=self.write, args=(keys, (rate - 2000) // 4, writer), daemon=True).start()
+        os.sync()
+        time.sleep(10)
+        return f"{result}; at rest, {self.oldest(time.monotonic() - 5, time.monotonic())}"
 
     def build(self, percent: float, changed_only: bool) -> str:
         self.nights += 1
@@ -154,7 +243,9 @@ class Fleet:
         if kind == "rewrite":
             table = self.generate("--churn 1 --rewrite")
             head = json.loads(retry(self.url(ORIGINS[0]) + "/v1/status"))["head"]
-            return self.timed(f"publish {table} --at {head}")
+            result = self.timed(f"publish {table} --at {head}")
+            shutil.rmtree(table)
+            return result
         if kind == "restart":
             self.kill(ORIGINS)
         start = time.monotonic()
@@ -172,13 +263,26 @@ class Fleet:
 
 
 def main() -> None:
-    with tempfile.TemporaryDirectory(prefix="refresh-") as work:
-        fleet = Fleet(Path(work), int(sys.argv[1]), sys.argv[2] if len(sys.argv) > 2 else "SEGMENTS")
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("rows", type=int)
+    parser.add_argument("shape", nargs="?", default="SEGMENTS")
+    parser.add_argument("steps", nargs="*", default=STEPS)
+    parser.add_argument("--reference", action="store_true", help="cap each node's link; needs root")
+    parser.add_argument("--rate", type=int, default=2000, help="changes a second, once the first table is served")
+    parser.add_argument("--subscribers", type=int, default=4)
+    parser.add_argument("--fleet-work", help="a folder for all but the origins' data, such as /dev/shm")
+    options = parser.parse_args()
+    if options.reference:
+        network.isolate()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    with (
+        tempfile.TemporaryDirectory(prefix="refresh-") as work,
+        tempfile.TemporaryDirectory(prefix="refresh-", dir=options.fleet_work) as others,
+    ):
+        fleet = Refreshes(Path(work), options.rows, options.shape, options.reference, Path(others))
         try:
-            print("first:", fleet.first(), flush=True)
-            for name in fleet.names:
-                retry(fleet.url(name) + "/readyz")
-            for step in sys.argv[3:] or STEPS:
+            print("first:", fleet.first(options.subscribers, options.rate), flush=True)
+            for step in options.steps:
                 print(f"{step}:", fleet.step(step), flush=True)
         finally:
             fleet.kill(list(fleet.processes))

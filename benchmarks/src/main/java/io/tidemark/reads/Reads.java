@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       LoadCommand.class,
       SizesCommand.class,
       HollowCommand.class,
+      HollowRefreshCommand.class,
       WideCommand.class,
       ShareCommand.class,
       FirstReadCommand.class,

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,21 @@ public final class HollowLists implements Contender {
   /** Writes a snapshot, and the delta that leads to a next version if there is one. */
   public void produce(Iterator<RowChunk> chunks, @Nullable Iterator<RowChunk> next)
       throws Exception {
+    var producer = new HollowWriteStateEngine();
+    Rows.forEach(chunks, adder(producer)::accept);
+    try (var out = new BufferedOutputStream(Files.newOutputStream(snapshot), 1 << 20)) {
+      new HollowBlobWriter(producer).writeSnapshot(out);
+    }
+    if (next != null) {
+      producer.prepareForNextCycle();
+      Rows.forEach(next, adder(producer)::accept);
+      try (var out = new BufferedOutputStream(Files.newOutputStream(delta), 1 << 20)) {
+        new HollowBlobWriter(producer).writeDelta(out);
+      }
+    }
+  }
+
+  private static void declare(HollowWriteStateEngine producer) {
     var rowSchema = new HollowObjectSchema("Row", 3);
     rowSchema.addField("key", FieldType.BYTES);
     rowSchema.addField("names", FieldType.REFERENCE, "Names");
@@ -79,53 +95,42 @@ public final class HollowLists implements Contender {
     var valueSchema = new HollowObjectSchema("Value", 2);
     valueSchema.addField("number", FieldType.LONG);
     valueSchema.addField("text", FieldType.BYTES);
-    var producer = new HollowWriteStateEngine();
     producer.addTypeState(new HollowObjectTypeWriteState(nameSchema));
     producer.addTypeState(new HollowObjectTypeWriteState(valueSchema));
     producer.addTypeState(new HollowListTypeWriteState(new HollowListSchema("Names", "Name")));
     producer.addTypeState(new HollowListTypeWriteState(new HollowListSchema("Values", "Value")));
     producer.addTypeState(new HollowObjectTypeWriteState(rowSchema));
-    add(chunks, producer);
-    try (var out = new BufferedOutputStream(Files.newOutputStream(snapshot), 1 << 20)) {
-      new HollowBlobWriter(producer).writeSnapshot(out);
-    }
-    if (next != null) {
-      producer.prepareForNextCycle();
-      add(next, producer);
-      try (var out = new BufferedOutputStream(Files.newOutputStream(delta), 1 << 20)) {
-        new HollowBlobWriter(producer).writeDelta(out);
-      }
-    }
   }
 
-  private static void add(Iterator<RowChunk> chunks, HollowWriteStateEngine producer)
-      throws Exception {
+  /** Adds rows by their keys and tags. For one thread. */
+  public static BiConsumer<byte[], byte[]> adder(HollowWriteStateEngine producer) {
+    if (producer.getSchemas().isEmpty()) {
+      declare(producer);
+    }
     var row = new HollowObjectWriteRecord((HollowObjectSchema) producer.getSchema("Row"));
     var name = new HollowObjectWriteRecord((HollowObjectSchema) producer.getSchema("Name"));
     var value = new HollowObjectWriteRecord((HollowObjectSchema) producer.getSchema("Value"));
-    Rows.forEach(
-        chunks,
-        (key, tags) -> {
-          var names = new HollowListWriteRecord();
-          var values = new HollowListWriteRecord();
-          for (var tag = new TagCursor().reset(tags, 0, tags.length); tag.next(); ) {
-            name.reset();
-            name.setBytes("text", tag.name());
-            names.addElement(producer.add("Name", name));
-            value.reset();
-            long number = Wanted.number(tag);
-            value.setLong("number", number);
-            if (!Long.toString(number).equals(MapStore.text(tag.value()))) {
-              value.setBytes("text", tag.value());
-            }
-            values.addElement(producer.add("Value", value));
-          }
-          row.reset();
-          row.setBytes("key", key);
-          row.setReference("names", producer.add("Names", names));
-          row.setReference("values", producer.add("Values", values));
-          producer.add("Row", row);
-        });
+    return (key, tags) -> {
+      var names = new HollowListWriteRecord();
+      var values = new HollowListWriteRecord();
+      for (var tag = new TagCursor().reset(tags, 0, tags.length); tag.next(); ) {
+        name.reset();
+        name.setBytes("text", tag.name());
+        names.addElement(producer.add("Name", name));
+        value.reset();
+        long number = Wanted.number(tag);
+        value.setLong("number", number);
+        if (!Long.toString(number).equals(MapStore.text(tag.value()))) {
+          value.setBytes("text", tag.value());
+        }
+        values.addElement(producer.add("Value", value));
+      }
+      row.reset();
+      row.setBytes("key", key);
+      row.setReference("names", producer.add("Names", names));
+      row.setReference("values", producer.add("Values", values));
+      producer.add("Row", row);
+    };
   }
 
   @Override

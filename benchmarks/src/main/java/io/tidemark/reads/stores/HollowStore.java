@@ -17,10 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Hollow's read state with a primary key index, below its generated API and with inline fields. */
-final class HollowStore implements Contender {
+public final class HollowStore implements Contender {
   private static final String TYPE = "Row";
   private static final int TAGS_FIELD = 1;
 
@@ -42,21 +43,26 @@ final class HollowStore implements Contender {
     index = new HollowPrimaryKeyIndex(engine, TYPE, "key");
   }
 
-  private void produce(Iterator<RowChunk> chunks) throws Exception {
+  /** Adds rows by their keys and tags. For one thread. */
+  public static BiConsumer<byte[], byte[]> adder(HollowWriteStateEngine producer) {
     var schema = new HollowObjectSchema(TYPE, 2);
     schema.addField("key", HollowObjectSchema.FieldType.BYTES);
     schema.addField("tags", HollowObjectSchema.FieldType.BYTES);
-    var producer = new HollowWriteStateEngine();
-    producer.addTypeState(new HollowObjectTypeWriteState(schema));
+    if (producer.getSchemas().isEmpty()) {
+      producer.addTypeState(new HollowObjectTypeWriteState(schema));
+    }
     var row = new HollowObjectWriteRecord(schema);
-    Rows.forEach(
-        chunks,
-        (key, tags) -> {
-          row.reset();
-          row.setBytes("key", key);
-          row.setBytes("tags", tags);
-          producer.add(TYPE, row);
-        });
+    return (key, tags) -> {
+      row.reset();
+      row.setBytes("key", key);
+      row.setBytes("tags", tags);
+      producer.add(TYPE, row);
+    };
+  }
+
+  private void produce(Iterator<RowChunk> chunks) throws Exception {
+    var producer = new HollowWriteStateEngine();
+    Rows.forEach(chunks, adder(producer)::accept);
     try (var out = new BufferedOutputStream(Files.newOutputStream(snapshot), 1 << 20)) {
       new HollowBlobWriter(producer).writeSnapshot(out);
     }

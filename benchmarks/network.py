@@ -1,0 +1,47 @@
+"""The reference network, as the rig makes it: a namespace for each node, behind a capped link. It needs root."""
+
+import os
+import subprocess
+from pathlib import Path
+
+SUBSCRIBER_MBIT = 200
+SERVER_MBIT = 1000
+
+
+def run(*commands: str) -> None:
+    for command in commands:
+        subprocess.run(command.split(), check=True)
+
+
+def isolate() -> None:
+    """Moves this process into a network of its own, which ends with it. Call it before starting any thread."""
+    Path("/run/netns").mkdir(parents=True, exist_ok=True)
+    mark = f"ISOLATED_{os.getpid()}"
+    if mark not in os.environ:
+        words = Path("/proc/self/cmdline").read_text().split("\0")[:-1]
+        os.execvpe("unshare", ["unshare", "--net", "--mount", *words], os.environ | {mark: "1"})
+    run(
+        "mount -t tmpfs none /run/netns",
+        "ip link set lo up",
+        "ip link add hub address 02:00:00:00:00:01 type bridge",
+        "ip address add 10.0.0.1/16 dev hub",
+        "ip link set hub up",
+    )
+
+
+def address(number: int) -> str:
+    return f"10.0.1.{number + 1}"
+
+
+def add_host(name: str, number: int, mbit: int) -> None:
+    cap = f"root tbf rate {mbit}mbit burst {mbit * 625} latency 50ms"
+    run(
+        f"ip netns add {name}",
+        f"ip link add {name} type veth peer name eth0 netns {name}",
+        f"ip link set {name} master hub addrgenmode none up",
+        f"ip -netns {name} link set lo up",
+        f"ip -netns {name} address add {address(number)}/16 dev eth0",
+        f"ip -netns {name} link set eth0 addrgenmode none up",
+        f"tc qdisc add dev {name} {cap}",
+        f"tc -netns {name} qdisc add dev eth0 {cap}",
+    )

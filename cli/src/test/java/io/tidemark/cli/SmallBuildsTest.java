@@ -197,6 +197,20 @@ class SmallBuildsTest {
         .untilAsserted(() -> assertThat(dir.resolve("origin/scratch")).isEmptyDirectory());
   }
 
+  @Test
+  void theCommandParsesOnlyTheLinesThatDifferFromTheExport() throws IOException {
+    Path stamp = cut();
+    var lines = new ArrayList<>(ok(origin.run("export", "--stamp", stamp)).out().lines().toList());
+    lines.set(lines.indexOf(row(5, 0)), row(5, 9));
+    lines.set(lines.indexOf(row(6, 0)), row(6, 0).replace(",", ", "));
+
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() ->
+            assertThat(ok(publish(stamp, lines, "--dry-run")).err())
+                .contains("2,998 lines were as in the cut's export, and needed no parsing"));
+  }
+
   private void feed(String source, int offset, int key) {
     origin.write(
         "{\"source\": \"%s\", \"after\": %d, \"through\": %d, \"changes\": [{\"op\": \"increment\", \"key\": \"u%d\", \"name\": \"n\", \"by\": 1, \"offset\": %d}]}"

@@ -113,10 +113,23 @@ public final class Lines {
     byte[] bytes = block.array();
     rest = Arrays.copyOfRange(bytes, end, block.length());
     long first = nextLine;
-    for (int at = lineEnd(bytes, 0, end); at < end; at = lineEnd(bytes, at + 1, end)) {
-      nextLine++;
-    }
+    nextLine += count(bytes, end);
     return end == 0 ? null : new Block(first, bytes, end);
+  }
+
+  /** Gives the next line this number. */
+  Lines from(long line) {
+    nextLine = line;
+    return this;
+  }
+
+  /** How many lines end in the first bytes of an array. */
+  static long count(byte[] bytes, int length) {
+    long lines = 0;
+    for (int at = lineEnd(bytes, 0, length); at < length; at = lineEnd(bytes, at + 1, length)) {
+      lines++;
+    }
+    return lines;
   }
 
   /** Throws if this part of a line is several lines that end in carriage returns alone. */

@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 final class Groundwork implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Groundwork.class);
 
-  /** Half a megabyte, which takes the link that Raft shares for 4 ms at 1 Gbit/s. */
-  private static final int PRINTS_AT_ONCE = 1 << 16;
+  /** A quarter of a megabyte, which takes the link that Raft shares for 2 ms at 1 Gbit/s. */
+  private static final int PRINTS_AT_ONCE = 1 << 15;
 
   private static final long[] NONE = {};
 

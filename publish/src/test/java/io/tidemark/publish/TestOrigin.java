@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /** An origin without Raft: a log, chunks and real tables. Each version goes live as it commits. */
@@ -64,6 +65,8 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
 
   /** Runs between a delta's build and its witness. */
   Runnable whileStaging = () -> {};
+
+  final Set<String> shipments = ConcurrentHashMap.newKeySet();
 
   /** Those of the latest commit, which a real ledger would have judged. */
   Premises premises;
@@ -217,8 +220,8 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   /** Waits for all of them, so that every row which can be left out is. */
   static Fingerprints prints(Publication publication) {
     var prints = new Fingerprints();
-    while (prints.partitions() < Partitions.COUNT) {
-      prints.add(publication.prints(prints.partitions(), Duration.ofSeconds(1)));
+    for (int next = 0; next < Partitions.COUNT; ) {
+      next = prints.add(next, publication.prints(next, Duration.ofSeconds(1)));
     }
     return prints;
   }
@@ -299,6 +302,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> release(String name) {
+    shipments.remove(name);
     return completedFuture(null);
   }
 
@@ -347,6 +351,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests, long base) {
+    shipments.add(shipment.name());
     return completedFuture(null);
   }
 

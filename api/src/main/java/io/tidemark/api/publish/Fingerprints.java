@@ -11,12 +11,18 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * The rows that an origin has already, as far as it has told the command. An upload sends such a
- * row's print in its place. One thread may add, and any may look.
+ * row's print in its place. Safe on any thread.
  *
  * <p>A print is half of a row's hash. The origin checks the sum of the whole hashes, so two rows
  * with one print fail the attempt and never reach a table.
  */
 public final class Fingerprints {
+  /**
+   * A smaller row is parsed sooner than a second print for it is sent. No line is shorter than its
+   * row.
+   */
+  public static final int LINE_FROM_BYTES = 128;
+
   /** Published ids are kept with the sum of these hashes, so it is part of a stored format. */
   private static final Hasher128 HASHER = Hashing.xxh3_128();
 
@@ -26,8 +32,6 @@ public final class Fingerprints {
 
   /** For each partition, a table with a third of its places empty, which is 0. */
   private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(Partitions.COUNT);
-
-  private int partitions;
 
   /** The hash of a row as it is uploaded. */
   public static Digest hash(byte[] row, int offset, int length) {
@@ -62,23 +66,20 @@ public final class Fingerprints {
     return out.toBytes();
   }
 
-  /** Takes the next partitions, as {@link #encode} wrote them. */
-  public void add(byte[] encoded) {
+  /** Takes the partitions from this one on, as {@link #encode} wrote them, and returns the next. */
+  public int add(int first, byte[] encoded) {
+    int partition = first;
     for (var in = new Decoder(encoded); in.hasMore(); ) {
-      Decoder.require(partitions < Partitions.COUNT, "too many partitions");
+      Decoder.require(partition < Partitions.COUNT, "too many partitions");
       int count = in.count();
       var table = new long[count + count / 2 + 1];
       for (int i = 0; i < count; i++) {
         long print = in.i64();
         table[place(table, print)] = print;
       }
-      tables.set(partitions++, table);
+      tables.set(partition++, table);
     }
-  }
-
-  /** How many partitions have been added. For the thread that adds. */
-  public int partitions() {
-    return partitions;
+    return partition;
   }
 
   boolean contains(int partition, long print) {

@@ -67,7 +67,8 @@ public final class UploadBlock {
   public boolean addIfKnown(int file, long line, byte[] text, int offset, int length) {
     int key = offset + LINE_START.length;
     int end = offset + length;
-    if (key > end || !Arrays.equals(text, offset, key, LINE_START, 0, LINE_START.length)) {
+    if (length < Fingerprints.LINE_FROM_BYTES
+        || !Arrays.equals(text, offset, key, LINE_START, 0, LINE_START.length)) {
       return false;
     }
     // A key with an escape leads to some other partition, which does not know the line.

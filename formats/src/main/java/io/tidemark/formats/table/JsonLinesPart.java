@@ -1,32 +1,59 @@
 package io.tidemark.formats.table;
 
+import io.tidemark.formats.FileLines;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.Lines;
 import io.tidemark.formats.RowJson;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileSystems;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A file with one row a line. */
 final class JsonLinesPart implements Part {
-  private final InputStream in;
-  private final Lines lines;
+  private interface Cutter {
+    FileLines.@Nullable Range next() throws IOException;
+  }
 
+  private final Closeable in;
+  private final Cutter cutter;
+  private final LongConsumer progress;
   private final boolean deletions;
 
-  JsonLinesPart(InputStream in, TableOptions options) {
-    deletions = options.deletions();
+  /** Only a plain local file can be read at several places at once. */
+  static Part open(TableFile file, TableOptions options, LongConsumer progress) throws IOException {
+    if (file.packing() == TableFile.Packing.PLAIN
+        && file.path().getFileSystem().equals(FileSystems.getDefault())) {
+      var lines = new FileLines(file.path(), PIECE_BYTES);
+      return new JsonLinesPart(lines, lines::next, progress, options);
+    }
+    InputStream in = file.open(progress);
+    Lines lines = Lines.ofTable(in, PIECE_BYTES);
+    Cutter cutter =
+        () -> {
+          Lines.Block block = lines.next();
+          return block == null ? null : () -> block;
+        };
+    return new JsonLinesPart(in, cutter, _ -> {}, options);
+  }
+
+  private JsonLinesPart(Closeable in, Cutter cutter, LongConsumer progress, TableOptions options) {
     this.in = in;
-    lines = Lines.ofTable(in, PIECE_BYTES);
+    this.cutter = cutter;
+    this.progress = progress;
+    deletions = options.deletions();
   }
 
   @Override
   public @Nullable Piece next() throws IOException {
-    Lines.Block block = lines.next();
-    return block == null ? null : out -> read(block, out);
+    FileLines.Range range = cutter.next();
+    return range == null ? null : out -> read(range.read(), out);
   }
 
   private void read(Lines.Block block, Output out) {
+    progress.accept(block.length());
     var plain = new PlainRow(block.bytes());
     block.forEach((number, bytes, offset, length) -> {
       if (out.takesUnparsed(number, bytes, offset, length)) {

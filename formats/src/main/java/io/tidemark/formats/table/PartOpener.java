@@ -35,7 +35,7 @@ final class PartOpener implements Closeable {
       throw new FormatException("give either --expires-column or --values-are-deadlines");
     }
     return switch (file.format()) {
-      case JSONL -> new JsonLinesPart(file.open(progress), options);
+      case JSONL -> JsonLinesPart.open(file, options, progress);
       case CSV -> new CsvPart(file.open(progress), options);
       case PARQUET -> new ParquetPart(plain(file), options, file.bytes(), progress);
     };

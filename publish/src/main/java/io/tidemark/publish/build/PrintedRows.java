@@ -18,8 +18,6 @@ import tools.jackson.core.JsonGenerator;
  * go by their index, as a partition may have too many for an object each. One thread.
  */
 final class PrintedRows {
-  /** A smaller row is parsed sooner than a second print for it is sent. */
-  private static final int LINE_FROM_BYTES = 128;
 
   private static final int HASH_BYTES = 16;
 
@@ -42,7 +40,7 @@ final class PrintedRows {
         byte[] spelled = row.held().spell(text.length(0)).array();
         Encoder record = out.nextRecord().bytes(row.key());
         Fingerprints.hash(spelled, 0, row.length()).encode(record);
-        boolean withLine = withLines && row.length() >= LINE_FROM_BYTES;
+        boolean withLine = withLines && row.length() >= Fingerprints.LINE_FROM_BYTES;
         record.bool(withLine);
         if (withLine) {
           RowJson.writeRow(json, spelled, 0, row.length());

@@ -31,6 +31,7 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -55,6 +56,9 @@ public final class Attempt {
   /** More than this outrun an origin's disk, and each holds a block in memory. */
   private static final int MAX_THREADS = 12;
 
+  /** With fewer under way, the link would idle while each end works on an answer. */
+  private static final int PRINT_REQUESTS = 4;
+
   /** Hears of the step under way, and how much of it is done. It throws to give up. */
   public interface Watcher {
     void progress(String step, double share);
@@ -68,6 +72,7 @@ public final class Attempt {
   private final AtomicLongArray rows;
   private final AtomicReference<Digest> digest = new AtomicReference<>(Digest.ZERO);
   private final Fingerprints known = new Fingerprints();
+  private final AtomicLong unparsed = new AtomicLong();
   private @Nullable URI server;
   private boolean turnedAway;
 
@@ -92,6 +97,11 @@ public final class Attempt {
   /** The origin that took it, if one did. */
   @Nullable URI server() {
     return server;
+  }
+
+  /** How many lines the origin knew, so that they were not parsed. */
+  long unparsed() {
+    return unparsed.get();
   }
 
   /** Whether it was the origin itself that said it could not go on. */
@@ -129,9 +139,8 @@ public final class Attempt {
               list -> send(reply, Call.post(path + "/names").body(Call.BINARY, list)));
       try (var uplink = new SliceSender(sender, System::nanoTime);
           var confirmation = new Confirmation(origins, reply.server(), path)) {
-        var learned =
-            CompletableFuture.runAsync(
-                usePrints ? () -> learn(reply, path) : () -> {}, Thread::startVirtualThread);
+        CompletableFuture<?> learned =
+            usePrints ? learn(reply, path) : CompletableFuture.completedFuture(0);
         // Until the prints come, whole rows use a link that would be idle. But the first rows are
         // the very ones that an earlier attempt sent, and prints that are ready come at once.
         CompletableFuture<?> ready =
@@ -169,11 +178,22 @@ public final class Attempt {
     return origins.open(request().retryFor(Collections.min(List.of(left, START_PATIENCE))));
   }
 
-  /** Fetches the prints of the rows that the origin has, one answer at a time. */
-  private void learn(Reply started, String path) {
+  /** Fetches the prints of the rows that the origin has. */
+  private CompletableFuture<?> learn(Reply started, String path) {
+    int share = Partitions.COUNT / PRINT_REQUESTS;
+    return CompletableFuture.allOf(
+        IntStream.range(0, PRINT_REQUESTS)
+            .mapToObj(i ->
+                CompletableFuture.runAsync(
+                    () -> learn(started, path, i * share, (i + 1) * share),
+                    Thread::startVirtualThread))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private void learn(Reply started, String path, int first, int end) {
     try {
-      while (known.partitions() < Partitions.COUNT) {
-        known.add(send(started, Call.get(path + "/prints").query("from", known.partitions())));
+      for (int next = first; next < end; ) {
+        next = known.add(next, send(started, Call.get(path + "/prints").query("from", next)));
       }
     } catch (UnavailableException | RefusedException e) {
       // The upload has ended, or goes on with more of its rows whole.
@@ -288,6 +308,8 @@ public final class Attempt {
     private final Consumer<byte[]> slices;
     private final long[] counts = new long[rows.length()];
 
+    private long knownLines;
+
     Sender(UploadBlock block, Consumer<byte[]> slices) {
       this.block = block;
       this.slices = slices;
@@ -303,6 +325,7 @@ public final class Attempt {
     public boolean takesUnparsed(int file, long place, byte[] line, int offset, int length) {
       boolean isKnown = block.addIfKnown(file, place, line, offset, length);
       if (isKnown) {
+        knownLines++;
         added(file);
       }
       return isKnown;
@@ -329,6 +352,7 @@ public final class Attempt {
     public void finish() {
       flush();
       IntStream.range(0, counts.length).forEach(file -> rows.addAndGet(file, counts[file]));
+      unparsed.addAndGet(knownLines);
       digest.accumulateAndGet(block.digest(), Digest::plus);
     }
   }

@@ -55,7 +55,13 @@ public final class Upload {
               rows -> NumberedParts.check(parts, rows));
       try {
         // Should two rows share a print, or a snapshot be unreadable, the last try does without.
-        return attempt.run(left(), before, number < ATTEMPTS, this::report);
+        JsonNode last = attempt.run(left(), before, number < ATTEMPTS, this::report);
+        if (attempt.unparsed() > 0) {
+          progress.accept(
+              "%,d lines were as in the cut's export, and needed no parsing"
+                  .formatted(attempt.unparsed()));
+        }
+        return last;
       } catch (UnavailableException e) {
         URI failed = attempt.server();
         if (failed == null && number == 1) {

@@ -87,6 +87,18 @@ class ChainDraftTest {
   }
 
   @Test
+  void aBuildThatFailsOnceItIsCopiedIsWithdrawnFromTheOrigins() {
+    origin.shipments.clear();
+    origin.whileStaging =
+        () -> {
+          assertThat(origin.shipments).hasSize(1);
+          throw new IllegalStateException("stopped");
+        };
+    assertThatThrownBy(() -> change(1)).hasMessage("stopped");
+    assertThat(origin.shipments).isEmpty();
+  }
+
+  @Test
   void aPreparedCutsLinesAreKnownUnparsedAndCountAsTheirRows() throws IOException {
     origin.write(Change.setTags("u1", Map.of("long", "é\"".repeat(100))));
     Hold cut = origin.hold("cut-1", Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ZERO).join();

@@ -29,6 +29,9 @@ public final class OriginReplica {
   private static final ReplicaSettings UNPACED =
       ReplicaSettings.defaults().withStagingCores(Double.POSITIVE_INFINITY);
 
+  /** A version that is kept for a rollback, and until when. */
+  public record Kept(long version, long endNanos) {}
+
   private final Replica replica;
   private Target.Pinned pinned;
 
@@ -74,6 +77,11 @@ public final class OriginReplica {
 
   public @Nullable Version next() {
     return pinned.next();
+  }
+
+  public @Nullable Kept kept() {
+    PreviousVersion previous = replica.parts().previous();
+    return previous.version() == 0 ? null : new Kept(previous.version(), previous.endNanos());
   }
 
   /** The served table. Its views are safe on any thread. */

@@ -58,6 +58,11 @@ final class PreviousVersion {
     return stage() == null ? 0 : version;
   }
 
+  /** When its time is over. */
+  long endNanos() {
+    return keptAtNanos + LIFETIME.toNanos();
+  }
+
   /** A rollback may have given it another number, until it switches or {@link #takeBack}. */
   @Nullable Stage stage() {
     if (stage != null && stage.ended()) {
@@ -103,7 +108,7 @@ final class PreviousVersion {
     Trail.Comparison comparison = trail.compare(version, feed.agreedDigests(), table.groups());
     if (!table.hasRoomToSpare()) {
       drop("memory is short");
-    } else if (clock.nanos() - keptAtNanos > LIFETIME.toNanos()) {
+    } else if (clock.nanos() > endNanos()) {
       drop("its hour is over");
     } else if (comparison != null && !comparison.matches()) {
       drop("its digest differs from the origins'");

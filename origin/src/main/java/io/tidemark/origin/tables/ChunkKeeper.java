@@ -14,6 +14,7 @@ import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Holds;
 import io.tidemark.origin.control.Shipment;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,11 +115,15 @@ public final class ChunkKeeper {
     }
   }
 
-  /** The builds that these holds carry to a majority, as far as their manifests have come. */
+  /**
+   * The builds that these holds carry to a majority, as far as their manifests have come. The last
+   * is the one whose builder was heard from last.
+   */
   public List<Version> arriving(Holds holds) {
     return holds.all().stream()
         .filter(hold -> hold.kind() == Hold.Kind.REPLICATION && !hold.manifests().isEmpty())
         .filter(hold -> !Shipment.of(hold).isRollback())
+        .sorted(Comparator.comparingLong(Hold::expiresMillis))
         .flatMap(hold -> carriedBy(hold).stream())
         .toList();
   }

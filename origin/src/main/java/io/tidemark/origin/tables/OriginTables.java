@@ -47,6 +47,11 @@ public final class OriginTables implements TableChecks {
   private volatile @Nullable Version candidate;
   private boolean closed;
 
+  /** The version that was kept for a rollback when a candidate for this number took its place. */
+  private record Displaced(OriginReplica.Kept kept, long by) {}
+
+  private @Nullable Displaced displaced;
+
   /**
    * The replicas run on {@code env}, whose loop the feed is for. It must not be the stream's, as
    * one write can take seconds to apply.
@@ -65,7 +70,7 @@ public final class OriginTables implements TableChecks {
   /**
    * Loads and drops versions to match the control state.
    *
-   * @param arriving builds that are on their way to a majority, oldest first
+   * @param arriving builds that are on their way to a majority, of which the last is staged
    */
   public void reconcile(List<Version> arriving) {
     env.loop().execute(() -> reconcileOnLoop(arriving));
@@ -91,8 +96,32 @@ public final class OriginTables implements TableChecks {
     candidate = next;
     if (next != null) {
       wanted.put(next.number(), next);
+      checked(now)
+          .map(OriginReplica::kept)
+          .ifPresent(kept -> displaced = new Displaced(kept, next.number()));
+    } else {
+      toLoadAgain(now).ifPresent(version -> wanted.put(version.number(), version));
     }
     arrange(wanted, now);
+  }
+
+  /** A build that came to nothing must not make a rollback slow. It leaves room for a table. */
+  private Optional<Version> toLoadAgain(Control now) {
+    Displaced lost = displaced;
+    if (lost == null || env.clock().nanos() > lost.kept().endNanos()) {
+      return Optional.empty();
+    }
+    long number = lost.kept().version();
+    boolean overtaken =
+        now.history()
+            .get(lost.by())
+            .map(taker -> taker.terms().rollbackOf() != number || live(now) >= lost.by())
+            .orElse(now.history().next() != lost.by());
+    return now.history()
+        .get(number)
+        .filter(_ -> !overtaken)
+        .map(Published::chain)
+        .map(chain -> toLoad(number, chain, 0));
   }
 
   /** Writes are checked against the retired table until the live one has loaded. */

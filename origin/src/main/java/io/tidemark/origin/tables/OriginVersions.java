@@ -68,6 +68,13 @@ public record OriginVersions(
   /** The others may have dropped a retired version, and will not load it again. */
   private static final Duration KEPT_PATIENCE = Duration.ofSeconds(2);
 
+  /**
+   * Origins stage the build whose hold was renewed last. A builder renews after this long, and then
+   * after twice as long each time: so it outlasts a dead rival, and of two living ones one
+   * finishes.
+   */
+  private static final Duration FIRST_TURN = Duration.ofSeconds(5);
+
   /** Time enough to load or copy the largest table. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
@@ -206,13 +213,23 @@ public record OriginVersions(
   @Override
   public CompletableFuture<Staged> staged(long number, Transfer delta) {
     var confirmation = new Confirmation<Staged>(peers, Peers.Quorum.MAJORITY, env, _ -> {});
+    long start = nanos();
+    var renewAt = new AtomicLong(start + FIRST_TURN.toNanos());
     return poll(
             "a majority of the origins to stage version " + number,
             () -> {
               if (history().next() != number) {
                 throw moved("version %d was published meanwhile".formatted(number));
-              } else if (holds().stream().noneMatch(hold -> carries(hold, delta))) {
-                throw moved("version %d was stored afresh meanwhile".formatted(delta.base()));
+              }
+              Hold own =
+                  holds().stream()
+                      .filter(hold -> carries(hold, delta))
+                      .findAny()
+                      .orElseThrow(() ->
+                          moved("version %d was stored afresh meanwhile".formatted(delta.base())));
+              if (nanos() >= renewAt.get()) {
+                renewAt.set(nanos() + Math.min(2 * (nanos() - start), FIRST_LOAD.toNanos()));
+                var _ = proposer.propose(carrying(own.name(), own.manifests(), delta.base()));
               }
               requireWhole(delta.base());
               return confirmation.attempt(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
+import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
@@ -22,10 +23,13 @@ import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import io.tidemark.simkit.LogHead;
 import io.tidemark.simkit.SimHost;
@@ -43,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +142,78 @@ class OriginTablesTest {
     assertThat(tables.digestsAt(head.position())).map(StateDigest::version).containsExactly(1L);
     promote(2);
     assertThat(night()).isEqualTo("tuesday");
+  }
+
+  @Test
+  void aBuildIsStagedSoonThoughALaterOnesBuilderHasDied() throws IOException {
+    Built monday = build("monday");
+    goLive(monday);
+    Transfer delta;
+    try (var writer = bulk.write()) {
+      var same =
+          new Manifest.Table(LOG, 2, 1, head.position(), head.chain(), digest(monday), ROWS, 0);
+      var manifest = new Manifest(same, List.of(writer.add(chunk(Map.of()))));
+      delta = new Transfer(writer.finish(manifest), 1, head.position(), manifest.bytes());
+      apply(
+          new Command.TakeHold(
+              "living", Hold.Kind.REPLICATION, Hold.HEAD, 1, List.of(delta.manifest()), 600_000));
+    }
+    build("a dead origin's");
+
+    var proposer =
+        new CommandSender(
+            bytes -> CompletableFuture.completedFuture(apply(Command.fromBytes(bytes))),
+            env.loop());
+    var peers =
+        new Peers(
+            env,
+            "origin",
+            () -> Members.founders(Map.of("origin", host.address())),
+            null,
+            new Peers.Local() {
+              @Override
+              public List<Node> origins() {
+                return List.of(node);
+              }
+
+              @Override
+              public OriginStanding standing() {
+                throw new UnsupportedOperationException();
+              }
+
+              @Override
+              public List<StateDigest> digestsAt(long position) {
+                return tables.allDigestsAt(position);
+              }
+            });
+    var versions =
+        new OriginVersions(
+            state, proposer, tables, bulk, peers, new LostTables(), null, () -> 0, env);
+
+    assertThat(sim.await(versions.staged(2, delta), Duration.ofSeconds(10)).next().version())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void theKeptVersionComesBackAfterARefusedBuildUntilTheNextOne() throws IOException {
+    goLive(build("monday"));
+    commit(build("tuesday"), 0);
+    promote(2);
+    Built refused = build("refused");
+    sim.runFor(SOON);
+    assertThat(votedFor).containsExactly(2L);
+
+    apply(new Command.Release(refused.snapshot().manifest().toString()));
+    sim.runFor(SOON);
+    assertThat(votedFor).containsExactly(1L, 2L);
+    assertThat(night()).isEqualTo("tuesday");
+
+    Built wednesday = build("wednesday");
+    sim.runFor(SOON);
+    assertThat(tables.each(Table::rows)).containsOnlyKeys("2");
+    commit(wednesday, 0);
+    promote(3);
+    assertThat(votedFor).containsExactly(2L, 3L);
   }
 
   @Test
@@ -248,8 +325,9 @@ class OriginTablesTest {
     assertThat(state.applied().catalog().live()).isEqualTo(version);
   }
 
-  private void apply(Command command) {
-    state.apply(command.toBytes(), new Context(LOG, 0, head.position(), sim.nanos() / 1_000_000));
+  private byte[] apply(Command command) {
+    return state.apply(
+        command.toBytes(), new Context(LOG, 0, head.position(), sim.nanos() / 1_000_000));
   }
 
   private String night() {

@@ -25,6 +25,10 @@ final class Committer implements AutoCloseable {
   private final Job job;
   private Shipment shipment = Shipment.draw(new SecureRandom());
   private final List<ChunkId> instalments = new ArrayList<>();
+
+  /** Whether the origins may be staging a version that is sure not to have been committed. */
+  private boolean stranded;
+
   private CompletableFuture<?> told = CompletableFuture.completedFuture(null);
 
   Committer(BuildSite site, Job job) {
@@ -61,6 +65,7 @@ final class Committer implements AutoCloseable {
   /** Returns once a majority has the version's whole chain, and its deltas. */
   void replicate(NewVersion version) {
     job.report("copying it to a majority", 0);
+    stranded = true;
     job.await(told.thenCompose(_ -> versions.replicate(shipment, version)));
   }
 
@@ -75,8 +80,10 @@ final class Committer implements AutoCloseable {
     while (true) {
       String ticket = job.awaitConsent();
       try {
+        stranded = false;
         return job.await(versions.commit(version, premises, ticket));
       } catch (RefusedException e) {
+        stranded = true;
         // A caller that is still there can open another.
         if (ticket == null || !e.code().equals(Proposal.Ticketed.LATE.reason().code())) {
           throw e;
@@ -87,6 +94,9 @@ final class Committer implements AutoCloseable {
 
   @Override
   public void close() {
+    if (stranded) {
+      var _ = versions.release(shipment.name());
+    }
     if (!instalments.isEmpty()) {
       tell(List.of());
     }

@@ -19,8 +19,12 @@ public final class RowComparer {
    */
   public boolean packAlike(HeldRow model, HeldRow row, boolean dense) {
     NameTable target = model.names;
-    if (target == null || row.names == null || !model.sameKey(row)) {
+    if (!model.sameKey(row)) {
       return false;
+    } else if (target == null || row.names == null) {
+      return target == null
+          && row.names == null
+          && Arrays.equals(row.tags, row.from, row.end, model.tags, model.from, model.end);
     }
     renamers
         .computeIfAbsent(target, _ -> new HashMap<>())

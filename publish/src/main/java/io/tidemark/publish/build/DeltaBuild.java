@@ -133,10 +133,7 @@ final class DeltaBuild implements Closeable {
   }
 
   private Part write(int partition, Rows before, Rows next, @Nullable Witness witness) {
-    for (EncodedRow same : next.all().stream().filter(before::has).toList()) {
-      before.set(same, null);
-      next.set(same, null);
-    }
+    next.dropShared(before);
     List<List<EncodedRow>> olds = before.byShard();
     List<List<EncodedRow>> news = next.byShard();
     var found = new ArrayList<Difference>();

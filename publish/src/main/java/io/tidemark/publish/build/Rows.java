@@ -12,14 +12,13 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's rows in memory: all of them, or those of some keys. */
 public final class Rows {
-  private final Map<EncodedRow, EncodedRow> rows = new HashMap<>();
+  private final RowSet rows = new RowSet();
   private final RowEditor editor = new RowEditor();
   private final RowComparer comparer = new RowComparer();
 
@@ -82,15 +81,12 @@ public final class Rows {
 
   /** Adds a row, unless its key is there already. */
   boolean add(EncodedRow row) {
-    return rows.putIfAbsent(row, row) == null;
+    return rows.add(row);
   }
 
   /** Gives a key this row, or with null none. */
   void set(EncodedRow key, @Nullable EncodedRow row) {
-    rows.remove(key);
-    if (row != null) {
-      add(row);
-    }
+    rows.set(key, row);
   }
 
   /** The row with the same key. */
@@ -102,6 +98,11 @@ public final class Rows {
   boolean has(EncodedRow row) {
     EncodedRow own = rows.get(row);
     return own != null && own.sameTags(row, comparer);
+  }
+
+  /** Drops from this table and its base the rows that both have just so. */
+  void dropShared(Rows base) {
+    rows.removePairs(base.rows, (row, old) -> old.sameTags(row, base.comparer));
   }
 
   /** Applies changes in their order, copying each row that they touch once. */
@@ -117,7 +118,7 @@ public final class Rows {
     }
     byKey.keySet().removeIf(key -> !knows(key));
     byKey.forEach((key, own) -> {
-      EncodedRow old = rows.remove(key);
+      EncodedRow old = rows.get(key);
       if (old == null) {
         editor.loadAbsent(own.getFirst().key());
       } else {
@@ -129,9 +130,11 @@ public final class Rows {
           amiss.accept(own.subList(0, i + 1), outcome);
         }
       }
-      if (editor.exists()) {
-        add(EncodedRow.of(Arrays.copyOf(editor.array(), editor.length()), 0, editor.length()));
-      }
+      rows.set(
+          key,
+          editor.exists()
+              ? EncodedRow.of(Arrays.copyOf(editor.array(), editor.length()), 0, editor.length())
+              : null);
     });
   }
 
@@ -149,11 +152,11 @@ public final class Rows {
     for (int i = 0; i < Partitions.SHARDS; i++) {
       shards.add(new ArrayList<>());
     }
-    rows.values().forEach(row -> shards.get(Shards.of(row.hash()) % Partitions.SHARDS).add(row));
+    rows.forEach(row -> shards.get(Shards.of(row.hash()) % Partitions.SHARDS).add(row));
     return shards;
   }
 
   public Collection<EncodedRow> all() {
-    return rows.values();
+    return rows;
   }
 }

@@ -22,6 +22,9 @@ final class ChunkUnpacker {
 
   static final int MOST_AHEAD = 6;
 
+  /** Unpacking takes seven times as long as placing, and no increment is saved until it is done. */
+  private static final int AHEAD_AT_AN_ORIGIN = 16;
+
   private final ReplicaParts parts;
   private final Download download;
   private final Groups groups;
@@ -48,7 +51,8 @@ final class ChunkUnpacker {
     this.download = download;
     this.wake = wake;
     this.failed = failed;
-    for (int ahead = parts.budget().unlimited() ? MOST_AHEAD : 3; ahead > 0; ahead--) {
+    int most = Double.isInfinite(parts.settings().stagingCores()) ? AHEAD_AT_AN_ORIGIN : MOST_AHEAD;
+    for (int ahead = parts.budget().unlimited() ? most : 3; ahead > 0; ahead--) {
       buffers.add(new Buffers(new Encoder(0), new Encoder(0)));
     }
   }

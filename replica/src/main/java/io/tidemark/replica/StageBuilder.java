@@ -1,5 +1,7 @@
 package io.tidemark.replica;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Groups;
@@ -16,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
  * loads the snapshot, and then each delta at exactly its own position.
  */
 final class StageBuilder {
+ private static final Logger log = LoggerFactory.getLogger(StageBuilder.class);
+
   /** So many rows take about 0.1 ms to place, once their code is compiled. */
   static final int FILL_PIECE = 150;
 
@@ -140,7 +144,8 @@ final class StageBuilder {
     if (step.whole() && !addsUp(staged, to)) {
       owner.end(link == 0 ? new Staging.Unsound() : new Staging.Mismatched());
     } else if (!loaded) {
-      link++;
+      log.info("loaded link {} of {}, at position {}", link + 1, step.describe(), to.position());
+ link++;
       replayer.close();
       intake = unpacker();
     }

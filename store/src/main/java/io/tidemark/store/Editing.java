@@ -8,6 +8,7 @@ import io.tidemark.core.Tags;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,13 @@ final class Editing {
     entries = chunk.entries();
     ahead = chunk.cursor();
     entry = chunk.cursor();
-    rows = new LookaheadQueue(this::nextGroup, share -> engine.prefetch.rows(share, staged));
+    rows = new LookaheadQueue(this::nextGroup, this::prefetch);
+  }
+
+  private void prefetch(List<RowChanges> share) {
+    if (share.getLast().staged == null || !first) {
+      engine.prefetch.rows(share, staged);
+    }
   }
 
   private @Nullable Lookahead nextGroup() {
@@ -69,9 +76,38 @@ final class Editing {
     while (group.size() < LookaheadQueue.GROUP && ahead.next()) {
       group.add(asChanges(ahead));
     }
-    return group.isEmpty()
-        ? null
-        : new Lookahead(engine, (tools, share) -> tools.workOut(share, staged)).of(group);
+    return group.isEmpty() ? null : new Lookahead(engine, this::workOut).of(group);
+  }
+
+  /** Leaves the writer no image of a row that has changed since a first delta's position. */
+  private void workOut(Lookahead.Tools tools, List<RowChanges> share) {
+    tools.prefetch().images(share, staged);
+    for (RowChanges row : share) {
+      long slot = staged[row.shard()].find(row.keyHash, row.key);
+      if (!row.changes.isEmpty() && Slot.live(slot) && (!first || isUnchanged(slot))) {
+        row.staged = tools.rows().workOut(row, slot);
+      }
+    }
+  }
+
+  private boolean isUnchanged(long servedSlot) {
+    return Block.born(Slot.address(servedSlot)) < unchangedBefore;
+  }
+
+  /**
+   * What another thread has made of the image that both twins still have, or null. That thread has
+   * checked the image, so the writer need not read it at all.
+   */
+  private @Nullable NextImage workedOut(RowChanges row, Shard shard) {
+    NextImage seen = row.staged;
+    NextImage next = first && seen != null ? row.after(seen.previous()) : null;
+    return next != null
+            && next.exists()
+            && !Slot.inline(next.previous())
+            && Index.holds(shard.index(), next.previous())
+            && ShardWriter.sharedWithTwin(shard, next.previous())
+        ? next
+        : null;
   }
 
   /** Places edits for about {@code budget} rows, and says whether any may be left. */
@@ -109,7 +145,7 @@ final class Editing {
       return 0;
     }
     engine.requireRoomToStage((long) Long.BYTES * Index.capacity(served[number].index()));
-    staged[number] = engine.shards.equalTwin(served[number]);
+    staged[number] = engine.shards.equalTwin(served[number], 0);
     return 1 + staged[number].slots / 256;
   }
 
@@ -117,6 +153,10 @@ final class Editing {
   private int place(RowChanges row) {
     Shard shard = staged[row.shard()];
     try {
+      NextImage ready = workedOut(row, shard);
+      if (ready != null) {
+        return edits.put(shard, row, ready);
+      }
       long slot = shard.find(row.keyHash, row.key);
       // A row that the stage has of its own stands at the delta's position.
       boolean own =
@@ -124,9 +164,7 @@ final class Editing {
       Decoder.require(!own || !first, "a key is staged twice");
       Decoder.require(
           replaced.isEmpty() || Slot.live(slot), "a delta edits a row that its base lacks");
-      if (!Slot.live(slot)
-          || (!own
-              && (Block.born(Slot.address(slot)) >= unchangedBefore || row.changes.isEmpty()))) {
+      if (!Slot.live(slot) || (!own && (!isUnchanged(slot) || row.changes.isEmpty()))) {
         return placePartial(shard, row, slot);
       }
       if (own && replaced.isEmpty()) {

@@ -243,7 +243,7 @@ final class Edits {
     return put(shard, row, engine.rows.pack(row.keyHash, slot, whole.array(), whole.length()));
   }
 
-  private int put(Shard shard, RowChanges row, NextImage next) {
+  int put(Shard shard, RowChanges row, NextImage next) {
     engine.requireRoomToStage(next.length());
     engine.rows.put(shard, row.keyHash, next);
     return next.length();

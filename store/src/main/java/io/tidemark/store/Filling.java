@@ -1,11 +1,14 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.RowLayout;
+import io.tidemark.core.Shards;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +30,8 @@ final class Filling {
   private int number;
   private int next;
 
-  /** Whether the small rows of the shard at hand have gone into buckets. */
-  private boolean packed;
+  /** The entries of the shard at hand that are in its buckets. */
+  private final BitSet packed = new BitSet();
 
   Filling(
       Engine engine,
@@ -64,12 +67,17 @@ final class Filling {
       }
       PreparedChunk.Part part = prepared.part(number);
       if (next == 0 && !(delta && part.entries.isEmpty())) {
+        packed.clear();
         fork(part);
-        left -= 1 + staged[number].slots / 256 + (packed ? part.smallRows / 8 : 0);
+        left -= 1 + staged[number].slots / 256 + packed.cardinality() / 8;
       }
       while (next < part.entries.size()) {
+        if (delta && next % Lookahead.SHARE == 0) {
+          prefetch(
+              part.entries.subList(next, Math.min(next + Lookahead.SHARE, part.entries.size())));
+        }
         PreparedChunk.Entry entry = part.entries.get(next++);
-        if (packed && entry.small()) {
+        if (packed.get(next - 1)) {
           continue;
         }
         if (delta) {
@@ -88,6 +96,12 @@ final class Filling {
     return number < prepared.endShard;
   }
 
+  private void prefetch(List<PreparedChunk.Entry> entries) {
+    var hashes = new long[entries.size()];
+    Arrays.setAll(hashes, i -> entries.get(i).keyHash());
+    Prefetch.keys(hashes, staged);
+  }
+
   @SuppressWarnings("ReferenceEquality")
   private void fork(PreparedChunk.Part part) {
     if (earlier != null && staged[number] != served[number]) {
@@ -96,26 +110,44 @@ final class Filling {
     }
     Decoder.require(staged[number] == served[number], "a shard is staged twice");
     if (delta) {
-      engine.requireRoomToStage((long) Long.BYTES * Index.capacity(served[number].index()));
-      staged[number] = engine.shards.equalTwin(served[number]);
+      // A row that leaves its bucket needs a slot.
+      int more = served[number].buckets() == Buckets.NONE ? 0 : part.entries.size();
+      engine.requireRoomToStage(Long.BYTES * (Index.capacity(served[number].index()) + 2L * more));
+      staged[number] = engine.shards.equalTwin(served[number], more);
     } else {
       staged[number] = engine.shards.emptyTwin(served[number]);
       replaced.set(number);
-      packed = packSmallRows(part);
-      int indexed = part.entries.size() - (packed ? part.smallRows : 0);
+      BucketMatch match = BucketMatch.of(served[number], part.entries, bytes);
+      if (match == null) {
+        packSmallRows(part);
+      } else {
+        staged[number].buckets(served[number].buckets());
+        packed.or(match.equal());
+      }
+      List<byte[]> lacking = match == null ? List.of() : match.lacking();
+      int indexed = part.entries.size() - packed.cardinality() + lacking.size();
       // Rows that equal the served ones ask for no room, but their index takes some.
       if (indexed > 0) {
         engine.requireRoomToStage(2L * Long.BYTES * indexed);
         engine.shards.rebuild(staged[number], indexed);
       }
+      lacking.forEach(this::hide);
     }
     staged[number].count(part.totals);
   }
 
-  /** Puts them straight into buckets if they are most of the shard's, and says whether it did. */
-  private boolean packSmallRows(PreparedChunk.Part part) {
+  private void hide(byte[] key) {
+    byte[] row = new Encoder().bytes(key).toBytes();
+    engine.requireRoomToStage(row.length);
+    long keyHash = Shards.hash(key, 0, key.length);
+    engine.shards.link(
+        staged[number], 0, engine.shards.newImage(keyHash, 0, false, row, 0, row.length));
+  }
+
+  /** Puts them straight into buckets if they are most of the shard's. */
+  private void packSmallRows(PreparedChunk.Part part) {
     if (!BucketPacker.worthwhile(part.smallRows, part.entries.size())) {
-      return false;
+      return;
     }
     var packer = new BucketPacker(part.smallRows);
     for (PreparedChunk.Entry entry : part.entries) {
@@ -124,17 +156,21 @@ final class Filling {
       }
     }
     if (!packer.sort()) {
-      return false;
+      return;
     }
     engine.drafting.allOrNone(
         engine::requireRoomToReplay,
         () -> staged[number].buckets(packer.write(engine.shards, number)));
-    return true;
+    for (int i = 0; i < part.entries.size(); i++) {
+      packed.set(i, part.entries.get(i).small());
+    }
   }
 
   private void replace(PreparedChunk.Entry entry) {
     Decoder.require(entry.kind() == RowChunk.Kind.ROW, "a snapshot holds only rows");
-    Decoder.require(entry.findIn(staged[number], bytes) == 0, "a key is staged twice");
+    long found = entry.findIn(staged[number], bytes);
+    boolean hides = Slot.inline(found) && staged[number].buckets() == served[number].buckets();
+    Decoder.require(found == 0 || hides, "a key is staged twice");
     long equal = equalServedRow(entry);
     engine.shards.link(staged[number], 0, equal == 0 ? newImage(entry, 0) : equal);
   }
@@ -155,8 +191,7 @@ final class Filling {
   /** Equal rows have equal bytes, unless they are in pages, were patched or spell out a name. */
   private boolean equal(PreparedChunk.Entry entry, long slot) {
     long image = Slot.address(slot);
-    if (Block.length(image) == entry.rowLength()
-        && Block.equal(Block.body(image), bytes, entry.rowOffset(), entry.rowLength())) {
+    if (entry.hasBytesOf(image, bytes)) {
       return true;
     }
     return (Pages.paged(image)
@@ -198,9 +233,6 @@ final class Filling {
     return engine.shards.newImage(
         entry.keyHash(),
         previous,
-        entry.kind() != RowChunk.Kind.TOMBSTONE,
-        bytes,
-        entry.rowOffset(),
-        entry.rowLength());
+        entry.kind() != RowChunk.Kind.TOMBSTONE, bytes, entry.rowOffset(), entry.rowLength(), entry.sum());
   }
 }

@@ -29,7 +29,8 @@ final class KeyFilter {
     return (words[word(keyHash)] & 1L << keyHash) != 0;
   }
 
+  /** A delta comes shard by shard, so the words of one shard lie together. */
   private int word(long keyHash) {
-    return (int) (keyHash >>> 6) & (words.length - 1);
+    return (int) Math.unsignedMultiplyHigh(keyHash, words.length);
   }
 }

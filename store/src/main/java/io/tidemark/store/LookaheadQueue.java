@@ -12,7 +12,7 @@ final class LookaheadQueue {
   /** How many rows make a group. */
   static final int GROUP = 256;
 
-  private static final int MOST_GROUPS = 6;
+  private static final int MOST_GROUPS = 10;
 
   private final Supplier<@Nullable Lookahead> source;
   private final Consumer<List<RowChanges>> prefetch;

@@ -39,9 +39,7 @@ final class Prefetch {
 
   /** Returns where the images are likely to be. */
   long[] images(List<RowChanges> rows, Shard[] shards) {
-    int count = rows.size();
-    var hashes = new long[count];
-    var found = new long[count];
+    var hashes = new long[rows.size()];
     int next = 0;
     for (RowChanges row : rows) {
       hashes[next++] = row.keyHash;
@@ -49,7 +47,15 @@ final class Prefetch {
         names.add(row.changes.get(i).tags());
       }
     }
-    long read = names.read(dictionary.names());
+    sum = names.read(dictionary.names());
+    return keys(hashes, shards);
+  }
+
+  /** The same, by the hashes of their keys. */
+  static long[] keys(long[] hashes, Shard[] shards) {
+    int count = hashes.length;
+    var found = new long[count];
+    long read = 0;
     for (int i = 0; i < count; i++) {
       found[i] = shards[Shards.of(hashes[i])].index();
     }
@@ -64,8 +70,28 @@ final class Prefetch {
         read += Block.word(image + at);
       }
     }
-    sum = read;
+    sum = read + buckets(hashes, found, shards);
     return found;
+  }
+
+  /** Reads the buckets of the keys that have no image. */
+  private static long buckets(long[] hashes, long[] images, Shard[] shards) {
+    var starts = new long[hashes.length];
+    int count = 0;
+    for (int i = 0; i < hashes.length; i++) {
+      long buckets = images[i] == 0 ? shards[Shards.of(hashes[i])].buckets() : Buckets.NONE;
+      if (buckets != Buckets.NONE) {
+        int number = Buckets.numberOf(hashes[i], Buckets.count(buckets));
+        starts[count++] = Buckets.address(buckets, Buckets.entry(buckets, number));
+      }
+    }
+    long read = 0;
+    for (int at = 0; at < ROW_BYTES; at += LINE_BYTES) {
+      for (int i = 0; i < count; i++) {
+        read += Block.word(starts[i] + at);
+      }
+    }
+    return read;
   }
 
   /** Reads the images in a range of an index's slots. */

@@ -26,11 +26,15 @@ public final class PreparedChunk {
       int rowLength,
       int keyOffset,
       int keyLength,
-      Totals totals) {
-    boolean small() {
+      Totals totals, long sum) { boolean small() {
       return kind == RowChunk.Kind.ROW
           && rowLength <= Buckets.MAX_ROW_BYTES
           && totals.rowBytes() <= RowLayout.MAX_BYTES;
+    }
+
+    boolean hasBytesOf(long image, byte[] rows) {
+      return Block.length(image) == rowLength
+          && Block.equal(Block.body(image), rows, rowOffset, rowLength);
     }
 
     long findIn(Shard shard, byte[] rows) {
@@ -112,8 +116,9 @@ public final class PreparedChunk {
       totals = packAnew(at, keyHash, packer);
     }
     Part part = part(shard);
-    part.entries.add(
-        new Entry(at.kind(), keyHash, start, rows.length() - start, key, at.keyLength(), totals));
+    int length = rows.length() - start;
+ long sum = Seal.sumOf(rows.array(), start, length);
+ part.entries.add(new Entry(at.kind(), keyHash, start, length, key, at.keyLength(), totals, sum));
     part.smallRows += part.entries.getLast().small() ? 1 : 0;
     part.totals = part.totals.plus(totals);
   }

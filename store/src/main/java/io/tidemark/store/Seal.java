@@ -28,6 +28,11 @@ final class Seal {
     MEMORY.set(JAVA_LONG_UNALIGNED, block + OFFSET, of(block, kind));
   }
 
+  /** The same, given the {@link #sumOf} its body. */
+  static void write(long block, long kind, long sum) {
+    MEMORY.set(JAVA_LONG_UNALIGNED, block + OFFSET, sum ^ kind);
+  }
+
   static boolean holds(long block, long kind) {
     return Block.near(block, OFFSET) == of(block, kind);
   }
@@ -63,6 +68,35 @@ final class Seal {
       b = mix(b, Block.near(at, 8));
       c = mix(c, Block.near(at, 16));
       d = mix(d, Block.near(at, 24));
+      if (at == last) {
+        return mix(mix(a, b), mix(c, d));
+      }
+    }
+  }
+
+  /**
+   * What {@link #sum} will give for a copy of these bytes. Any thread can work it out beforehand,
+   * while reading the copy back would wait for memory.
+   */
+  static long sumOf(byte[] bytes, int from, int length) {
+    long a = length;
+    if (length < STRIPE_BYTES) {
+      var padded = new byte[STRIPE_BYTES];
+      System.arraycopy(bytes, from, padded, 0, length);
+      for (int at = 0; at < length; at += Long.BYTES) {
+        a = mix(a, RowLayout.word(padded, at));
+      }
+      return a;
+    }
+    long b = 1;
+    long c = 2;
+    long d = 3;
+    int last = from + length - STRIPE_BYTES;
+    for (int at = from; ; at = Math.min(at + STRIPE_BYTES, last)) {
+      a = mix(a, RowLayout.word(bytes, at));
+      b = mix(b, RowLayout.word(bytes, at + 8));
+      c = mix(c, RowLayout.word(bytes, at + 16));
+      d = mix(d, RowLayout.word(bytes, at + 24));
       if (at == last) {
         return mix(mix(a, b), mix(c, d));
       }

@@ -65,6 +65,11 @@ final class ShardWriter {
    * @param row as an {@link ImagePacker} left it
    */
   long newImage(long keyHash, long previous, boolean exists, byte[] row, int offset, int length) {
+    return newImage(keyHash, previous, exists, row, offset, length, Seal.sumOf(row, offset, length));
+  }
+
+  /** The same, given the row's {@link Seal#sumOf}. */
+  long newImage(long keyHash, long previous, boolean exists, byte[] row, int offset, int length, long sum) {
     int tags = RowLayout.tagsOffset(row, offset, length);
     if (tags < offset + length && row[tags] == RowLayout.PAGED) {
       var pages = new Decoder(row, tags + 1, offset + length - tags - 1);
@@ -77,7 +82,7 @@ final class ShardWriter {
     long block = newBlock(Shards.of(keyHash), hashed | Slot.indexed(previous), length);
     Block.write(Block.body(block), row, offset, length);
     long kind = exists ? Slot.ROW : Slot.TOMBSTONE;
-    Seal.write(block, kind);
+    Seal.write(block, kind, sum);
     renewal.onWritten(block);
     return Slot.withAddress(hashed | kind, block);
   }
@@ -158,6 +163,13 @@ final class ShardWriter {
       return;
     }
     shard.loosenedStep = reclaimer.step();
+    Shard twin = shard.twin;
+    if (packed
+        && twin != null
+        && twin.buckets() == shard.buckets()
+        && !sharedWithTwin(shard, slot)) {
+      return; // No repacking can move this row until one of the twins has gone.
+    }
     shard.looseSlots += previous == 0 || !Buckets.take(previous) ? 1 : 0;
     repackIfDue(shard);
   }
@@ -457,10 +469,10 @@ final class ShardWriter {
     return twin;
   }
 
-  /** A twin with the same rows. */
-  Shard equalTwin(Shard shard) {
+  /** A twin with the same rows, and room in its index for {@code more}. */
+  Shard equalTwin(Shard shard, int more) {
     Shard twin = emptyTwin(shard);
-    twin.index(copyOfIndex(shard));
+    twin.index(more > 0 && lacksRoom(shard, more) ? grownIndex(shard, more) : copyOfIndex(shard));
     twin.buckets(shard.buckets());
     twin.slots = shard.slots;
     twin.looseSlots = shard.looseSlots;

@@ -6,6 +6,7 @@ import static io.tidemark.store.Model.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
@@ -87,6 +88,33 @@ class SmallRowsTest {
     settle(table);
     assertThat(bytesOfARow()).isLessThan(46);
     assertThat(table.digest()).isEqualTo(next.digest());
+  }
+
+  @Test
+  void aStagedSnapshotSharesTheRowsThatAreServedAlready() {
+    List<String> keys = load(ROWS, SHARDS);
+    Model next = model.copy();
+    keys.subList(0, ROWS / 20).forEach(key -> next.rows.put(key, Map.of("id", id())));
+    keys.subList(ROWS - 500, ROWS).forEach(next.rows::remove);
+    keys(500, SHARDS).forEach(key -> next.rows.put(key, Map.of("id", id())));
+
+    Stage stage = table.stage(2, table.position());
+    stage.replace(next.snapshot(0, Shards.COUNT));
+    stage.seal();
+    assertThat(bytesOfARow()).isLessThan(55);
+    for (int i = 0; i < ROWS / 5; i++) {
+      Change change = Change.setTags(keys.get(random.nextInt(ROWS)), Map.of("n", "1"));
+      change(change);
+      next.apply(List.of(change));
+    }
+    assertThat(table.digest()).isEqualTo(model.digest());
+    stage.switchOver();
+    settle(table);
+
+    assertThat(table.digest()).isEqualTo(next.digest());
+    for (int shard = 0; shard < SHARDS; shard++) {
+      assertThat(table.scrub(shard)).isTrue();
+    }
   }
 
   @Test

@@ -97,6 +97,9 @@ final class Checkpoints implements Keeper {
   private CompletableFuture<Void> lastDownload = CompletableFuture.completedFuture(null);
   private BooleanSupplier lastIsPartial = () -> false;
 
+  /** The steps since the checkpoint, before that download's was noted. */
+  private List<Step> stepsBefore = List.of();
+
   /** Those of the checkpoint's links; none if there is no checkpoint. */
   private List<ChunkId> manifests = List.of();
 
@@ -109,6 +112,8 @@ final class Checkpoints implements Keeper {
   private Optional<Saved> found = Optional.empty();
   private long position = Health.NONE;
   private long keptVersion;
+  private EpochHistory keptCommit = EpochHistory.NONE;
+  private @Nullable FormerCheckpoint former;
 
   /** What {@link Served#appliedBytes} was at that position, or would have been. */
   private long appliedBytes;
@@ -169,6 +174,7 @@ final class Checkpoints implements Keeper {
                       .findFirst();
               Optional<Step> kept = saved.map(Saved::step).or(() -> first);
               manifests = kept.map(Step::manifests).orElse(List.of());
+              keptCommit = kept.map(Step::commit).orElse(EpochHistory.NONE);
               keptGroups = kept.map(step -> Groups.of(step.shards())).orElse(Groups.ALL);
               busy = false;
               return kept;
@@ -236,7 +242,7 @@ final class Checkpoints implements Keeper {
 
   @Override
   public boolean reaches(long version) {
-    return !busy && keptVersion <= version;
+    return !busy && (keptVersion <= version || (former != null && former.leadsTo() == version));
   }
 
   @Override
@@ -252,6 +258,7 @@ final class Checkpoints implements Keeper {
   public void fetching(ChainDownload download) {
     lastDownload = download.stored();
     lastIsPartial = download::isPartial;
+    stepsBefore = lastServed.steps();
     retain();
   }
 
@@ -281,12 +288,55 @@ final class Checkpoints implements Keeper {
         && !partial
         && !busy
         && holdsLogWithin(step.asChain())) {
+      former = asFormer();
       CompletableFuture<Void> durable =
           step.deltas().isEmpty()
               ? lastDownload
               : CompletableFuture.allOf(lastDownload, syncLog.get());
       keep(durable.thenApply(_ -> step.manifests()), loadedAt, bytesAt, () -> {});
+    } else if (step.kind() == Step.Kind.ROLLBACK
+        && !busy
+        && former != null
+        && former.leadsTo() == step.transfer().base()) {
+      reinstate(former);
     }
+  }
+
+  /** The checkpoint that is about to be replaced, if it leads to the version that is kept. */
+  private @Nullable FormerCheckpoint asFormer() {
+    if (checkpointOf(keptVersion) == null) {
+      return null;
+    }
+    var replaced =
+        new FormerCheckpoint(
+            Step.checkpoint(manifests).committedIn(keptCommit),
+            keptVersion,
+            position,
+            appliedBytes,
+            stepsBefore.stream().filter(step -> step.version() > keptVersion).toList());
+    return isWorthKeeping(replaced) && replaced.isUnbroken() ? replaced : null;
+  }
+
+  private boolean isWorthKeeping(FormerCheckpoint replaced) {
+    Catalog catalog = parts.feed().catalog();
+    return catalog != null
+        && problem.isEmpty()
+        && !parts.served().foreign()
+        && replaced.leadsTo() == parts.previous().version()
+        && replaced.mayStay(catalog, table.version())
+        && parts.feed().heldThrough(replaced.logAfter()) >= table.position()
+        && parts.served().appliedBytes() - replaced.appliedBytes()
+            <= worthwhileBytes() * MAX_STAGGER;
+  }
+
+  private void reinstate(FormerCheckpoint replaced) {
+    lastServed.restore(replaced.steps());
+    var saved =
+        new Saved(
+            replaced.checkpoint(), parts.served().logId(), replaced.version(), replaced.position());
+    keep(CompletableFuture.completedFuture(saved), replaced.appliedBytes(), () -> {});
+    obsolete = true;
+    postpone(1 + table.rowBytes() / SETTLE_BYTES);
   }
 
   /** A checkpoint that the log alone does not carry to the table is replaced, as after a delta. */
@@ -348,6 +398,12 @@ final class Checkpoints implements Keeper {
   public void housekeep() {
     if (busy) {
       return;
+    }
+    if (former != null && (!isWorthKeeping(former) || due())) {
+      former = null;
+      if (position != Health.NONE && problem.isEmpty()) {
+        keepLogFor(position);
+      }
     }
     retain();
     expire();
@@ -464,6 +520,14 @@ final class Checkpoints implements Keeper {
     UUID logId = Objects.requireNonNull(parts.served().logId());
     long version = table.version();
     EpochHistory commit = parts.served().commit();
+    keep(
+        durable.thenApply(
+            links -> new Saved(Step.checkpoint(links).committedIn(commit), logId, version, at)),
+        bytesAt,
+        finished);
+  }
+
+  private void keep(CompletableFuture<Saved> durable, long bytesAt, Runnable finished) {
     int begunIn = era;
     busy = true;
     obsolete = false;
@@ -471,24 +535,23 @@ final class Checkpoints implements Keeper {
     keptAtNanos = parts.env().clock().nanos();
     retain();
     durable
-        .thenApply(
-            links -> new Saved(Step.checkpoint(links).committedIn(commit), logId, version, at))
         .thenCompose(saved -> parts.env().offload(() -> save(saved, begunIn)))
         .whenCompleteAsync(
-            (links, error) -> {
+            (saved, error) -> {
               busy = false;
               if (begunIn != era) {
                 log.debug("dropped a checkpoint of the former history");
               } else if (error == null) {
-                manifests = links;
+                manifests = saved.step().manifests();
+                keptCommit = saved.step().commit();
                 keptGroups = table.groups();
-                position = at;
-                keptVersion = version;
+                position = saved.position();
+                keptVersion = saved.version();
                 appliedBytes = bytesAt;
                 problem = "";
-                lastServed.checkpointed(logId, version);
+                lastServed.checkpointed(Objects.requireNonNull(saved.logId()), keptVersion);
                 retain();
-                keepLogFor(at);
+                keepLogFor(position);
               } else {
                 obsolete = true;
                 problem = "could not write a checkpoint: " + Failures.describe(error);
@@ -511,10 +574,12 @@ final class Checkpoints implements Keeper {
     keepLogAfter.accept(
         Stream.concat(coming, lastServed.steps().stream().map(Step::transfer))
             .mapToLong(Catalog.Transfer::position)
-            .reduce(checkpointAt, Math::min));
+            .reduce(
+                former == null ? checkpointAt : Math.min(checkpointAt, former.logAfter()),
+                Math::min));
   }
 
-  private List<ChunkId> save(Saved saved, int begunIn) throws IOException {
+  private Saved save(Saved saved, int begunIn) throws IOException {
     List<ChunkId> links = saved.step().manifests();
     var out = new Encoder().u8(FORMAT);
     var fields = new FieldWriter(out);
@@ -530,7 +595,7 @@ final class Checkpoints implements Keeper {
         savedEra = begunIn;
       }
     }
-    return links;
+    return saved;
   }
 
   private void postpone(long times) {
@@ -557,6 +622,10 @@ final class Checkpoints implements Keeper {
     }
     lastServed.steps().forEach(step -> wanted.addAll(step.manifests()));
     wanted.addAll(manifests);
+    if (former != null) {
+      wanted.addAll(former.checkpoint().manifests());
+      former.steps().forEach(step -> wanted.addAll(step.manifests()));
+    }
     if (!wanted.equals(retained)) {
       retained = Set.copyOf(wanted);
       parts.chunks().retain("replica", retained);

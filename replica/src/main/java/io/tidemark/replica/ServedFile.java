@@ -190,6 +190,13 @@ final class ServedFile implements LastServed {
     }
   }
 
+  /** An earlier checkpoint is in use again, and so are the steps that followed it. */
+  void restore(List<Step> earlier) {
+    if (note != null) {
+      change(note.from(earlier));
+    }
+  }
+
   /** Whether this process has served anything. */
   boolean hasServed() {
     return served;

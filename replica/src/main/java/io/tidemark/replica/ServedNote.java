@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,12 @@ record ServedNote(
 
   ServedNote keeping(Predicate<Step> needed) {
     return new ServedNote(logId, version, states, steps.stream().filter(needed).toList(), vetoes);
+  }
+
+  /** With these steps before its own. */
+  ServedNote from(List<Step> earlier) {
+    return new ServedNote(
+        logId, version, states, Stream.concat(earlier.stream(), steps.stream()).toList(), vetoes);
   }
 
   ServedNote vetoing(VersionId refused) {

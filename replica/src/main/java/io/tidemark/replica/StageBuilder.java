@@ -1,7 +1,5 @@
 package io.tidemark.replica;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Groups;
@@ -12,13 +10,15 @@ import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Puts a step's rows into a stage, and replays the log on it, a piece at a time. Of a chain it
  * loads the snapshot, and then each delta at exactly its own position.
  */
 final class StageBuilder {
- private static final Logger log = LoggerFactory.getLogger(StageBuilder.class);
+  private static final Logger log = LoggerFactory.getLogger(StageBuilder.class);
 
   /** So many rows take about 0.1 ms to place, once their code is compiled. */
   static final int FILL_PIECE = 150;
@@ -145,7 +145,7 @@ final class StageBuilder {
       owner.end(link == 0 ? new Staging.Unsound() : new Staging.Mismatched());
     } else if (!loaded) {
       log.info("loaded link {} of {}, at position {}", link + 1, step.describe(), to.position());
- link++;
+      link++;
       replayer.close();
       intake = unpacker();
     }

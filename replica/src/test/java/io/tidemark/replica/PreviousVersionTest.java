@@ -13,6 +13,7 @@ import io.tidemark.store.Scan;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,25 @@ class PreviousVersionTest {
     }
     versions.write();
     assertRollsBack(2, true);
+  }
+
+  @Test
+  void aRestartJustAfterARewriteWasUndoneNeedsNoDownload() {
+    versions.feed.onDisk = true;
+    serveSecondVersion();
+    versions.publish(rows -> rows.replaceAll((key, _) -> Map.of("new", key)));
+    versions.cutSnapshot();
+    host.assertLevel();
+    versions.write();
+    host.pieceCost = ofMinutes(1); // No new checkpoint is finished in time.
+    versions.rollBack(2);
+    sim.runUntil(() -> host.replica.table().version() == 4, ofMinutes(50));
+    sim.runFor(ofSeconds(1));
+
+    host.pieceCost = Duration.ZERO;
+    host.start();
+    host.assertLevel();
+    assertThat(host.replica.counts().snapshotLoads()).isZero();
   }
 
   @Test

@@ -233,6 +233,10 @@ final class Filling {
     return engine.shards.newImage(
         entry.keyHash(),
         previous,
-        entry.kind() != RowChunk.Kind.TOMBSTONE, bytes, entry.rowOffset(), entry.rowLength(), entry.sum());
+        entry.kind() != RowChunk.Kind.TOMBSTONE,
+        bytes,
+        entry.rowOffset(),
+        entry.rowLength(),
+        entry.sum());
   }
 }

@@ -26,7 +26,9 @@ public final class PreparedChunk {
       int rowLength,
       int keyOffset,
       int keyLength,
-      Totals totals, long sum) { boolean small() {
+      Totals totals,
+      long sum) {
+    boolean small() {
       return kind == RowChunk.Kind.ROW
           && rowLength <= Buckets.MAX_ROW_BYTES
           && totals.rowBytes() <= RowLayout.MAX_BYTES;
@@ -117,8 +119,9 @@ public final class PreparedChunk {
     }
     Part part = part(shard);
     int length = rows.length() - start;
- long sum = Seal.sumOf(rows.array(), start, length);
- part.entries.add(new Entry(at.kind(), keyHash, start, length, key, at.keyLength(), totals, sum));
+    long sum = Seal.sumOf(rows.array(), start, length);
+    part.entries.add(
+        new Entry(at.kind(), keyHash, start, length, key, at.keyLength(), totals, sum));
     part.smallRows += part.entries.getLast().small() ? 1 : 0;
     part.totals = part.totals.plus(totals);
   }

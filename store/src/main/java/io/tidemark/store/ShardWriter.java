@@ -65,11 +65,13 @@ final class ShardWriter {
    * @param row as an {@link ImagePacker} left it
    */
   long newImage(long keyHash, long previous, boolean exists, byte[] row, int offset, int length) {
-    return newImage(keyHash, previous, exists, row, offset, length, Seal.sumOf(row, offset, length));
+    return newImage(
+        keyHash, previous, exists, row, offset, length, Seal.sumOf(row, offset, length));
   }
 
   /** The same, given the row's {@link Seal#sumOf}. */
-  long newImage(long keyHash, long previous, boolean exists, byte[] row, int offset, int length, long sum) {
+  long newImage(
+      long keyHash, long previous, boolean exists, byte[] row, int offset, int length, long sum) {
     int tags = RowLayout.tagsOffset(row, offset, length);
     if (tags < offset + length && row[tags] == RowLayout.PAGED) {
       var pages = new Decoder(row, tags + 1, offset + length - tags - 1);

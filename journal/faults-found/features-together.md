@@ -18,7 +18,7 @@ The builds were 0a895418 and 01295949. Every cluster had one origin. The machine
 | `get --table spend` at a node of 0.3.0 answers from its one table. `write`, `publish` and `follow` are refused | | [Open](../../docs/known-issues.md). The commands could ask first, but nothing can guard an HTTP caller |
 
 **Wrong guesses.** The first cure for empty rows asked only whether the log had made the row. The seeded model found two more shapes, in which only removals follow the build.
-The second took any made row that the live table lacks for expired, though an earlier build may have dropped it. It broke `ErasedRowsTest` on the main branch. The rule now needs a deadline in sight, or a row made since the live version was built.
+The second took any made row that the live table lacks for expired, though an earlier build may have dropped it. It broke `ErasedRowsTest` on the main branch. The rule now needs a deadline in sight, or a row made since the live version was built. Without either, the fault [remains](../../docs/known-issues.md).
 The first cure for copies had a line end inside a tombstone's line of keys, so its replay deleted another key. It was on the main branch for 12 minutes, until a real broker showed it.
 Keys could not go into the entry's message, which is cut at 300 characters. Dropping every mapped copy at any erasure would have left nothing to replay.
 

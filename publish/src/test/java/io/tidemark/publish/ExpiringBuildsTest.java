@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Builds of a table whose tags expire while they are made. */
 class ExpiringBuildsTest {
@@ -216,6 +217,11 @@ class ExpiringBuildsTest {
 
   @Test
   void soDoesOneWhoseDeadlineIsInNeitherTheBuildNorWhatItLacks() throws IOException {
+    expireUnseen();
+    assertThat(live(now)).doesNotContainKey("u");
+  }
+
+  private void expireUnseen() throws IOException {
     publishPlain(10);
     Map<String, Tags> built = live(now);
     feed("fast", Change.setTags("u", Map.of("b", "")).withTtl(ofSeconds(100)));
@@ -226,6 +232,14 @@ class ExpiringBuildsTest {
     assertThat(live(now)).isEqualTo(built);
     publish(built, new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));
     assertThat(live(now)).isEqualTo(built);
+  }
+
+  @Test
+  @ExpectedToFail("the row may as well have been dropped by the live version's build")
+  void alsoIfTheBuildLagsBehindTheLiveVersion() throws IOException {
+    expireUnseen();
+    publish(live(now), new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));
+    assertThat(live(now)).doesNotContainKey("u");
   }
 
   @Test

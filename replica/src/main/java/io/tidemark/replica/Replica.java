@@ -412,6 +412,7 @@ public final class Replica {
       return;
     }
     told = health;
+    parts.env().loop().stir();
     toldReady = readiness.ready();
     if (before != null && before.state() != health.state()) {
       log.info(

@@ -14,6 +14,11 @@ final class Idleness {
   private final Set<Runnable> putOff = new LinkedHashSet<>();
   private volatile boolean stirred = true;
   private long stirredNanos;
+  private volatile boolean idle;
+
+  boolean isIdle() {
+    return idle && !stirred;
+  }
 
   synchronized void schedule(
       Clock clock, Loop loop, Duration usually, Duration whenIdle, Runnable task) {
@@ -22,7 +27,8 @@ final class Idleness {
       stirred = false;
       stirredNanos = now;
     }
-    if (now - stirredNanos < IDLE_AFTER_NANOS || whenIdle.compareTo(usually) <= 0) {
+    idle = now - stirredNanos >= IDLE_AFTER_NANOS;
+    if (!idle || whenIdle.compareTo(usually) <= 0) {
       loop.schedule(usually, task);
       return;
     }
@@ -31,8 +37,10 @@ final class Idleness {
             loop.schedule(
                 Duration.ofNanos(Math.max(0, now + usually.toNanos() - clock.nanos())), task);
     putOff.add(hasten);
+    // All tables do the same chore together, on warm caches, and share its wake-up and packets.
+    long leftNanos = whenIdle.toNanos() - Math.floorMod(now, whenIdle.toNanos());
     loop.schedule(
-        whenIdle,
+        Duration.ofNanos(Math.max(leftNanos, usually.toNanos())),
         () -> {
           if (take(hasten)) {
             task.run();

@@ -32,6 +32,11 @@ public interface Loop extends Executor {
     schedule(usually, task);
   }
 
+  /** Whether {@link #routinely} now waits for its second time. */
+  default boolean isIdle() {
+    return false;
+  }
+
   /** Says that this loop's table has news. */
   default void stir() {}
 

@@ -217,7 +217,10 @@ final class TableLink implements Link {
 
   private void assemble(Receiver to, int frameLength, Piece piece) {
     Decoder.require((frameLength >= 0) == (arriving == null), "a piece is out of order");
-    if (frameLength >= 0) {
+    if (frameLength == piece.length) {
+      to.onFrame(Arrays.copyOfRange(piece.frame, piece.offset, piece.offset + piece.length));
+      return;
+    } else if (frameLength >= 0) {
       arrivingLength = frameLength;
     }
     Decoder.require(piece.length <= arrivingLength - filled, "a piece is longer than its frame");

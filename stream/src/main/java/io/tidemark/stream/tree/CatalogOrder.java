@@ -8,8 +8,16 @@ final class CatalogOrder {
 
   /** Whether nodes with these catalogs and heads have two logs, or two histories of one. */
   static boolean haveForked(Catalog one, long oneHead, Catalog other, long otherHead) {
-    return !one.logId().equals(other.logId())
-        || one.history().reaching(0, oneHead).forksFrom(other.history().reaching(0, otherHead))
+    if (!one.logId().equals(other.logId())) {
+      return true;
+    }
+    // Asked for every frame. One leader writes one log.
+    if (one.history().hasIndex()
+        && other.history().hasIndex()
+        && one.history().head().epoch() == other.history().head().epoch()) {
+      return false;
+    }
+    return one.history().reaching(0, oneHead).forksFrom(other.history().reaching(0, otherHead))
         || wasLostBeforeUpgrade(one, oneHead, other)
         || (one.history().hasIndex() && wasLostBeforeUpgrade(other, otherHead, one));
   }

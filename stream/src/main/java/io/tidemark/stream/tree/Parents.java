@@ -24,6 +24,7 @@ final class Parents implements Parent.Owner {
   private static final Duration OVERTAKEN_WAIT = Duration.ofSeconds(5);
   private static final long SETTLE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long SETTLED_GAP_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long IDLE_GAP_NANOS = Duration.ofSeconds(15).toNanos();
 
   private final Env env;
   private final Live live;
@@ -97,7 +98,8 @@ final class Parents implements Parent.Owner {
     long now = env.clock().nanos();
     readNanos = now;
     Parent primary = roster.primary();
-    boolean pollsDue = watch.takeTurn(primary == null ? 0 : primary.intervalNanos(), now);
+    boolean idle = env.loop().isIdle();
+    boolean pollsDue = watch.takeTurn(primary == null ? 0 : primary.intervalNanos(), idle, now);
     for (Parent parent : roster.all()) {
       if (parent.isFeeding()) {
         parent.pingIfDue(now);
@@ -109,7 +111,7 @@ final class Parents implements Parent.Owner {
       }
     }
     standIns.review();
-    if (!isSettled(now) || now - chosenNanos >= SETTLED_GAP_NANOS) {
+    if (!isSettled(now) || now - chosenNanos >= (idle ? IDLE_GAP_NANOS : SETTLED_GAP_NANOS)) {
       roster.forgive(now);
       choose();
     }
@@ -231,7 +233,7 @@ final class Parents implements Parent.Owner {
 
   @Override
   public void onLost(Parent parent, String reason, Duration retryAfter) {
-    changedNanos = env.clock().nanos();
+    noteChange();
     roster.drop(parent, reason, retryAfter);
     choose();
   }
@@ -257,8 +259,13 @@ final class Parents implements Parent.Owner {
         || roster.connection(follow.node()).missingFeatures().isEmpty();
   }
 
-  private void act(ParentStep action) {
+  private void noteChange() {
     changedNanos = env.clock().nanos();
+    env.loop().stir();
+  }
+
+  private void act(ParentStep action) {
+    noteChange();
     switch (action) {
       case ParentStep.Follow follow -> promote(roster.connection(follow.node()), follow);
       case ParentStep.Dial dial -> roster.dial(dial.node());

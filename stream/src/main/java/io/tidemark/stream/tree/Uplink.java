@@ -37,6 +37,7 @@ public final class Uplink {
       "no relay or stand-in feeds it, and the origins have no room for it";
 
   private final Env env;
+  private final Duration reviewWhenIdle;
   private final Bulk bulk;
   private final Live live;
   private final BatchLog log;
@@ -64,6 +65,8 @@ public final class Uplink {
     this.env = env;
     this.bulk = bulk;
     Role role = self.role();
+    // A relay passes reports on at each review.
+    reviewWhenIdle = role == Role.RELAY ? REVIEW_EVERY : Duration.ofSeconds(1);
     live = new Live(env.clock(), () -> settings.windowBytes(role));
     log = new BatchLog(env, disk, settings.segmentBytes(), false);
     history = new History(env, role, live, log, bulk, this::sources, settings);
@@ -219,7 +222,7 @@ public final class Uplink {
     if (closed) {
       return;
     }
-    env.loop().schedule(REVIEW_EVERY, () -> env.loop().afterInput(this::review));
+    env.loop().routinely(REVIEW_EVERY, reviewWhenIdle, () -> env.loop().afterInput(this::review));
     if (live.head() != reviewedHead || !roster.isRooted()) {
       reviewedHead = live.head();
       env.loop().stir();

@@ -18,6 +18,8 @@ final class Watch {
    */
   private static final int FRAMES_A_POLL = 45;
 
+  private static final long IDLE_GAP_NANOS = Duration.ofMillis(3500).toNanos();
+
   private static final int FRAMES_AN_ALERT_POLL = 9;
 
   /**
@@ -40,7 +42,7 @@ final class Watch {
   }
 
   /** Asked at every review. Standbys are polled together, so their replies share a wake-up. */
-  boolean takeTurn(long intervalNanos, long now) {
+  boolean takeTurn(long intervalNanos, boolean idle, long now) {
     boolean old = ticksAreOld(intervalNanos, now);
     if (old && !alert) {
       alertSinceNanos = now;
@@ -51,7 +53,7 @@ final class Watch {
         alert
             ? Math.clamp(
                 (now - alertSinceNanos) / 4, FRAMES_AN_ALERT_POLL * intervalNanos, calmNanos)
-            : calmNanos;
+            : Math.max(calmNanos, idle ? IDLE_GAP_NANOS : 0);
     if (now - polledNanos < gap) {
       return false;
     }

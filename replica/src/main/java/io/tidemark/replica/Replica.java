@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.io.Loop;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
@@ -39,6 +40,8 @@ public final class Replica {
   private static final Logger log = LoggerFactory.getLogger(Replica.class);
   private static final Duration HOUSEKEEPING = Duration.ofMillis(250);
   private static final long SMALL_TABLE_BYTES = 32 << 20;
+  private static final long TINY_TABLE_BYTES = 8 << 20;
+  private static final int IDLE_FACTOR = 4;
   private static final int WORK_SLICE = 500;
 
   /** Enough for {@code adopt} to see where the histories of the waiting hosts parted. */
@@ -310,14 +313,14 @@ public final class Replica {
 
   private void housekeep() {
     guarded(() -> {
-      // A large table's scrub needs every turn.
-      int idleFactor = table.rowBytes() < SMALL_TABLE_BYTES ? 4 : 1;
-      parts
-          .env()
-          .loop()
-          .routinely(HOUSEKEEPING, HOUSEKEEPING.multipliedBy(idleFactor), this::housekeep);
+      Loop loop = parts.env().loop();
+      // A large table's scrub needs every turn. A tiny one's costs so little that turns can merge.
+      int merged = table.rowBytes() < TINY_TABLE_BYTES ? IDLE_FACTOR : 1;
+      int idleFactor = table.rowBytes() < SMALL_TABLE_BYTES ? IDLE_FACTOR * merged : 1;
+      loop.routinely(HOUSEKEEPING, HOUSEKEEPING.multipliedBy(idleFactor), this::housekeep);
       if (table.loaded()) {
-        long bytes = parts.settings().scrubBytesPerSecond() * HOUSEKEEPING.toMillis() / 1000;
+        long millis = HOUSEKEEPING.toMillis() * (loop.isIdle() ? merged : 1);
+        long bytes = parts.settings().scrubBytesPerSecond() * millis / 1000;
         parts.integrity().scrub(bytes, planner::scrubStaged);
       }
       parts.previous().review();

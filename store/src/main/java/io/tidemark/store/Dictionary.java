@@ -210,7 +210,7 @@ final class Dictionary implements Names {
    * their names, and stay taken while rows hold them. No row can then be vouched for.
    */
   boolean scrub(int first, int stride) {
-    if (!lock.tryLock()) {
+    if (first >= names.capacity() || !lock.tryLock()) {
       return true;
     }
     try {

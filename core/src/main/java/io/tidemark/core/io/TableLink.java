@@ -1,5 +1,6 @@
 package io.tidemark.core.io;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
@@ -53,8 +54,8 @@ final class TableLink implements Link {
   private boolean closed;
   private boolean ended;
 
-  /** What has come, and is not yet with the receiver. */
-  private long keptBytes;
+  /** What has come, and is not yet with the receiver. Far below zero once the link has ended. */
+  private final AtomicLong keptBytes = new AtomicLong();
 
   /** What the peer has sent and not been credited for. For the connection's loop. */
   private long unreadBytes;
@@ -247,9 +248,8 @@ final class TableLink implements Link {
     arriving = frame;
   }
 
-  private synchronized void hold(int bytes) {
-    if (!ended) {
-      keptBytes += bytes;
+  private void hold(int bytes) {
+    if (keptBytes.getAndAdd(bytes) >= 0) {
       connection().holdIncoming(bytes);
     }
   }
@@ -260,7 +260,7 @@ final class TableLink implements Link {
       ended = true;
       frames.clear();
       count(-queuedBytes);
-      connection().holdIncoming(-keptBytes);
+      connection().holdIncoming(-Math.max(0, keptBytes.getAndSet(Long.MIN_VALUE / 2)));
     }
     scope.forget(this);
     owner.execute(() -> {

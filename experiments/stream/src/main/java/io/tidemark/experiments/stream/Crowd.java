@@ -62,10 +62,14 @@ final class Crowd {
             .mapToObj(i -> withoutWorkers(transport.newEnv("crowd-" + i)))
             .toList();
     var children = new ArrayList<Crowd>();
+    if (plan.atOnce) {
+      long dueNanos = plan.dueNanos(plan.markedPosition(0));
+      Thread.sleep(Duration.ofNanos(dueNanos - loops.getFirst().clock().nanos()));
+    }
     for (int i = plan.index; i < plan.children; i += plan.crowds()) {
       var self = new Node("child-" + i, Role.SUBSCRIBER, "z", "", "");
       children.add(new Crowd(plan, loops.get(children.size() % loops.size()), noDisk, bulk, self));
-      Thread.sleep(STAGGER.multipliedBy(plan.crowds()));
+      Thread.sleep(STAGGER.multipliedBy(plan.atOnce ? 0 : plan.crowds()));
     }
     System.in.readAllBytes();
     transport.close();

@@ -77,6 +77,9 @@ final class Plan {
   @Option(names = "--warm-up", description = "The seconds before that.")
   int warmUpSeconds = 10;
 
+  @Option(names = "--at-once", description = "All children arrive together, after the warm-up.")
+  boolean atOnce;
+
   @Option(names = "--tls")
   boolean tls;
 

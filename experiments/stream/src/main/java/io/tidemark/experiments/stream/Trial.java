@@ -38,8 +38,9 @@ public final class Trial implements AutoCloseable {
     Path dir = Files.createTempDirectory("tidemark-trial");
     var arguments = new ArrayList<>(List.of(given));
     // The children connect while the log is still empty.
+    Plan asked = Plan.parse(given);
     long connectNanos =
-        5 * Plan.SECOND + Plan.parse(given).children * Crowd.STAGGER.toNanos() * 5 / 4;
+        5 * Plan.SECOND + (asked.atOnce ? 0 : asked.children) * Crowd.STAGGER.toNanos() * 5 / 4;
     arguments.addAll(
         List.of("--dir=" + dir, "--start=" + (SystemClock.INSTANCE.nanos() + connectNanos)));
     try (var trial = new Trial(arguments);
@@ -129,8 +130,12 @@ public final class Trial implements AutoCloseable {
             .sorted()
             .toArray();
     int all = Arrays.stream(micros).mapToInt(mark -> mark[plan.children - 1]).max().orElseThrow();
-    return "to 99%%: median %.1f ms, worst %.1f ms; to 100%%: worst %.1f ms"
-        .formatted(most[most.length / 2] / 1e3, most[most.length - 1] / 1e3, all / 1e3);
+    int settled = micros.length;
+    while (settled > 0 && micros[settled - 1][Freshness.rank99(plan.children)] <= 250_000) {
+      settled--;
+    }
+    return "to 99%%: median %.1f ms, worst %.1f ms, within 250 ms from %.1f s; to 100%%: worst %.1f ms"
+        .formatted(most[most.length / 2] / 1e3, most[most.length - 1] / 1e3, (double) settled * plan.seconds / micros.length, all / 1e3);
   }
 
   private Process start(List<String> prefix, Class<?> main, List<String> flags, int index)

@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.io.Loop;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
@@ -11,6 +10,7 @@ import io.tidemark.core.Shards;
 import io.tidemark.core.VersionId;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads a whole shard out of memory and checks it on the way: for scans, and for the scrub. */
 final class ShardReader {
 
+  private static final Digest ONE = new Digest(0, 1);
+
   private final Dictionary dictionary;
   private final ImageReader reader;
   private final Encoder row = new Encoder(0);
@@ -37,6 +39,21 @@ final class ShardReader {
         inUse,
         image ->
             out == null ? reader.totals(image, dictionary.names()).digest() : copy(image, out));
+  }
+
+  /**
+   * Whether checksums alone show that the shard has so many rows, each in its place and as it was
+   * written. They do not for a row in pages.
+   */
+  boolean isIntact(ShardRows shard, int rows, LongPredicate inUse) {
+    return check(
+        shard,
+        new Digest(0, rows),
+        inUse,
+        image -> {
+          Decoder.require(!Pages.paged(image), "its pages have checksums of their own");
+          return ONE;
+        });
   }
 
   /** As {@link #read}, without spelling the rows out. */

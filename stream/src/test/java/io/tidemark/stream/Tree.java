@@ -45,6 +45,9 @@ final class Tree {
   /** Is shown every message that a relay sends a child. */
   Consumer<byte[]> onMessageDown = _ -> {};
 
+  /** Is told which relay sent it. */
+  Consumer<String> onSendBy = _ -> {};
+
   /** May change what a relay or a stand-in answers on the history plane. */
   BiFunction<String, byte[], byte[]> onAnswer = (_, answer) -> answer;
 
@@ -158,6 +161,7 @@ final class Tree {
         (message, link) -> {
           relayLinks.add(link);
           onMessageDown.accept(message);
+          onSendBy.accept(name);
           link.send(message);
         });
   }

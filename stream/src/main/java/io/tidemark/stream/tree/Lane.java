@@ -1,6 +1,7 @@
 package io.tidemark.stream.tree;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.io.Env;
@@ -31,6 +32,12 @@ final class Lane {
   /** Past this, a relay's cost grows with its children again, and their freshness holds. */
   static final int LONGEST_MILLIS = 100;
 
+  /** For a thread that is slower than it should be. Children take twice this for silence. */
+  private static final int STRAINED_MILLIS = 200;
+
+  /** The length of a round to fewer children says more of the thread's other work. */
+  private static final int CROWD = 200;
+
   /** How long past a slot the lane waits for the next one's first batch: over a beat. */
   private static final long SLACK_NANOS = Duration.ofMillis(6).toNanos();
 
@@ -51,6 +58,11 @@ final class Lane {
 
   /** They are held no longer than this, as the next slot may have no batch. */
   private long heldUntilNanos = Live.NEVER;
+
+  /** The shorter of the last two rounds, as a single long one is only a pause. */
+  private long roundNanos;
+
+  private long lastRoundNanos;
 
   private Loop.@Nullable Timer straggler;
   private long stragglerNanos;
@@ -76,7 +88,9 @@ final class Lane {
    * children, by whole slots of this node's parents.
    */
   int intervalMillis() {
-    long needed = Math.min(LONGEST_MILLIS, neededMillis.getAsLong());
+    // A third of the time stays free: a cold JVM needs it to compile, and newcomers to get in.
+    long strained = Math.min(STRAINED_MILLIS, NANOSECONDS.toMillis(roundNanos * 3 / 2));
+    long needed = Math.max(strained, Math.min(LONGEST_MILLIS, neededMillis.getAsLong()));
     long step = Math.max(1, leastMillis);
     return (int) Math.max(leastMillis, Math.ceilDiv(needed, step) * step);
   }
@@ -150,6 +164,18 @@ final class Lane {
     }
     servedHead = live.head();
     serve.accept(members);
+    if (members.size() < CROWD) {
+      roundNanos = 0;
+    } else {
+      long beganNanos = servedNanos;
+      // Behind the tasks that write to the sockets.
+      env.loop().execute(() -> onRoundEnded(env.clock().nanos() - beganNanos));
+    }
+  }
+
+  private void onRoundEnded(long tookNanos) {
+    roundNanos = Math.min(tookNanos, lastRoundNanos);
+    lastRoundNanos = tookNanos;
   }
 
   private void cancelStraggler() {

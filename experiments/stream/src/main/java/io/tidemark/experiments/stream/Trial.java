@@ -135,7 +135,11 @@ public final class Trial implements AutoCloseable {
       settled--;
     }
     return "to 99%%: median %.1f ms, worst %.1f ms, within 250 ms from %.1f s; to 100%%: worst %.1f ms"
-        .formatted(most[most.length / 2] / 1e3, most[most.length - 1] / 1e3, (double) settled * plan.seconds / micros.length, all / 1e3);
+        .formatted(
+            most[most.length / 2] / 1e3,
+            most[most.length - 1] / 1e3,
+            (double) settled * plan.seconds / micros.length,
+            all / 1e3);
   }
 
   private Process start(List<String> prefix, Class<?> main, List<String> flags, int index)

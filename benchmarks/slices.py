@@ -69,27 +69,27 @@ def check_dump(every: int, address: str) -> tuple[int, int]:
     return count, total
 
 
-def watch_host(address: str, shown: list[float]) -> None:
-    """Appends the time at which the host first shows each position of the quiet table."""
+def watch_host(table: str, address: str, shown: list[float]) -> None:
+    """Appends the time at which the host first shows each position of the table."""
     connection = http.client.HTTPConnection(address)
     while True:
-        connection.request("POST", "/v1/read?table=quiet", b'{"keys":["k"]}', {"Content-Type": "application/json"})
+        connection.request("POST", f"/v1/read?table={table}", b'{"keys":["k"]}', {"Content-Type": "application/json"})
         position = json.loads(connection.getresponse().read()).get("position", 0)
         shown.extend([time.monotonic()] * (position - len(shown)))
         time.sleep(0.002)
 
 
-def time_quiet_table(origin: str, hosts: list[str], out: Path) -> None:
+def time_changes(table: str, origin: str, hosts: list[str], out: Path) -> None:
     shown: dict[str, list[float]] = {host: [] for host in hosts}
     for host in hosts:
-        threading.Thread(target=watch_host, args=(host, shown[host]), daemon=True).start()
+        threading.Thread(target=watch_host, args=(table, host, shown[host]), daemon=True).start()
     writer = threading.local()
 
     def time_change(due: float) -> None:
         writer.seq = getattr(writer, "seq", 0) + 1
         change = {"op": "increment", "key": "k", "name": "n", "by": 1}
         write = {"writer": threading.current_thread().name, "seq": writer.seq, "changes": [change]}
-        position = json.loads(retry(f"http://{origin}/v1/changes?table=quiet", write))["last"]
+        position = json.loads(retry(f"http://{origin}/v1/changes?table={table}", write))["last"]
         while any(len(at) < position for at in shown.values()):
             time.sleep(0.05)
         os.write(times, f"{due} {max(at[position - 1] for at in shown.values()) - due}\n".encode())
@@ -117,7 +117,7 @@ def phase(name: str, times: Path) -> Iterator[None]:
         raise TimeoutError("the quiet table stands still")
     waits = sorted(1000 * wait for due, wait in samples if start <= due <= end) or [0]
     print(
-        f"{name}: {end - start:.1f} s. The quiet table: median {waits[len(waits) // 2]:.0f} ms,"
+        f"{name}: {end - start:.1f} s. Timed changes: median {waits[len(waits) // 2]:.0f} ms,"
         f" worst {waits[-1]:.0f} ms, {sum(wait > 100 for wait in waits)} of {len(waits)} over 100 ms",
         flush=True,
     )
@@ -195,7 +195,7 @@ def main() -> None:
         try:
             start_fleet(fleet)
             addresses = (fleet.address(ORIGINS[0], 1), [fleet.address(host, 1) for host in HOSTS])
-            timer = SPAWN.Process(target=time_quiet_table, args=(*addresses, times))
+            timer = SPAWN.Process(target=time_changes, args=("quiet", *addresses, times))
             timer.start()
             try:
                 run(fleet, every, times)

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -230,6 +231,41 @@ class SlicesTest extends AgentStory {
               .boxed()
               .collect(Collectors.toMap(i -> "k" + i, i -> Map.of("v", valueOf(i, 0)))));
       assertHolds(fake, new Slice(1, 4), 100, 0);
+    }
+  }
+
+  @Test
+  void checkNamesASliceThatHasLostItsHostsUntilItIsForgotten() throws Exception {
+    publish(100, 0);
+    try (Subscriber _ = ready(holding("default:0/2"))) {
+      try (Subscriber _ = ready(holding("default:1/2").name("other").directory(dir.resolve("other")))) {
+        await().atMost(LIMIT).until(() -> origin.run("forget", "1/2").err().contains("still counts"));
+      }
+      await().atMost(LIMIT).until(() -> origin.run("check").out().contains("1/2"));
+
+      await().atMost(LIMIT).until(() -> origin.run("forget", "1/2").code() == 0);
+
+      await().atMost(LIMIT).until(() -> origin.run("check").code() == 0);
+    }
+  }
+
+  @Test
+  void aHostAdoptsItsSliceOfARestoredTable() throws Exception {
+    publish(1000, 0);
+    run("backup", "--to", dir.resolve("backup"));
+    publish(1000, 1);
+    try (Subscriber host = ready(holding("default:1/4"))) {
+      UUID lost = host.status().health().logId();
+      origin.close();
+      origin = origin.replacedBy(dir.resolve("empty"));
+      run("restore", "--from", dir.resolve("backup"));
+      await().atMost(LIMIT).until(() -> run("adopt", "--dry-run", "--json").json().path("subscribers").asInt() == 1);
+      assertHolds(host, new Slice(1, 4), 1000, 1);
+
+      run("adopt");
+
+      await().atMost(LIMIT).until(() -> !lost.equals(host.status().health().logId()));
+      assertHolds(host, new Slice(1, 4), 1000, 0);
     }
   }
 }

@@ -1,5 +1,9 @@
 package io.tidemark.cli;
 
+import io.tidemark.node.http.ApiException;
+import io.tidemark.node.http.HttpLimits;
+import io.tidemark.net.Address;
+import io.tidemark.node.http.HttpServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -118,6 +122,19 @@ class TableBackupsTest extends SharedTableStory {
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       done(restored.run("restore", "--from", backup));
       assertThat(restored.run("table", "list").out()).containsPattern("spend +no +0 +500/s");
+    }
+  }
+
+  @Test
+  void aNamedTableIsNotFollowedFromAReleaseThatHasNone() throws IOException {
+    run("table", "create", "a", "--await-restore");
+    try (var old = new HttpServer(Address.ANY_LOOPBACK_PORT, null, 1, HttpLimits.defaults())) {
+      old.onUnknownTable(_ -> {
+        throw new ApiException(404, "not_found", "no such path");
+      });
+      old.start();
+
+      assertThat(origin.run("follow", "--from", old.url(), "--table", "a", "--until-end").err()).contains("has only one table");
     }
   }
 }

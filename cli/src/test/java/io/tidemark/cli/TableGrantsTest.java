@@ -1,5 +1,13 @@
 package io.tidemark.cli;
 
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.SSLContext;
+import io.tidemark.transfer.Replies;
+import javax.net.ssl.KeyManager;
+import java.net.InetAddress;
+import io.tidemark.net.Address;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,7 +76,7 @@ class TableGrantsTest {
         SidecarNode.start(
             node("subscriber", origins),
             Subscriber.builder().tables("default", "users", "spend"),
-            null);
+            "0.0.0.0:0");
     sidecar.subscriber().awaitReady(LIMIT);
   }
 
@@ -168,12 +176,13 @@ class TableGrantsTest {
     }
   }
 
-  @Test
-  void noOriginRelayOrPeerOpensALinkOfATableThatIsNotGranted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"spend", "default"})
+  void noOriginRelayOrPeerOpensALinkOfATableThatIsNotGranted(String table) throws Exception {
     issue("narrow=subscriber:users");
     try (var transport =
         new Transport(null, Credentials.load(pki("narrow")), Throwable::printStackTrace)) {
-      var env = transport.tables().open(new TableName("spend")).env(transport.streamEnv());
+      var env = transport.tables().open(new TableName(table)).env(transport.streamEnv());
       for (RunningNode node : List.of(origin, relay, sidecar)) {
         for (Plane plane : List.of(node == sidecar ? Plane.HISTORY : Plane.STREAM, Plane.BULK)) {
           var first = new CompletableFuture<String>();
@@ -190,9 +199,23 @@ class TableGrantsTest {
                 }
               };
           env.loop().execute(() -> env.network().connect(node.node().address(), plane, receiver));
-          assertThat(first.get(1, TimeUnit.MINUTES)).contains("do not cover the table spend");
+          assertThat(first.get(1, TimeUnit.MINUTES)).contains("do not cover the table " + table);
         }
       }
+    }
+  }
+
+  @Test
+  void theRedisPortGivesOnlyTheGrantedTables() throws Exception {
+    issue("reader=read:users");
+    Credentials reader = Credentials.load(pki("reader"));
+    var context = SSLContext.getInstance("TLS");
+    context.init(new KeyManager[] {reader.keyManager()}, new TrustManager[] {reader.trustManager(Grant.NODES)}, null);
+    try (var http = new Origins(List.of(sidecar.node().http()), reader, Grant.NODES);
+        var redis = context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), Address.parse(Replies.tree(http.call(Call.get("/v1/status"))).get("resp").asString()).port())) {
+      redis.getOutputStream().write("EXISTS k\r\nSELECT spend\r\nSELECT users\r\nEXISTS k\r\nQUIT\r\n".getBytes(UTF_8));
+
+      assertThat(new String(redis.getInputStream().readAllBytes(), UTF_8)).matches("(-NOPERM .*\r\n){2}\\+OK\r\n:0\r\n\\+OK\r\n");
     }
   }
 }

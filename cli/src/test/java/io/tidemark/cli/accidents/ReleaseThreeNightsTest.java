@@ -1,5 +1,7 @@
 package io.tidemark.cli.accidents;
 
+import io.tidemark.formats.Json;
+import io.tidemark.core.Slice;
 import static io.tidemark.cli.accidents.NodeProcess.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,6 +51,23 @@ class ReleaseThreeNightsTest extends ReleaseThreeSite {
       for (NodeProcess bidder : bidders.values()) {
         soon().until(() -> read(bidder, "user-2").contains("later"));
       }
+    }
+  }
+
+  @Test
+  void aHostThatIsGivenASliceKeepsThatPartOfItsFolder() throws Exception {
+    try (var cluster = originsBackThen().start()) {
+      cluster.relay("relay").start().awaitReady();
+      String name = BIDDERS.getFirst();
+      var slice = Slice.holding("user-2", 2);
+      NodeProcess bidder = cluster.subscriber(name, name);
+      bidder.args.addAll(List.of("--table", "default:" + slice));
+      bidder.start().awaitReady();
+
+      List<String> held = fact(name + "/rows").stream().filter(row -> Slice.holding(Json.mapper().readTree(row).get("key").asString(), 2).equals(slice)).toList();
+      assertThat(held).hasSizeBetween(1, fact(name + "/rows").size() - 1);
+      soon().untilAsserted(() -> assertThat(bidder.lines("/v1/dump").stream().skip(1)).containsExactlyInAnyOrderElementsOf(held));
+      assertThat(bidder.get("/v1/status").required("snapshot_loads").asInt()).isZero();
     }
   }
 

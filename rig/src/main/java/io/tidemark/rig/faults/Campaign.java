@@ -1,5 +1,7 @@
 package io.tidemark.rig.faults;
 
+import java.util.concurrent.Callable;
+import io.tidemark.rig.roles.Pipeline;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Cores;
@@ -62,7 +64,8 @@ final class Campaign {
       List<FaultKind> kinds,
       Duration patience,
       boolean expiry,
-      boolean attached) {}
+      boolean attached,
+      boolean tables) {}
 
   /** When a round's faults strike. */
   private enum Moment {
@@ -75,15 +78,17 @@ final class Campaign {
   private final Plan plan;
   private final Cluster cluster;
   private final Driver driver;
+  private final TableChurn tables;
   private final PrintWriter log;
   private final SplittableRandom random;
   private final Tally tally;
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
 
-  private Campaign(Plan plan, Cluster cluster, Driver driver, PrintWriter log, Tally tally) {
+  private Campaign(Plan plan, Cluster cluster, Driver driver, TableChurn tables, PrintWriter log, Tally tally) {
     this.plan = plan;
     this.cluster = cluster;
     this.driver = driver;
+    this.tables = tables;
     this.log = log;
     this.tally = tally;
     random = new SplittableRandom(plan.seed());
@@ -108,6 +113,8 @@ final class Campaign {
             Map.of(
                 Kind.ORIGIN,
                 originFlags,
+                Kind.SIDECAR,
+                plan.tables() ? List.of("--table=default," + TableChurn.LASTING + "," + TableChurn.PASSING) : List.of(),
                 Kind.EMBEDDED,
                 List.of("--read-every=10ms", "--scan-every=1s", "--slices=" + plan.slices())),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)),
@@ -125,8 +132,9 @@ final class Campaign {
       }
       cluster.startServers();
       cluster.startSubscribers(Duration.ZERO);
-      try (var driver = new Driver(settings, cluster.target(), recorder)) {
-        new Campaign(plan, cluster, driver, log, tally).run();
+      try (var driver = new Driver(settings, cluster.target(), recorder);
+          var tables = new TableChurn(plan, cluster, out, work)) {
+        new Campaign(plan, cluster, driver, tables, log, tally).run();
       }
     } finally {
       for (Closeable volume : volumes) {
@@ -146,13 +154,18 @@ final class Campaign {
       List<? extends Future<?>> writing = writers.stream().map(background::submit).toList();
       driver.pipeline().build(0, false);
       driver.pipeline().publish(false);
-      driver.awaitLevel();
+      if (plan.tables()) {
+        tables.create(TableChurn.LASTING);
+      }
+      drivers().forEach(Driver::awaitLevel);
       for (int round = 0; round < plan.rounds(); round++) {
         play(round);
       }
       writers.forEach(HttpWriter::stop);
       writing.forEach(writer -> await(writer, "a writer"));
+      List<? extends Future<?>> ending = tables.all().stream().map(table -> background.submit(table::finish)).toList();
       driver.finish();
+      ending.forEach(end -> await(end, "a table's traffic"));
       cluster.awaitEnd(plan.patience());
     } catch (Stall stall) {
       log("gave up: " + stall.getMessage());
@@ -164,7 +177,13 @@ final class Campaign {
     }
   }
 
+  private List<Driver> drivers() {
+    return Stream.concat(Stream.of(driver), tables.all().stream().map(NamedTable::driver)).toList();
+  }
+
   private void play(int round) throws IOException {
+    Callable<?> tableChange = plan.tables() ? tables.prepare(round) : () -> round;
+    Driver struck = plan.tables() ? drivers().get(random.nextInt(drivers().size())) : driver;
     Moment moment = Moment.values()[random.nextInt(Moment.values().length)];
     log("round " + (round + 1) + ", during " + moment);
     driver.phase("round " + (round + 1));
@@ -174,16 +193,22 @@ final class Campaign {
         Disks.backUp(member);
       }
     }
-    Future<?> publishing = begin(moment);
+    Future<?> publishing = begin(moment, struck.pipeline(), round % 2 == 1);
+    Future<?> changing = background.submit(tableChange);
     tally.injected(new Round(cluster, plan.kinds(), random.split(), this::log).play());
     long healed = System.nanoTime();
     awaitServers();
     await(publishing, "a publish");
+    await(changing, "a table's creation or drop");
     long saved = driver.ledger().highest();
     if (!Waits.until(plan.patience(), () -> driver.ledger().highest() > saved)) {
       throw driver.ledger().stall("no write was saved after round " + (round + 1));
     }
-    driver.awaitLevel();
+    drivers().forEach(Driver::awaitLevel);
+    List<String> holders = tables.awaitDrop();
+    if (!holders.isEmpty()) {
+      throw driver.ledger().stall("a dropped table is still held or awaited by " + holders);
+    }
     tally.recovered(Duration.ofNanos(System.nanoTime() - healed));
     log(
         "level at version "
@@ -195,21 +220,19 @@ final class Campaign {
   }
 
   /** Sets going whatever the faults are to interrupt, and returns at a random point of it. */
-  private Future<?> begin(Moment moment) throws IOException {
+  private Future<?> begin(Moment moment, Pipeline pipeline, boolean changedOnly) throws IOException {
     if (moment == Moment.WRITES) {
       return CompletableFuture.completedFuture(moment);
     }
     if (moment == Moment.ROLLBACK) {
-      Future<?> rollingBack = background.submit(driver.pipeline()::rollBack);
+      Future<?> rollingBack = background.submit(pipeline::rollBack);
       Waits.sleep(Duration.ofMillis(random.nextInt(1000)));
       return rollingBack;
     }
-    driver
-        .pipeline()
-        .build(List.of(0.02, 0.1, 0.5, 1.0).get(random.nextInt(4)), random.nextBoolean());
+    pipeline.build(List.of(0.02, 0.1, 0.5, 1.0).get(random.nextInt(4)), random.nextBoolean(), changedOnly);
     Future<?> publishing =
         background.submit(() -> {
-          driver.pipeline().publish(false);
+          pipeline.publish(false);
           return moment;
         });
     if (moment == Moment.ROLLOUT) {

@@ -1,5 +1,7 @@
 package io.tidemark.rig.faults;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.net.FileTrees;
@@ -78,6 +80,9 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Make the sidecars agents, and read them from processes that attach.")
   private boolean attached;
 
+  @Option(names = "--tables", description = "The sidecars hold two more tables. One is dropped and created amid the faults.")
+  private boolean tables;
+
   private final Tally tally = new Tally();
 
   @Override
@@ -102,7 +107,8 @@ public final class FaultsCommand implements Callable<Integer> {
                 possible,
                 patience,
                 expiry,
-                attached);
+                attached,
+                tables);
         pool.execute(() -> runAndCheck(plan, hosts, out.resolve("seed-" + plan.seed())));
       }
     }
@@ -120,9 +126,7 @@ public final class FaultsCommand implements Callable<Integer> {
       } finally {
         FileTrees.delete(work);
       }
-      var evidence = Evidence.of(History.read(out));
-      tally.checked(evidence);
-      if (Report.printChecks(evidence, details)) {
+      if (check(out, details)) {
         System.out.println(
             "seed " + plan.seed() + ": " + plan.rounds() + " rounds kept every promise");
         return;
@@ -143,6 +147,26 @@ public final class FaultsCommand implements Callable<Integer> {
         plan.kinds().stream().map(FaultKind::name).collect(Collectors.joining(",")),
         (plan.expiry() ? " --expiry" : "")
             + (slices ? " --slices" : "")
-            + (attached ? " --attached" : ""));
+            + (attached ? " --attached" : "") + (tables ? " --tables" : ""));
+  }
+
+  private boolean check(Path out, PrintStream details) throws IOException {
+    History main = History.read(out);
+    boolean kept = check(main, details);
+    if (tables) {
+      try (Stream<Path> folders = Files.list(TableChurn.tracesBeside(out))) {
+        for (Path folder : folders.sorted().toList()) {
+          details.printf("Table %s:", folder.getFileName());
+          kept &= check(History.read(folder).withOutagesOf(main), details);
+        }
+      }
+    }
+    return kept;
+  }
+
+  private boolean check(History history, PrintStream details) {
+    var evidence = Evidence.of(history);
+    tally.checked(evidence);
+    return Report.printChecks(evidence, details);
   }
 }

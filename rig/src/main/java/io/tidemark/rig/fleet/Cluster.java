@@ -1,5 +1,6 @@
 package io.tidemark.rig.fleet;
 
+import io.tidemark.core.TableName;
 import io.tidemark.net.FileTrees;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.cluster.Commands;
@@ -247,7 +248,7 @@ public final class Cluster implements AutoCloseable {
     if (place.kind() == Kind.SIDECAR && layout.shared() == null) {
       probes.add(
           CompletableFuture.runAsync(
-                  new SidecarProbe(layout.workload(), api(place), trace, life::running)::run,
+                  new SidecarProbe(layout.workload(), api(place), TableName.DEFAULT, trace, life::running)::run,
                   observers)
               .exceptionally(failure -> {
                 note(new Stalled(Event.now(), "reading " + place.name() + " failed: " + failure));

@@ -1,5 +1,6 @@
 package io.tidemark.rig.fleet;
 
+import java.util.function.BooleanSupplier;
 import io.tidemark.net.FileTrees;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Host;
@@ -77,6 +78,11 @@ public final class Member {
   /** Whether it is alive and not frozen. */
   public boolean running() {
     return alive() && !frozen;
+  }
+
+  /** Tells from now on whether the process that it has now is still running. */
+  public BooleanSupplier thisLife() {
+    return Objects.requireNonNull(life)::running;
   }
 
   public long pid() {

@@ -1,5 +1,7 @@
 package io.tidemark.rig.history;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import io.tidemark.rig.history.Event.Fault;
 import io.tidemark.rig.history.Event.Healed;
 import io.tidemark.rig.history.Event.Run;
@@ -28,6 +30,14 @@ public final class History {
       return new History(
           found.parallelStream().flatMap(file -> Trace.read(file).stream()).toList());
     }
+  }
+
+  /** The same with the faults of another table's run on the same nodes, except its rot. */
+  public History withOutagesOf(History other) {
+    var events = new ArrayList<Event>(List.of(new Event.Started(run().micros(), "faults", "faults")));
+    other.all(Fault.class).stream().filter(fault -> !fault.kind().equals(Outage.ROT)).forEach(events::add);
+    events.addAll(other.all(Healed.class));
+    return new History(Stream.concat(traces.stream(), Stream.of(new Trace(events, 0))).toList());
   }
 
   public List<Trace> traces() {

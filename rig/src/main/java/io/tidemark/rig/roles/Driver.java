@@ -72,7 +72,7 @@ public final class Driver implements AutoCloseable {
             workload.shape().name(),
             settings.subscribers(),
             settings.subscriberMbit()));
-    origins = new Origins(target.urls(), target.credentials());
+    origins = new Origins(target.urls(), target.credentials()).table(target.table());
     writer = target.writer().timeout(settings.patience()).connect();
     ledger = new Ledger(workload, recorder);
     tail = new LogTail(origins, ledger);

@@ -37,7 +37,7 @@ public final class Pipeline {
   private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
   private static final int PARTS = 8;
 
-  private record Build(State read, Churn churn, List<Path> files) {}
+  private record Build(State read, Churn churn, List<Path> files, boolean changedOnly) {}
 
   private final Target target;
   private final Origins origins;
@@ -68,14 +68,23 @@ public final class Pipeline {
 
   /** Writes the next table. The first is the workload's initial table, at position 0. */
   public void build(double share, boolean whole) throws IOException {
+    build(share, whole, false);
+  }
+
+  /** The same, or after the first table only the rows that differ from the cut. */
+  public void build(double share, boolean whole, boolean changedOnly) throws IOException {
     Workload workload = ledger.workload();
     if (ledger.version() == 0) {
       ready =
           new Build(
               new State(0, 0),
               Churn.NONE,
-              JsonLines.writeTable(workload, workload::initialRow, folder, PARTS));
+              JsonLines.writeTable(workload, workload::initialRow, folder, PARTS),
+              false);
       return;
+    }
+    if (changedOnly && !Waits.until(patience, this::isNewestLive)) {
+      throw ledger.stall("version " + ledger.version() + " did not go live");
     }
     var read = new State(ledger.version(), cut());
     if (!Waits.until(
@@ -93,14 +102,20 @@ public final class Pipeline {
             workload,
             key -> {
               Map<String, String> row = model.row(key, read);
-              if (row != null) {
-                workload.rebuild(key, row, churn);
+              if (row == null) {
+                return null;
               }
-              return row;
+              Map<String, String> before = changedOnly ? Map.copyOf(row) : null;
+              workload.rebuild(key, row, churn);
+              return row.equals(before) ? null : row;
             },
             folder,
             PARTS);
-    ready = new Build(read, churn, files);
+    ready = new Build(read, churn, files, changedOnly);
+  }
+
+  private boolean isNewestLive() {
+    return Catalog.fromBytes(origins.call(Call.get("/v1/catalog").retryFor(patience))).live() == ledger.version();
   }
 
   /** Publishes the table that was last built, and returns once it is accepted. */
@@ -110,6 +125,9 @@ public final class Pipeline {
     State read = build.read();
     var arguments = new ArrayList<>(List.of("publish", "--at", Long.toString(read.position())));
     arguments.addAll(List.of("--id", UUID.randomUUID().toString()));
+    if (build.changedOnly()) {
+      arguments.add("--changed-only");
+    }
     if (oneWave) {
       arguments.add("--one-wave");
     }

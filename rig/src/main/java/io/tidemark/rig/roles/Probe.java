@@ -104,6 +104,7 @@ final class Probe implements Listener {
 
   /** Records one row, and returns whether the run is over. */
   boolean read(Subscriber from) {
+    look(); // No listener hears of a sweep, or of a change outside the slice.
     int key = workload.probeKey(random);
     long asked = Event.now();
     try (View view = from.view()) {

@@ -1,5 +1,6 @@
 package io.tidemark.rig.roles;
 
+import io.tidemark.core.TableName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.client.RefusedException;
@@ -36,6 +37,7 @@ public final class SidecarProbe {
 
   private final Workload workload;
   private final NodeApi api;
+  private final TableName table;
   private final Recorder recorder;
   private final BooleanSupplier running;
   private final RandomGenerator random = new SplittableRandom();
@@ -44,9 +46,10 @@ public final class SidecarProbe {
   /**
    * Answers that arrive once {@code running} is false are dropped: a successor may have sent them.
    */
-  public SidecarProbe(Workload workload, NodeApi api, Recorder recorder, BooleanSupplier running) {
+  public SidecarProbe(Workload workload, NodeApi api, TableName table, Recorder recorder, BooleanSupplier running) {
     this.workload = workload;
     this.api = api;
+    this.table = table;
     this.recorder = recorder;
     this.running = running;
   }
@@ -82,7 +85,7 @@ public final class SidecarProbe {
         Json.bytes(
             workload.expiring() ? Map.of("keys", names, "expires", true) : Map.of("keys", names));
     long asked = Event.now();
-    JsonNode answer = Json.mapper().readTree(api.call(Call.post("/v1/read").json(request)));
+    JsonNode answer = Json.mapper().readTree(api.call(Call.post(table.qualify("/v1/read")).json(request)));
     long took = Event.now() - asked;
     var state = new State(answer.get("version").asLong(), answer.get("position").asLong());
     addTime(asked, answer);
@@ -124,7 +127,7 @@ public final class SidecarProbe {
 
   private void dump() {
     long asked = Event.now();
-    byte[] dump = api.call(Call.get("/v1/dump"));
+    byte[] dump = api.call(Call.get(table.qualify("/v1/dump")));
     long took = Event.now() - asked;
     List<JsonNode> lines = new String(dump, UTF_8).lines().map(Json.mapper()::readTree).toList();
     JsonNode header = lines.getFirst();

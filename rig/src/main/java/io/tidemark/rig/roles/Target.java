@@ -1,5 +1,6 @@
 package io.tidemark.rig.roles;
 
+import io.tidemark.core.TableName;
 import io.tidemark.client.Writer;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
@@ -12,14 +13,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** How to reach the cluster under test. */
-public record Target(List<String> urls, @Nullable Path credentialsFolder) {
+/** How to reach a table of the cluster under test. */
+public record Target(List<String> urls, @Nullable Path credentialsFolder, TableName table) {
+  public Target(List<String> urls, @Nullable Path credentialsFolder) {
+    this(urls, credentialsFolder, TableName.DEFAULT);
+  }
+
+  public Target of(TableName other) {
+    return new Target(urls, credentialsFolder, other);
+  }
+
   public @Nullable Credentials credentials() throws IOException {
     return credentialsFolder == null ? null : Credentials.load(credentialsFolder);
   }
 
   public Writer.Builder writer() {
-    var builder = Writer.builder().origins(urls);
+    var builder = Writer.builder().origins(urls).table(table.value());
     return credentialsFolder == null ? builder : builder.credentials(credentialsFolder);
   }
 
@@ -28,6 +37,9 @@ public record Target(List<String> urls, @Nullable Path credentialsFolder) {
     var flags = new ArrayList<>(List.of("--origin", String.join(",", urls)));
     if (credentialsFolder != null) {
       flags.addAll(List.of("--credentials", credentialsFolder.toString()));
+    }
+    if (!table.isDefault()) {
+      flags.addAll(List.of("--table", table.value()));
     }
     return flags;
   }

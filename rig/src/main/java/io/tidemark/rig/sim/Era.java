@@ -80,7 +80,9 @@ final class Era {
 
   private void sawState(OriginHost host, ControlState.Applied state) {
     ControlState.Applied first = states.computeIfAbsent(state.commands(), _ -> state);
-    if (!first.equals(state)) {
+    // A batch with an erasure moves the state too, and is no command.
+    boolean samePoint = first.control().erasures().last() == state.control().erasures().last();
+    if (samePoint ? !first.equals(state) : !Objects.equals(first.catalog(), state.catalog())) {
       throw new AssertionError(
           "SAME_STATE: %s has %s, and another %s".formatted(host.host, state, first));
     }

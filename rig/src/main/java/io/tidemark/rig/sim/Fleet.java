@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import java.util.function.UnaryOperator;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.Epoch;
@@ -51,6 +52,7 @@ final class Fleet {
   private Duration logRetention = Duration.ofDays(1);
   private boolean writing = true;
   private boolean expiring;
+  private UnaryOperator<List<Change>> amend = UnaryOperator.identity();
   private @Nullable SimRelay namedRelay;
 
   Fleet(Simulation sim, int zones, int relayCount, int subscriberCount) {
@@ -93,6 +95,7 @@ final class Fleet {
     founders = cluster.founders;
     isolated = cluster.isolated;
     tables = cluster.tables;
+    expiring = cluster.expiring;
     cluster.relays.forEach(relay -> relays.add(twin(relay, new SimRelay(this, relay))));
     // The last subscriber names no other table.
     cluster
@@ -168,12 +171,12 @@ final class Fleet {
 
   private void write() {
     if (writing && isIdle()) {
-      write(
+      write(amend.apply(
           tables != null && sim.random().nextInt(100) == 0
               ? padded(traffic.changes())
               : expiring
                   ? traffic.expiringChanges(anyOrigin().host.clock().wallMillis() / 1000)
-                  : traffic.changes());
+                  : traffic.changes()));
     }
     era().writer.resendIfDue();
   }
@@ -201,6 +204,13 @@ final class Fleet {
   /** Has the writer give deadlines. The model then takes times and sweeps from the log. */
   void expire() {
     expiring = true;
+  }
+
+  /** Has the writer erase rows too. */
+  Eraser erase() {
+    var eraser = new Eraser(this);
+    amend = eraser::amend;
+    return eraser;
   }
 
   boolean expires() {

@@ -180,7 +180,7 @@ final class Pipeline {
     return version.witnessed(staged);
   }
 
-  private static void store(Origin origin, Build build, List<Chunks.Writer> open) {
+  static void store(Origin origin, Build build, List<Chunks.Writer> open) {
     try {
       Chunks.Writer writer = origin.bulk().write();
       open.add(writer);

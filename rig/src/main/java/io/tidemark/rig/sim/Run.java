@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.simkit.Simulation;
@@ -47,6 +48,7 @@ final class Run {
   private final boolean relayFaultsOnly;
   private final boolean oldCopies;
   private boolean restartsHosts;
+  private @Nullable Eraser eraser;
 
   /** Tells the story of each fault as it happens. */
   Run(long seed, Consumer<String> listener) {
@@ -93,6 +95,19 @@ final class Run {
   /** Gives each subscriber a watcher. */
   Run watched() {
     fleet.subscribers().forEach(host -> host.watched = true);
+    return this;
+  }
+
+  /** Lets tags expire, whatever the mix. */
+  Run expiring() {
+    fleet.expire();
+    return this;
+  }
+
+  /** Erases rows, which must leave every disk once the faults are healed. */
+  Run erasing() {
+    fleet.retainLogFor(Duration.ofSeconds(random.nextInt(2, 10)));
+    eraser = fleet.erase();
     return this;
   }
 
@@ -195,6 +210,9 @@ final class Run {
 
   private void converge() {
     await("CATCHES_UP under load", this::allLive);
+    if (eraser != null) {
+      awaitErasure(eraser);
+    }
     fleets().forEach(each -> each.writing(false));
     await("CONVERGES", () -> allLive() && allAtHead());
     if (fleets().stream()
@@ -212,10 +230,20 @@ final class Run {
                 .flatMap(each -> each.subscribers().stream())
                 .allMatch(SimSubscriber::watcherIsLevel));
     forEachReader(reader -> {
-      if (relayFaultsOnly && reader.snapshotLoads() != 1) {
+      if (relayFaultsOnly && eraser == null && reader.snapshotLoads() != 1) {
         throw new AssertionError("NO_CASCADE: relay faults made a subscriber reload");
       }
     });
+  }
+
+  private void awaitErasure(Eraser by) {
+    List<String> secrets = by.erased();
+    for (long end = sim.nanos() + CONVERGE_WITHIN.toNanos(); !by.filesWith(secrets).isEmpty(); sim.runFor(Duration.ofSeconds(5))) {
+      if (sim.nanos() > end) {
+        throw new AssertionError("ERASED: log %s is dropped through %d, but rows are left in %s. %s".formatted(fleet.truth().logId(), fleet.control().logAfter(), by.filesWith(secrets), fleet.control().holds()));
+      }
+    }
+    story.accept(secrets.size() + " erased rows have left every disk");
   }
 
   private List<Fleet> fleets() {

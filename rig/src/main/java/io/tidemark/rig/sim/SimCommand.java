@@ -52,8 +52,11 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--watch", description = "With any of those: each host has a watcher.")
   private boolean watch;
 
-  @Option(names = "--expiry", description = "Instead, publish often, and let tags expire.")
+  @Option(names = "--expiry", description = "With any of those: let tags expire. Alone, it also publishes often.")
   private boolean expiry;
+
+  @Option(names = "--erasure", description = "With any of those: erase rows, and search every disk for them.")
+  private boolean erasure;
 
   @Override
   public Integer call() {
@@ -65,20 +68,21 @@ public final class SimCommand implements Callable<Integer> {
   private Run.Mix mix() {
     if (tables) {
       return Run.Mix.TABLES;
-    } else if (expiry) {
-      return Run.Mix.EXPIRY;
     } else if (chains) {
       return Run.Mix.CHAINS;
     } else if (members) {
       return Run.Mix.MEMBERS;
     }
-    return rollouts ? Run.Mix.ROLLOUTS : oldCopies ? Run.Mix.OLD_COPIES : Run.Mix.USUAL;
+    Run.Mix usual = expiry ? Run.Mix.EXPIRY : Run.Mix.USUAL;
+    return rollouts ? Run.Mix.ROLLOUTS : oldCopies ? Run.Mix.OLD_COPIES : usual;
   }
 
   private boolean fails(long seed) {
     Run.Mix mix = mix();
     try {
       var run = new Run(seed, mix, seeds == 1 ? System.out::println : _ -> {});
+      run = expiry ? run.expiring() : run;
+      run = erasure ? run.erasing() : run;
       run = attached ? run.attached() : run;
       run = watch ? run.watched() : run;
       (slices ? run.sliced() : run).execute();
@@ -88,7 +92,7 @@ public final class SimCommand implements Callable<Integer> {
           "FAILED %s%n  replay: bin/rig sim --seed %d%s%s%n",
           Failures.describe(e),
           seed,
-          (slices ? " --slices" : "") + (attached ? " --attached" : "") + (watch ? " --watch" : ""),
+          (slices ? " --slices" : "") + (attached ? " --attached" : "") + (erasure ? " --erasure" : "") + (expiry && mix != Run.Mix.EXPIRY ? " --expiry" : "") + (watch ? " --watch" : ""),
           mix == Run.Mix.USUAL
               ? ""
               : " --" + mix.name().toLowerCase(Locale.ROOT).replace('_', '-'));

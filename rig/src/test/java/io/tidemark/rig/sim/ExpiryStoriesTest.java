@@ -304,6 +304,7 @@ class ExpiryStoriesTest {
     start(1);
     long rows = table().rows();
     host.host.kill();
+    host.wipe();
     host.slice = new Slice(0, 4);
     host.start();
     fleet.writeOnce(
@@ -315,15 +316,17 @@ class ExpiryStoriesTest {
     level();
     fleet.cutSnapshot();
     long written = fleet.truth().head();
-    sim.runUntil(() -> fleet.truth().head() > written, ofSeconds(30));
+    sim.runUntil(() -> fleet.truth().head() > written + 4, ofSeconds(30));
+    assertThat(fleet.catalog().version(1).orElseThrow().chain().snapshot().position()).isEqualTo(written);
+    long swept = fleet.truth().head();
 
     host.host.kill();
     host.slice = Slice.WHOLE;
     host.start();
-    host.host.linkRate(300_000);
+    host.host.linkRate(150_000);
     sim.runUntil(host.subscription().replica()::ready, ofSeconds(60));
 
-    assertThat(fleet.truth().head()).as("sweeps meanwhile").isGreaterThan(written + 3);
+    assertThat(fleet.truth().head()).as("sweeps meanwhile").isGreaterThan(swept + 2);
     assertThat(host.reader().snapshotLoads()).isZero();
     host.reader().requireExact();
     sim.runUntil(() -> table().rows() == rows, ofSeconds(60));

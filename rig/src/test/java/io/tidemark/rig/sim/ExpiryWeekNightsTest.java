@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,16 +16,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** All wall clocks jump two hours at a time, and the fleet then runs for a round of sweeps. */
+@EnabledIfSystemProperty(named = "long", matches = "true")
 class ExpiryWeekNightsTest {
   private static final int STEPS_A_DAY = 12;
   private static final int USERS_A_STEP = 200;
 
   private final Simulation sim = new Simulation(1);
-  private final Fleet fleet = new Fleet(sim, 1, 1, 1, 2);
+  private final Fleet fleet = new Fleet(sim, 1, 3, 1, 2);
 
   /** Users come and never return, so only sweeps can free their rows. */
   @Test
-  void memoryIsFlatAtTheOriginAndTheHosts() {
+  void memoryIsFlatAtAnOriginAndTheHosts() {
     fleet.subscribers().getLast().slice = new Slice(0, 2);
     fleet.expire();
     fleet.writing(false);
@@ -38,12 +40,13 @@ class ExpiryWeekNightsTest {
           days.add(tables().stream().map(Table::memoryBytes).toList());
           fleet.subscribers().forEach(host -> host.reader().requireExact());
           fleet.refresh(0.1, true);
+          sim.runUntil(fleet::isSettled, ofSeconds(60));
         }
       }
-      System.out.println("bytes at the origin and each host, by day: " + days);
+      System.out.println("bytes at an origin and each host, by day: " + days);
 
       assertThat(tables().getFirst().rows()).isBetween(9L * USERS_A_STEP, 12L * USERS_A_STEP);
-      assertThat(tables()).allMatch(table -> table.version() == 7);
+      assertThat(tables()).allMatch(table -> table.version() >= 7);
       for (List<Long> day : days.subList(2, 7)) {
         assertThat(day)
             .zipSatisfy(

@@ -1,0 +1,143 @@
+package io.tidemark.rig.faults;
+
+import io.tidemark.rig.roles.Waits;
+import java.io.UncheckedIOException;
+import java.util.UUID;
+import io.tidemark.rig.history.Trace;
+import io.tidemark.core.TableName;
+import io.tidemark.api.status.TableList;
+import java.util.stream.Stream;
+import io.tidemark.rig.roles.SidecarProbe;
+import io.tidemark.rig.history.Recorder;
+import java.nio.file.PathMatcher;
+import java.nio.file.Path;
+import io.tidemark.client.http.Origins;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import io.tidemark.formats.Json;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.nio.file.Files;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.time.Duration;
+import io.tidemark.client.http.Call;
+import java.util.function.BooleanSupplier;
+import java.util.ArrayList;
+import io.tidemark.rig.fleet.Cluster;
+import io.tidemark.rig.fleet.Member;
+import io.tidemark.rig.fleet.Member.Kind;
+import io.tidemark.rig.history.Event;
+import io.tidemark.rig.roles.Driver;
+import io.tidemark.rig.roles.Target;
+import io.tidemark.client.RefusedException;
+
+/** A table beside the default one, from its creation to its drop. It has a history of its own. */
+final class NamedTable implements AutoCloseable {
+  private final Cluster cluster;
+  private final TableName name;
+  private final Driver.Settings settings;
+  private final Path traces;
+  private final Origins origins;
+  private final Recorder recorder;
+  private final Driver driver;
+  private final String logId;
+  private final ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<Future<?>> reading = new ArrayList<>();
+  private volatile boolean closed;
+
+  /** Creates it. */
+  NamedTable(Cluster cluster, TableName name, Driver.Settings settings, Path traces) throws IOException {
+    this.cluster = cluster;
+    this.name = name;
+    this.settings = settings;
+    this.traces = traces;
+    Target target = cluster.target();
+    origins = new Origins(target.urls(), target.credentials());
+    logId = ask(Call.post(TableList.PATH + "/" + name).query("id", UUID.randomUUID())).required("log_id").asString();
+    recorder = new Recorder(traces, "driver", "driver");
+    driver = new Driver(settings, target.of(name), recorder);
+  }
+
+  private JsonNode ask(Call call) {
+    return Json.mapper().readTree(origins.call(call.retryFor(settings.patience())));
+  }
+
+  Driver driver() {
+    return driver;
+  }
+
+  /** Starts its readers and its traffic, and publishes its first version. */
+  void fill() throws IOException {
+    for (Member sidecar : cluster.members(Kind.SIDECAR)) {
+      reading.add(readers.submit(() -> read(sidecar)));
+    }
+    driver.start();
+    driver.pipeline().build(0, false);
+    driver.pipeline().publish(false);
+  }
+
+  /** Reads each of a sidecar's lives, once it holds this table and not an earlier one of the name. */
+  private boolean read(Member sidecar) throws IOException {
+    while (!closed) {
+      BooleanSupplier life = sidecar.thisLife();
+      if (statusAt(sidecar).path("log_id").asString("").equals(logId)) {
+        try (var trace = new Recorder(traces, Trace.SUBSCRIBER, sidecar.name())) {
+          new SidecarProbe(settings.workload(), cluster.api(sidecar), name, trace, () -> !closed && life.getAsBoolean()).run();
+        }
+        if (life.getAsBoolean()) {
+          return true;
+        }
+      }
+      Waits.sleep(Duration.ofMillis(100));
+    }
+    return false;
+  }
+
+  private JsonNode statusAt(Member node) {
+    return cluster.api(node).status().path("tables").path(name.value());
+  }
+
+  /** Ends its history: stops the traffic, and has each sidecar's whole table recorded. */
+  void finish() {
+    driver.finish();
+    Waits.until(settings.patience(), () -> reading.stream().allMatch(Future::isDone));
+    for (Future<?> reader : reading) {
+      if (reader.state() == Future.State.FAILED) {
+        throw driver.ledger().stall("reading " + name + " failed: " + reader.exceptionNow());
+      }
+    }
+  }
+
+  void drop() {
+    ask(Call.of("DELETE", TableList.PATH + "/" + name).query("log_id", logId));
+  }
+
+  /** The nodes that have files of it, or that do not say that it was dropped. */
+  List<String> holders() {
+    return cluster.members(Kind.values()).stream()
+        .filter(node -> hasFiles(node) || (node.place().kind() == Kind.SIDECAR && !(statusAt(node).path("dropped").asBoolean(false) && cluster.api(node).ready())))
+        .map(Member::name)
+        .toList();
+  }
+
+  /** A host that waits for the next table of the name has a folder for it, with no rows. */
+  private boolean hasFiles(Member node) {
+    Path dir = node.place().dir();
+    PathMatcher ofRows = dir.getFileSystem().getPathMatcher("glob:tables/" + name + "*/*/**");
+    try (Stream<Path> files = Files.walk(dir)) {
+      return files.anyMatch(file -> ofRows.matches(dir.relativize(file)) && Files.isRegularFile(file));
+    } catch (IOException | UncheckedIOException _) {
+      return true; // A file went away meanwhile.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    readers.shutdown();
+    try (origins; recorder) {
+      driver.close();
+    }
+  }
+}

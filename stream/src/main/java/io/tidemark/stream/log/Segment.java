@@ -74,6 +74,10 @@ final class Segment {
     return segment;
   }
 
+  String name() {
+    return name;
+  }
+
   static boolean isSegment(String fileName) {
     return NAME.matcher(fileName).matches();
   }

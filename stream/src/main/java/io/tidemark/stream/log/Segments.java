@@ -1,5 +1,8 @@
 package io.tidemark.stream.log;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Set;
 import io.tidemark.core.Batch;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
@@ -34,6 +37,7 @@ final class Segments {
   private final List<Segment> growing = new ArrayList<>();
 
   private boolean wasOpened;
+  private boolean hasStrays;
   private long scrubbedThrough;
 
   /** The end of the last batch that was given, which the next need not be checked against. */
@@ -99,6 +103,7 @@ final class Segments {
       }
     }
     wasOpened = true;
+    hasStrays = true; // An empty one may not have been deleted.
   }
 
   boolean wasOpened() {
@@ -227,6 +232,7 @@ final class Segments {
 
   /** Deletes the oldest segments that end by one position, and by another while over the size. */
   void trim(long through, long ifLargeThrough, long largeBytes) throws IOException {
+    deleteStrays();
     while (!byAfter.isEmpty()) {
       Segment oldest = byAfter.firstEntry().getValue();
       if (oldest.through()
@@ -238,6 +244,15 @@ final class Segments {
         return;
       }
       cut(oldest, oldest.after());
+    }
+  }
+
+  /** A file that left the books as the disk failed would keep erased rows until a restart. */
+  private void deleteStrays() throws IOException {
+    if (hasStrays) {
+      Set<String> known = Stream.concat(byAfter.values().stream(), growing.stream()).map(Segment::name).collect(Collectors.toSet());
+      delete(disk, name -> name.startsWith(logName + "_") && !known.contains(name));
+      hasStrays = false;
     }
   }
 
@@ -401,6 +416,11 @@ final class Segments {
       byAfter.remove(position, segment);
       bytes.addAndGet(-segment.bytes());
     }
-    segment.closeAt(position);
+    try {
+      segment.closeAt(position);
+    } catch (IOException e) {
+      hasStrays = true;
+      throw e;
+    }
   }
 }

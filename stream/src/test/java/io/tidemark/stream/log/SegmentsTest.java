@@ -187,4 +187,20 @@ class SegmentsTest {
     }
     return read.size();
   }
+
+  @Test
+  void aFileThatCouldNotBeDeletedGoesWithTheNext() throws IOException {
+    Segments segments = open(false);
+    for (Batch batch : log) {
+      segments.write(List.of(batch));
+    }
+    long head = log.getLast().through();
+    host.disk().broken(true);
+    assertThatThrownBy(() -> segments.trim(head, 0, 0)).isInstanceOf(IOException.class);
+    host.disk().broken(false);
+
+    segments.trim(head, 0, 0);
+
+    assertThat(host.disk().list()).isEmpty();
+  }
 }

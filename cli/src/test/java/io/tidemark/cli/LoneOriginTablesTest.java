@@ -1,11 +1,13 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
+import io.tidemark.net.FileTrees;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.nio.file.Files;
-import io.tidemark.net.FileTrees;
+import org.junit.jupiter.api.Test;
+
 class LoneOriginTablesTest extends TableStory {
   @Test
   void aLoneOriginRefusesAJournalThatLacksANamedTablesWrite() throws Exception {
@@ -25,7 +27,15 @@ class LoneOriginTablesTest extends TableStory {
     Files.move(older, journal);
 
     Path log = dir.resolve("origin.log");
-    Process refused = Launcher.launch(List.of("origin", "--name=origin", "--dir=" + dir.resolve("origin"), "--listen=127.0.0.1:0", "--http=127.0.0.1:0"), log);
+    Process refused =
+        Launcher.launch(
+            List.of(
+                "origin",
+                "--name=origin",
+                "--dir=" + dir.resolve("origin"),
+                "--listen=127.0.0.1:0",
+                "--http=127.0.0.1:0"),
+            log);
     try {
       assertThat(refused.waitFor(LIMIT)).isTrue();
     } finally {

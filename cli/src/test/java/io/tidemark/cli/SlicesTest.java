@@ -1,6 +1,5 @@
 package io.tidemark.cli;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +28,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -238,8 +238,11 @@ class SlicesTest extends AgentStory {
   void checkNamesASliceThatHasLostItsHostsUntilItIsForgotten() throws Exception {
     publish(100, 0);
     try (Subscriber _ = ready(holding("default:0/2"))) {
-      try (Subscriber _ = ready(holding("default:1/2").name("other").directory(dir.resolve("other")))) {
-        await().atMost(LIMIT).until(() -> origin.run("forget", "1/2").err().contains("still counts"));
+      try (Subscriber _ =
+          ready(holding("default:1/2").name("other").directory(dir.resolve("other")))) {
+        await()
+            .atMost(LIMIT)
+            .until(() -> origin.run("forget", "1/2").err().contains("still counts"));
       }
       await().atMost(LIMIT).until(() -> origin.run("check").out().contains("1/2"));
 
@@ -259,7 +262,9 @@ class SlicesTest extends AgentStory {
       origin.close();
       origin = origin.replacedBy(dir.resolve("empty"));
       run("restore", "--from", dir.resolve("backup"));
-      await().atMost(LIMIT).until(() -> run("adopt", "--dry-run", "--json").json().path("subscribers").asInt() == 1);
+      await()
+          .atMost(LIMIT)
+          .until(() -> run("adopt", "--dry-run", "--json").json().path("subscribers").asInt() == 1);
       assertHolds(host, new Slice(1, 4), 1000, 1);
 
       run("adopt");

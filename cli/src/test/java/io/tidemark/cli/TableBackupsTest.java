@@ -1,12 +1,12 @@
 package io.tidemark.cli;
 
-import io.tidemark.node.http.ApiException;
-import io.tidemark.node.http.HttpLimits;
-import io.tidemark.net.Address;
-import io.tidemark.node.http.HttpServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.net.Address;
+import io.tidemark.node.http.ApiException;
+import io.tidemark.node.http.HttpLimits;
+import io.tidemark.node.http.HttpServer;
 import io.tidemark.sidecar.SidecarNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -134,7 +134,8 @@ class TableBackupsTest extends SharedTableStory {
       });
       old.start();
 
-      assertThat(origin.run("follow", "--from", old.url(), "--table", "a", "--until-end").err()).contains("has only one table");
+      assertThat(origin.run("follow", "--from", old.url(), "--table", "a", "--until-end").err())
+          .contains("has only one table");
     }
   }
 }

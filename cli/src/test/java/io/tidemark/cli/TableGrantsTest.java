@@ -1,13 +1,5 @@
 package io.tidemark.cli;
 
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.SSLContext;
-import io.tidemark.transfer.Replies;
-import javax.net.ssl.KeyManager;
-import java.net.InetAddress;
-import io.tidemark.net.Address;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +12,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.net.Address;
 import io.tidemark.net.Transport;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
@@ -30,7 +23,9 @@ import io.tidemark.server.origin.OriginOptions;
 import io.tidemark.server.relay.RelayNode;
 import io.tidemark.sidecar.SidecarNode;
 import io.tidemark.stream.StreamSettings;
+import io.tidemark.transfer.Replies;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,11 +34,16 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cluster with TLS has the tables default, users and spend, and its sidecar holds them all. */
 @Timeout(120)
@@ -176,30 +176,18 @@ class TableGrantsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"spend", "default"})
-  void noOriginRelayOrPeerOpensALinkOfATableThatIsNotGranted(String table) throws Exception {
+  @Test
+  void noOriginRelayOrPeerOpensALinkOfATableThatIsNotGranted() throws Exception {
     issue("narrow=subscriber:users");
     try (var transport =
         new Transport(null, Credentials.load(pki("narrow")), Throwable::printStackTrace)) {
-      var env = transport.tables().open(new TableName(table)).env(transport.streamEnv());
+      var env = transport.tables().open(new TableName("spend")).env(transport.streamEnv());
       for (RunningNode node : List.of(origin, relay, sidecar)) {
         for (Plane plane : List.of(node == sidecar ? Plane.HISTORY : Plane.STREAM, Plane.BULK)) {
-          var first = new CompletableFuture<String>();
-          var receiver =
-              new Link.Receiver() {
-                @Override
-                public void onFrame(byte[] frame) {
-                  first.complete("a frame");
-                }
-
-                @Override
-                public void onClose(String reason) {
-                  first.complete(reason);
-                }
-              };
+          var receiver = new FirstHeard();
           env.loop().execute(() -> env.network().connect(node.node().address(), plane, receiver));
-          assertThat(first.get(1, TimeUnit.MINUTES)).contains("do not cover the table " + table);
+          assertThat(receiver.first.get(1, TimeUnit.MINUTES))
+              .contains("do not cover the table spend");
         }
       }
     }
@@ -210,12 +198,69 @@ class TableGrantsTest {
     issue("reader=read:users");
     Credentials reader = Credentials.load(pki("reader"));
     var context = SSLContext.getInstance("TLS");
-    context.init(new KeyManager[] {reader.keyManager()}, new TrustManager[] {reader.trustManager(Grant.NODES)}, null);
+    context.init(
+        new KeyManager[] {reader.keyManager()},
+        new TrustManager[] {reader.trustManager(Grant.NODES)},
+        null);
     try (var http = new Origins(List.of(sidecar.node().http()), reader, Grant.NODES);
-        var redis = context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), Address.parse(Replies.tree(http.call(Call.get("/v1/status"))).get("resp").asString()).port())) {
-      redis.getOutputStream().write("EXISTS k\r\nSELECT spend\r\nSELECT users\r\nEXISTS k\r\nQUIT\r\n".getBytes(UTF_8));
+        var redis =
+            context
+                .getSocketFactory()
+                .createSocket(
+                    InetAddress.getLoopbackAddress(),
+                    Address.parse(
+                            Replies.tree(http.call(Call.get("/v1/status"))).get("resp").asString())
+                        .port())) {
+      redis
+          .getOutputStream()
+          .write(
+              "EXISTS k\r\nSELECT spend\r\nSELECT users\r\nEXISTS k\r\nQUIT\r\n".getBytes(UTF_8));
 
-      assertThat(new String(redis.getInputStream().readAllBytes(), UTF_8)).matches("(-NOPERM .*\r\n){2}\\+OK\r\n:0\r\n\\+OK\r\n");
+      assertThat(new String(redis.getInputStream().readAllBytes(), UTF_8))
+          .matches("(-NOPERM .*\r\n){2}\\+OK\r\n:0\r\n\\+OK\r\n");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"subscriber, true", "bidder, false"})
+  void aLinkOfTheDefaultTableNeedsItsGrantToo(String holder, boolean served) throws Exception {
+    try (var parent =
+            new Transport(
+                Address.ANY_LOOPBACK_PORT,
+                Credentials.load(pki("relay")),
+                Throwable::printStackTrace);
+        var child =
+            new Transport(null, Credentials.load(pki(holder)), Throwable::printStackTrace)) {
+      for (Plane plane : List.of(Plane.STREAM, Plane.HISTORY, Plane.BULK)) {
+        parent
+            .streamEnv()
+            .network()
+            .listen(
+                plane,
+                link -> {
+                  link.send(new byte[1]);
+                  return new FirstHeard();
+                });
+        var receiver = new FirstHeard();
+        var env = child.streamEnv();
+        env.loop().execute(() -> env.network().connect(parent.address(), plane, receiver));
+
+        assertThat(receiver.first.get(1, TimeUnit.MINUTES).equals("a frame")).isEqualTo(served);
+      }
+    }
+  }
+
+  private static final class FirstHeard implements Link.Receiver {
+    final CompletableFuture<String> first = new CompletableFuture<>();
+
+    @Override
+    public void onFrame(byte[] frame) {
+      first.complete("a frame");
+    }
+
+    @Override
+    public void onClose(String reason) {
+      first.complete(reason);
     }
   }
 }

@@ -1,10 +1,11 @@
 package io.tidemark.simkit;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import com.github.luben.zstd.ZstdException;
-import java.util.List;
-import java.util.Arrays;
+
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.util.Arrays;
+import java.util.List;
 
 /** Reads a file as an auditor would: every byte, and whatever zstd can unpack. */
 public final class Residue {

@@ -1,10 +1,10 @@
 package io.tidemark.cli.accidents;
 
-import io.tidemark.formats.Json;
-import io.tidemark.core.Slice;
 import static io.tidemark.cli.accidents.NodeProcess.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Slice;
+import io.tidemark.formats.Json;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,9 +64,16 @@ class ReleaseThreeNightsTest extends ReleaseThreeSite {
       bidder.args.addAll(List.of("--table", "default:" + slice));
       bidder.start().awaitReady();
 
-      List<String> held = fact(name + "/rows").stream().filter(row -> Slice.holding(Json.mapper().readTree(row).get("key").asString(), 2).equals(slice)).toList();
+      List<String> held =
+          fact(name + "/rows").stream()
+              .filter(row ->
+                  Slice.holding(Json.mapper().readTree(row).get("key").asString(), 2).equals(slice))
+              .toList();
       assertThat(held).hasSizeBetween(1, fact(name + "/rows").size() - 1);
-      soon().untilAsserted(() -> assertThat(bidder.lines("/v1/dump").stream().skip(1)).containsExactlyInAnyOrderElementsOf(held));
+      soon()
+          .untilAsserted(() ->
+              assertThat(bidder.lines("/v1/dump").stream().skip(1))
+                  .containsExactlyInAnyOrderElementsOf(held));
       assertThat(bidder.get("/v1/status").required("snapshot_loads").asInt()).isZero();
     }
   }

@@ -1,17 +1,12 @@
 package io.tidemark.cli.accidents;
 
 import io.tidemark.simkit.Residue;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Reads a folder as an auditor would: every byte of every file, and whatever zstd can unpack. */

@@ -1,7 +1,5 @@
 package io.tidemark.rig.faults;
 
-import java.util.concurrent.Callable;
-import io.tidemark.rig.roles.Pipeline;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Cores;
@@ -16,6 +14,7 @@ import io.tidemark.rig.history.Outage;
 import io.tidemark.rig.history.Recorder;
 import io.tidemark.rig.roles.Driver;
 import io.tidemark.rig.roles.NodeApi;
+import io.tidemark.rig.roles.Pipeline;
 import io.tidemark.rig.roles.Stall;
 import io.tidemark.rig.roles.Waits;
 import io.tidemark.rig.workload.Shape;
@@ -31,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -84,7 +84,8 @@ final class Campaign {
   private final Tally tally;
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
 
-  private Campaign(Plan plan, Cluster cluster, Driver driver, TableChurn tables, PrintWriter log, Tally tally) {
+  private Campaign(
+      Plan plan, Cluster cluster, Driver driver, TableChurn tables, PrintWriter log, Tally tally) {
     this.plan = plan;
     this.cluster = cluster;
     this.driver = driver;
@@ -114,7 +115,9 @@ final class Campaign {
                 Kind.ORIGIN,
                 originFlags,
                 Kind.SIDECAR,
-                plan.tables() ? List.of("--table=default," + TableChurn.LASTING + "," + TableChurn.PASSING) : List.of(),
+                plan.tables()
+                    ? List.of("--table=default," + TableChurn.LASTING + "," + TableChurn.PASSING)
+                    : List.of(),
                 Kind.EMBEDDED,
                 List.of("--read-every=10ms", "--scan-every=1s", "--slices=" + plan.slices())),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)),
@@ -163,7 +166,8 @@ final class Campaign {
       }
       writers.forEach(HttpWriter::stop);
       writing.forEach(writer -> await(writer, "a writer"));
-      List<? extends Future<?>> ending = tables.all().stream().map(table -> background.submit(table::finish)).toList();
+      List<? extends Future<?>> ending =
+          tables.all().stream().map(table -> background.submit(table::finish)).toList();
       driver.finish();
       ending.forEach(end -> await(end, "a table's traffic"));
       cluster.awaitEnd(plan.patience());
@@ -220,7 +224,8 @@ final class Campaign {
   }
 
   /** Sets going whatever the faults are to interrupt, and returns at a random point of it. */
-  private Future<?> begin(Moment moment, Pipeline pipeline, boolean changedOnly) throws IOException {
+  private Future<?> begin(Moment moment, Pipeline pipeline, boolean changedOnly)
+      throws IOException {
     if (moment == Moment.WRITES) {
       return CompletableFuture.completedFuture(moment);
     }
@@ -229,7 +234,8 @@ final class Campaign {
       Waits.sleep(Duration.ofMillis(random.nextInt(1000)));
       return rollingBack;
     }
-    pipeline.build(List.of(0.02, 0.1, 0.5, 1.0).get(random.nextInt(4)), random.nextBoolean(), changedOnly);
+    pipeline.build(
+        List.of(0.02, 0.1, 0.5, 1.0).get(random.nextInt(4)), random.nextBoolean(), changedOnly);
     Future<?> publishing =
         background.submit(() -> {
           pipeline.publish(false);

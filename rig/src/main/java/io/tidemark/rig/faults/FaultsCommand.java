@@ -1,7 +1,5 @@
 package io.tidemark.rig.faults;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.net.FileTrees;
@@ -14,12 +12,14 @@ import io.tidemark.rig.report.Report;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -80,7 +80,10 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Make the sidecars agents, and read them from processes that attach.")
   private boolean attached;
 
-  @Option(names = "--tables", description = "The sidecars hold two more tables. One is dropped and created amid the faults.")
+  @Option(
+      names = "--tables",
+      description =
+          "The sidecars hold two more tables. One is dropped and created amid the faults.")
   private boolean tables;
 
   private final Tally tally = new Tally();
@@ -147,7 +150,8 @@ public final class FaultsCommand implements Callable<Integer> {
         plan.kinds().stream().map(FaultKind::name).collect(Collectors.joining(",")),
         (plan.expiry() ? " --expiry" : "")
             + (slices ? " --slices" : "")
-            + (attached ? " --attached" : "") + (tables ? " --tables" : ""));
+            + (attached ? " --attached" : "")
+            + (tables ? " --tables" : ""));
   }
 
   private boolean check(Path out, PrintStream details) throws IOException {

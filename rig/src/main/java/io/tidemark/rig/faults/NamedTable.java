@@ -1,36 +1,34 @@
 package io.tidemark.rig.faults;
 
-import io.tidemark.rig.roles.Waits;
-import java.io.UncheckedIOException;
-import java.util.UUID;
-import io.tidemark.rig.history.Trace;
-import io.tidemark.core.TableName;
 import io.tidemark.api.status.TableList;
-import java.util.stream.Stream;
-import io.tidemark.rig.roles.SidecarProbe;
-import io.tidemark.rig.history.Recorder;
-import java.nio.file.PathMatcher;
-import java.nio.file.Path;
-import io.tidemark.client.http.Origins;
-import java.util.List;
-import tools.jackson.databind.JsonNode;
-import io.tidemark.formats.Json;
-import java.io.IOException;
-import java.util.concurrent.Future;
-import java.nio.file.Files;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.time.Duration;
 import io.tidemark.client.http.Call;
-import java.util.function.BooleanSupplier;
-import java.util.ArrayList;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.TableName;
+import io.tidemark.formats.Json;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Member;
 import io.tidemark.rig.fleet.Member.Kind;
-import io.tidemark.rig.history.Event;
+import io.tidemark.rig.history.Recorder;
+import io.tidemark.rig.history.Trace;
 import io.tidemark.rig.roles.Driver;
+import io.tidemark.rig.roles.SidecarProbe;
 import io.tidemark.rig.roles.Target;
-import io.tidemark.client.RefusedException;
+import io.tidemark.rig.roles.Waits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** A table beside the default one, from its creation to its drop. It has a history of its own. */
 final class NamedTable implements AutoCloseable {
@@ -47,14 +45,18 @@ final class NamedTable implements AutoCloseable {
   private volatile boolean closed;
 
   /** Creates it. */
-  NamedTable(Cluster cluster, TableName name, Driver.Settings settings, Path traces) throws IOException {
+  NamedTable(Cluster cluster, TableName name, Driver.Settings settings, Path traces)
+      throws IOException {
     this.cluster = cluster;
     this.name = name;
     this.settings = settings;
     this.traces = traces;
     Target target = cluster.target();
     origins = new Origins(target.urls(), target.credentials());
-    logId = ask(Call.post(TableList.PATH + "/" + name).query("id", UUID.randomUUID())).required("log_id").asString();
+    logId =
+        ask(Call.post(TableList.PATH + "/" + name).query("id", UUID.randomUUID()))
+            .required("log_id")
+            .asString();
     recorder = new Recorder(traces, "driver", "driver");
     driver = new Driver(settings, target.of(name), recorder);
   }
@@ -77,13 +79,21 @@ final class NamedTable implements AutoCloseable {
     driver.pipeline().publish(false);
   }
 
-  /** Reads each of a sidecar's lives, once it holds this table and not an earlier one of the name. */
+  /**
+   * Reads each of a sidecar's lives, once it holds this table and not an earlier one of the name.
+   */
   private boolean read(Member sidecar) throws IOException {
     while (!closed) {
       BooleanSupplier life = sidecar.thisLife();
       if (statusAt(sidecar).path("log_id").asString("").equals(logId)) {
         try (var trace = new Recorder(traces, Trace.SUBSCRIBER, sidecar.name())) {
-          new SidecarProbe(settings.workload(), cluster.api(sidecar), name, trace, () -> !closed && life.getAsBoolean()).run();
+          new SidecarProbe(
+                  settings.workload(),
+                  cluster.api(sidecar),
+                  name,
+                  trace,
+                  () -> !closed && life.getAsBoolean())
+              .run();
         }
         if (life.getAsBoolean()) {
           return true;
@@ -116,7 +126,11 @@ final class NamedTable implements AutoCloseable {
   /** The nodes that have files of it, or that do not say that it was dropped. */
   List<String> holders() {
     return cluster.members(Kind.values()).stream()
-        .filter(node -> hasFiles(node) || (node.place().kind() == Kind.SIDECAR && !(statusAt(node).path("dropped").asBoolean(false) && cluster.api(node).ready())))
+        .filter(node ->
+            hasFiles(node)
+                || (node.place().kind() == Kind.SIDECAR
+                    && !(statusAt(node).path("dropped").asBoolean(false)
+                        && cluster.api(node).ready())))
         .map(Member::name)
         .toList();
   }
@@ -126,7 +140,8 @@ final class NamedTable implements AutoCloseable {
     Path dir = node.place().dir();
     PathMatcher ofRows = dir.getFileSystem().getPathMatcher("glob:tables/" + name + "*/*/**");
     try (Stream<Path> files = Files.walk(dir)) {
-      return files.anyMatch(file -> ofRows.matches(dir.relativize(file)) && Files.isRegularFile(file));
+      return files.anyMatch(
+          file -> ofRows.matches(dir.relativize(file)) && Files.isRegularFile(file));
     } catch (IOException | UncheckedIOException _) {
       return true; // A file went away meanwhile.
     }
@@ -136,7 +151,8 @@ final class NamedTable implements AutoCloseable {
   public void close() throws IOException {
     closed = true;
     readers.shutdown();
-    try (origins; recorder) {
+    try (origins;
+        recorder) {
       driver.close();
     }
   }

@@ -1,20 +1,20 @@
 package io.tidemark.rig.faults;
 
-import java.util.Collection;
-import io.tidemark.rig.workload.Workload;
-import io.tidemark.rig.roles.Waits;
 import io.tidemark.core.TableName;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import java.util.NavigableMap;
-import java.util.List;
-import java.io.IOException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Callable;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.roles.Driver;
+import io.tidemark.rig.roles.Waits;
 import io.tidemark.rig.workload.Shape;
+import io.tidemark.rig.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** A campaign's named tables. One lasts, and the other is dropped and created again and again. */
 final class TableChurn implements AutoCloseable {
@@ -45,7 +45,9 @@ final class TableChurn implements AutoCloseable {
   NamedTable create(TableName name) throws IOException {
     String label = name + "-" + ++created;
     var workload = new Workload(1000 * plan.seed() + created, ROWS, Shape.SEGMENTS, plan.expiry());
-    var settings = new Driver.Settings(workload, Math.ceilDiv(plan.rate(), 3), 2, 0, 0, work.resolve(label), plan.patience());
+    var settings =
+        new Driver.Settings(
+            workload, Math.ceilDiv(plan.rate(), 3), 2, 0, 0, work.resolve(label), plan.patience());
     var table = new NamedTable(cluster, name, settings, tracesBeside(out).resolve(label));
     tables.put(name, table);
     table.fill();
@@ -73,7 +75,9 @@ final class TableChurn implements AutoCloseable {
   List<String> awaitDrop() throws IOException {
     try (NamedTable gone = dropped) {
       dropped = null;
-      return gone == null || Waits.until(plan.patience(), () -> gone.holders().isEmpty()) ? List.of() : gone.holders();
+      return gone == null || Waits.until(plan.patience(), () -> gone.holders().isEmpty())
+          ? List.of()
+          : gone.holders();
     }
   }
 

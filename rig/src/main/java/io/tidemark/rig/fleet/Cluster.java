@@ -248,7 +248,9 @@ public final class Cluster implements AutoCloseable {
     if (place.kind() == Kind.SIDECAR && layout.shared() == null) {
       probes.add(
           CompletableFuture.runAsync(
-                  new SidecarProbe(layout.workload(), api(place), TableName.DEFAULT, trace, life::running)::run,
+                  new SidecarProbe(
+                          layout.workload(), api(place), TableName.DEFAULT, trace, life::running)
+                      ::run,
                   observers)
               .exceptionally(failure -> {
                 note(new Stalled(Event.now(), "reading " + place.name() + " failed: " + failure));

@@ -1,6 +1,5 @@
 package io.tidemark.rig.fleet;
 
-import java.util.function.BooleanSupplier;
 import io.tidemark.net.FileTrees;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.cluster.Host;
@@ -16,6 +15,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,15 +1,15 @@
 package io.tidemark.rig.history;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import io.tidemark.rig.history.Event.Fault;
 import io.tidemark.rig.history.Event.Healed;
 import io.tidemark.rig.history.Event.Run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The traces of one run, in the order in which their processes started. */
 public final class History {
@@ -34,8 +34,11 @@ public final class History {
 
   /** The same with the faults of another table's run on the same nodes, except its rot. */
   public History withOutagesOf(History other) {
-    var events = new ArrayList<Event>(List.of(new Event.Started(run().micros(), "faults", "faults")));
-    other.all(Fault.class).stream().filter(fault -> !fault.kind().equals(Outage.ROT)).forEach(events::add);
+    var events =
+        new ArrayList<Event>(List.of(new Event.Started(run().micros(), "faults", "faults")));
+    other.all(Fault.class).stream()
+        .filter(fault -> !fault.kind().equals(Outage.ROT))
+        .forEach(events::add);
     events.addAll(other.all(Healed.class));
     return new History(Stream.concat(traces.stream(), Stream.of(new Trace(events, 0))).toList());
   }

@@ -115,7 +115,8 @@ public final class Pipeline {
   }
 
   private boolean isNewestLive() {
-    return Catalog.fromBytes(origins.call(Call.get("/v1/catalog").retryFor(patience))).live() == ledger.version();
+    return Catalog.fromBytes(origins.call(Call.get("/v1/catalog").retryFor(patience))).live()
+        == ledger.version();
   }
 
   /** Publishes the table that was last built, and returns once it is accepted. */

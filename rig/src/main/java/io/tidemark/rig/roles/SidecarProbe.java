@@ -1,11 +1,11 @@
 package io.tidemark.rig.roles;
 
-import io.tidemark.core.TableName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Contents;
@@ -46,7 +46,8 @@ public final class SidecarProbe {
   /**
    * Answers that arrive once {@code running} is false are dropped: a successor may have sent them.
    */
-  public SidecarProbe(Workload workload, NodeApi api, TableName table, Recorder recorder, BooleanSupplier running) {
+  public SidecarProbe(
+      Workload workload, NodeApi api, TableName table, Recorder recorder, BooleanSupplier running) {
     this.workload = workload;
     this.api = api;
     this.table = table;
@@ -85,7 +86,8 @@ public final class SidecarProbe {
         Json.bytes(
             workload.expiring() ? Map.of("keys", names, "expires", true) : Map.of("keys", names));
     long asked = Event.now();
-    JsonNode answer = Json.mapper().readTree(api.call(Call.post(table.qualify("/v1/read")).json(request)));
+    JsonNode answer =
+        Json.mapper().readTree(api.call(Call.post(table.qualify("/v1/read")).json(request)));
     long took = Event.now() - asked;
     var state = new State(answer.get("version").asLong(), answer.get("position").asLong());
     addTime(asked, answer);

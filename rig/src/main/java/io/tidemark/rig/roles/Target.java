@@ -1,7 +1,7 @@
 package io.tidemark.rig.roles;
 
-import io.tidemark.core.TableName;
 import io.tidemark.client.Writer;
+import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.cluster.Commands;

@@ -1,24 +1,24 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Shipment;
-import io.tidemark.core.Shards;
-import io.tidemark.core.RowChunk;
-import io.tidemark.simkit.Residue;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import io.tidemark.origin.control.Erasures;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.bulk.Chunks;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Change;
-import io.tidemark.core.Catalog;
-import java.util.ArrayList;
-import io.tidemark.origin.control.Command;
 import io.tidemark.origin.member.Origin;
-import io.tidemark.core.Manifest;
+import io.tidemark.simkit.Residue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves secrets and erases them. It also stands in for the chores that list erasures and renew the
@@ -32,7 +32,9 @@ final class Eraser {
 
   Eraser(Fleet fleet) {
     this.fleet = fleet;
-    fleet.sim().every(Duration.ofSeconds(3), () -> fleet.origins().forEach(host -> host.ask(this::tend)));
+    fleet
+        .sim()
+        .every(Duration.ofSeconds(3), () -> fleet.origins().forEach(host -> host.ask(this::tend)));
   }
 
   /** Now and then adds to a write a new secret, or the erasure of the last and of a busy row. */
@@ -60,7 +62,9 @@ final class Eraser {
     origin.consensus().renewJournal();
     // Spares the run the ten minutes for which a publish that died holds the log.
     origin.versions().holds().stream()
-        .filter(hold -> hold.kind() == Hold.Kind.REPLICATION && origin.consensus().wallMillis() - hold.takenMillis() > 30_000)
+        .filter(hold ->
+            hold.kind() == Hold.Kind.REPLICATION
+                && origin.consensus().wallMillis() - hold.takenMillis() > 30_000)
         .forEach(hold -> origin.versions().release(hold.name()));
     Erasures state = origin.state().control().erasures();
     if (origin.consensus().isLeader() && state.unlisted()) {
@@ -73,8 +77,11 @@ final class Eraser {
     var manifest = new Manifest(null, List.of(chunk.describe(chunk.pack())));
     var list = new Catalog.Transfer(ChunkId.of(manifest.toBytes()), 0, position, manifest.bytes());
     var writers = new ArrayList<Chunks.Writer>();
-    return CompletableFuture.runAsync(() -> Pipeline.store(origin, new Build(manifest, List.of(chunk.pack())), writers), Runnable::run)
-        .thenCompose(_ -> origin.versions().replicate(new Shipment("list-" + lists), List.of(list.manifest())))
+    return CompletableFuture.runAsync(
+            () -> Pipeline.store(origin, new Build(manifest, List.of(chunk.pack())), writers),
+            Runnable::run)
+        .thenCompose(_ ->
+            origin.versions().replicate(new Shipment("list-" + lists), List.of(list.manifest())))
         .thenCompose(_ -> origin.proposer().propose(new Command.ListErasures(list, erased.size())))
         .whenComplete((_, _) -> writers.forEach(Chunks.Writer::close));
   }

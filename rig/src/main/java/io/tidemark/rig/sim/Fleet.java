@@ -1,6 +1,5 @@
 package io.tidemark.rig.sim;
 
-import java.util.function.UnaryOperator;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.Epoch;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -171,12 +171,13 @@ final class Fleet {
 
   private void write() {
     if (writing && isIdle()) {
-      write(amend.apply(
-          tables != null && sim.random().nextInt(100) == 0
-              ? padded(traffic.changes())
-              : expiring
-                  ? traffic.expiringChanges(anyOrigin().host.clock().wallMillis() / 1000)
-                  : traffic.changes()));
+      write(
+          amend.apply(
+              tables != null && sim.random().nextInt(100) == 0
+                  ? padded(traffic.changes())
+                  : expiring
+                      ? traffic.expiringChanges(anyOrigin().host.clock().wallMillis() / 1000)
+                      : traffic.changes()));
     }
     era().writer.resendIfDue();
   }

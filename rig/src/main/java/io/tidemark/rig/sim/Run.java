@@ -1,6 +1,5 @@
 package io.tidemark.rig.sim;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.simkit.Simulation;
@@ -14,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: a fleet starts, suffers faults under load, is healed, and must converge. */
 final class Run {
@@ -238,9 +238,17 @@ final class Run {
 
   private void awaitErasure(Eraser by) {
     List<String> secrets = by.erased();
-    for (long end = sim.nanos() + CONVERGE_WITHIN.toNanos(); !by.filesWith(secrets).isEmpty(); sim.runFor(Duration.ofSeconds(5))) {
+    for (long end = sim.nanos() + CONVERGE_WITHIN.toNanos();
+        !by.filesWith(secrets).isEmpty();
+        sim.runFor(Duration.ofSeconds(5))) {
       if (sim.nanos() > end) {
-        throw new AssertionError("ERASED: log %s is dropped through %d, but rows are left in %s. %s".formatted(fleet.truth().logId(), fleet.control().logAfter(), by.filesWith(secrets), fleet.control().holds()));
+        throw new AssertionError(
+            "ERASED: log %s is dropped through %d, but rows are left in %s. %s"
+                .formatted(
+                    fleet.truth().logId(),
+                    fleet.control().logAfter(),
+                    by.filesWith(secrets),
+                    fleet.control().holds()));
       }
     }
     story.accept(secrets.size() + " erased rows have left every disk");

@@ -52,10 +52,14 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--watch", description = "With any of those: each host has a watcher.")
   private boolean watch;
 
-  @Option(names = "--expiry", description = "With any of those: let tags expire. Alone, it also publishes often.")
+  @Option(
+      names = "--expiry",
+      description = "With any of those: let tags expire. Alone, it also publishes often.")
   private boolean expiry;
 
-  @Option(names = "--erasure", description = "With any of those: erase rows, and search every disk for them.")
+  @Option(
+      names = "--erasure",
+      description = "With any of those: erase rows, and search every disk for them.")
   private boolean erasure;
 
   @Override
@@ -92,7 +96,11 @@ public final class SimCommand implements Callable<Integer> {
           "FAILED %s%n  replay: bin/rig sim --seed %d%s%s%n",
           Failures.describe(e),
           seed,
-          (slices ? " --slices" : "") + (attached ? " --attached" : "") + (erasure ? " --erasure" : "") + (expiry && mix != Run.Mix.EXPIRY ? " --expiry" : "") + (watch ? " --watch" : ""),
+          (slices ? " --slices" : "")
+              + (attached ? " --attached" : "")
+              + (erasure ? " --erasure" : "")
+              + (expiry && mix != Run.Mix.EXPIRY ? " --expiry" : "")
+              + (watch ? " --watch" : ""),
           mix == Run.Mix.USUAL
               ? ""
               : " --" + mix.name().toLowerCase(Locale.ROOT).replace('_', '-'));

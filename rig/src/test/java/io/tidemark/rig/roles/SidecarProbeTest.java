@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.tidemark.core.TableName;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Contents;
 import io.tidemark.rig.history.Event.Read;
@@ -32,7 +33,7 @@ class SidecarProbeTest {
     sidecar.start();
     try (var api = new NodeApi("http://127.0.0.1:" + sidecar.getAddress().getPort(), null);
         var recorder = new Recorder(folder, Trace.SUBSCRIBER, "s")) {
-      new SidecarProbe(new Workload(1, 100), api, recorder, () -> true).run();
+      new SidecarProbe(new Workload(1, 100), api, TableName.DEFAULT, recorder, () -> true).run();
     } finally {
       sidecar.stop(0);
     }

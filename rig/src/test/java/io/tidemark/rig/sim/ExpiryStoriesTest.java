@@ -78,6 +78,7 @@ class ExpiryStoriesTest {
     }
   }
 
+  /** github.com/valkey-io/valkey/pull/3060 */
   @Test
   void anIncrementThatIsReplayedAfterItsWindowKeepsThatWindow() {
     start(3);
@@ -233,6 +234,7 @@ class ExpiryStoriesTest {
     assertThat(row().toMap()).containsEntry("cap", "1");
   }
 
+  /** github.com/redis/redis/issues/14218 */
   @Test
   void anIncrementKeepsTheDeadlineAtAHostThatRestarts() {
     start(3);
@@ -248,6 +250,7 @@ class ExpiryStoriesTest {
     assertThat(row().deadlines()).isEqualTo(deadlines).hasSize(1);
   }
 
+  /** github.com/valkey-io/valkey/issues/4699 */
   @Test
   void aRowThatDiffersOnlyInADeadlineIsNoticedAndRepaired() {
     start(1);
@@ -317,7 +320,8 @@ class ExpiryStoriesTest {
     fleet.cutSnapshot();
     long written = fleet.truth().head();
     sim.runUntil(() -> fleet.truth().head() > written + 4, ofSeconds(30));
-    assertThat(fleet.catalog().version(1).orElseThrow().chain().snapshot().position()).isEqualTo(written);
+    assertThat(fleet.catalog().version(1).orElseThrow().chain().snapshot().position())
+        .isEqualTo(written);
     long swept = fleet.truth().head();
 
     host.host.kill();

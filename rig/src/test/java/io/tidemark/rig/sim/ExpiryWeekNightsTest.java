@@ -1,6 +1,5 @@
 package io.tidemark.rig.sim;
 
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** All wall clocks jump two hours at a time, and the fleet then runs for a round of sweeps. */
 @EnabledIfSystemProperty(named = "long", matches = "true")

@@ -98,4 +98,14 @@ class SimulatorTest {
               .isPositive();
         });
   }
+
+  @Test
+  void soDoErasureAndExpiryBesideOldDisksChangesOfMembersAndTables() {
+    Stream.of(Run.Mix.OLD_COPIES, Run.Mix.MEMBERS, Run.Mix.TABLES)
+        .parallel()
+        .forEach(mix ->
+            assertThat(new Run(1, mix, _ -> {}).expiring().erasing().execute())
+                .as("%s", mix)
+                .isPositive());
+  }
 }

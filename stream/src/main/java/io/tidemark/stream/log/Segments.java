@@ -1,8 +1,5 @@
 package io.tidemark.stream.log;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Set;
 import io.tidemark.core.Batch;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
@@ -12,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -250,7 +250,10 @@ final class Segments {
   /** A file that left the books as the disk failed would keep erased rows until a restart. */
   private void deleteStrays() throws IOException {
     if (hasStrays) {
-      Set<String> known = Stream.concat(byAfter.values().stream(), growing.stream()).map(Segment::name).collect(Collectors.toSet());
+      Set<String> known =
+          Stream.concat(byAfter.values().stream(), growing.stream())
+              .map(Segment::name)
+              .collect(Collectors.toSet());
       delete(disk, name -> name.startsWith(logName + "_") && !known.contains(name));
       hasStrays = false;
     }

@@ -23,6 +23,8 @@ public record TableName(String value) implements Comparable<TableName> {
   /** Holds a folder for each table but the default one. */
   public static final String FOLDER = "tables";
 
+  private static final String NAMED = "/named";
+
   /** Throws {@link IllegalArgumentException}, with the rule, for a name that breaks it. */
   public TableName {
     if (!isValid(value)) {
@@ -52,9 +54,17 @@ public record TableName(String value) implements Comparable<TableName> {
     return isDefault() ? node : node.folder(FOLDER).folder(value);
   }
 
-  /** An HTTP path, with or without a query, aimed at this table. */
+  /**
+   * An HTTP path, with or without a query, aimed at this table. A node that knows no tables would
+   * pass over the name and act on its only one, so the path gets a prefix that such a node refuses.
+   */
   public String qualify(String path) {
-    return isDefault() ? path : path + (path.contains("?") ? '&' : '?') + "table=" + value;
+    return isDefault() ? path : NAMED + path + (path.contains("?") ? '&' : '?') + "table=" + value;
+  }
+
+  /** A request's path without the prefix that {@link #qualify} adds. */
+  public static String unqualified(String path) {
+    return path.startsWith(NAMED + "/") ? path.substring(NAMED.length()) : path;
   }
 
   /** A message about this table, with {@code --table} in the commands that it suggests. */

@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Moves from a running cluster of 0.3.0, and back. Needs {@code -Dreleased=DIR}, a checkout of it.
@@ -47,10 +46,11 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
   }
 
   @Test
-  @ExpectedToFail("a node of 0.3.0 passes over the table's name")
   void aReadOfANamedTableDoesNotGetItsOnlyOne() throws Exception {
     startOld();
     assertThat(old.attempt("get", "user-9", "--table", "spend").code()).isOne();
+    assertThat(old.attempt("rollback", "--to", 5, "--table", "spend").err()).contains("0.3.0");
+    assertThat(old.attempt("get", "user-9").code()).isZero();
   }
 
   @Test

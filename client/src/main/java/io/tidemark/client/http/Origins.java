@@ -259,10 +259,12 @@ public final class Origins implements AutoCloseable {
   }
 
   /** Returns an error that is worth another try, and throws any other. */
-  private static RefusedException passingError(Reply reply) throws IOException {
+  private RefusedException passingError(Reply reply) throws IOException {
     try (reply) {
       var error = RefusedException.of(reply.status(), reply.body().readNBytes(ERROR_BYTES));
-      if (!isPassing(error)) {
+      if (!table.isDefault() && error.code().equals("not_found")) {
+        throw error.adding(". If it runs 0.3.0, it has only the table default");
+      } else if (!isPassing(error)) {
         throw error;
       }
       return error;

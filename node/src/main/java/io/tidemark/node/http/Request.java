@@ -52,7 +52,7 @@ public final class Request {
   }
 
   String rawPath() {
-    return target.rawPath();
+    return TableName.unqualified(target.rawPath());
   }
 
   void pathParameters(Map<String, String> values) {

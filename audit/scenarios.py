@@ -106,7 +106,7 @@ SCENARIOS = {
         traits=FOUR_HOSTS,
     ),
     "tables-regions": Scenario(
-        [*PROCESS, *CUTS, *OF_HOSTS, *["wipe", "old_disk", "cut_region", "kill_region"] * 2],
+        [*PROCESS, *CUTS, *OF_HOSTS, *["wipe", "old_disk"] * 2],
         seconds=120,
         traits=replace(THREE_REGIONS, sidecars=4),
     ),
@@ -189,7 +189,7 @@ class Run:
             if kind == "amnesia" and len(cluster.origins) < 3:
                 kind = "wipe"
             needs = set() if kind in CUTS else set(cluster.of(node.role)) if kind in OF_MANY else {node}
-            needs = set(cluster.servers) if kind in ("blackout", "kill_region") else needs
+            needs = set(cluster.servers) if kind == "blackout" else needs
             if needs & taken or (kind in LOSE_A_DISK and any(earlier in LOSE_A_DISK for earlier, _ in struck)):
                 continue
             if rng.random() < 0.5 and self.pipeline.publishing.wait(2):

@@ -61,7 +61,7 @@ class Tables(Run):
         fleet, client = self.cluster, Client(self.cluster, "temp", "drop", self.seed)
         with self.faults.down(*(fleet.of(role)[1] for role in ("origin", "relay", "sidecar"))):
             client.ask("DELETE /v1/tables/temp", final=(200, 404))
-        places = [f"{node.dir}/tables/temp*" for node in fleet.servers] + ["/run/shared/*/temp.*"]
+        places = [f"{node.dir}/tables/temp*" for node in fleet.servers] + ["/run/shared/*/temp.table"]
         self.wait(lambda: sh(f"find {' '.join(places)} -type f -size +0 2>/dev/null || true"))
         readers = [each for each in self.callers + self.attached if "temp" in each.latest]
         self.wait(lambda: [(each.node.name, each.via) for each in readers if each.latest["temp"]["t0"] > now() - 3])
@@ -201,9 +201,21 @@ class SlowUplinks(Tables):
         super().rounds()
 
 
+class LostRegions(Tables):
+    """Each round first cuts off or kills the leader's region."""
+
+    kinds = itertools.cycle(["cut_region", "kill_region"])
+
+    def round(self) -> None:
+        self.hit(self.cluster.leader() or self.cluster.origins[0], self.faults, next(self.kinds), 10)
+        self.level()
+        super().round()
+
+
 SCRIPTED: dict[str, type[Tables]] = {
     "tables-chains": Chains,
     "tables-hosts": Hosts,
     "tables-alone": Alone,
+    "tables-regions": LostRegions,
     "tables-uplinks": SlowUplinks,
 }

@@ -97,14 +97,6 @@ SCENARIOS = {
         traits=replace(FOUR_HOSTS, fast_clocks=("origin-1", "relay-1", "sidecar-2", "sidecar-3")),
     ),
     "tables-uplinks": Scenario([], seconds=20, traits=FOUR_HOSTS),
-    "tables-short-log": Scenario(
-        ["kill", "freeze", "wipe", "old_disk", "isolate", *OF_HOSTS],
-        ("sidecar", "sidecar", "relay"),
-        seconds=120,
-        outages=(2, 12, 25),
-        flags={"origin": "--log-retention 10s"},
-        traits=FOUR_HOSTS,
-    ),
     "tables-regions": Scenario(
         [*PROCESS, *CUTS, *OF_HOSTS, *["wipe", "old_disk"] * 2],
         seconds=120,

@@ -175,13 +175,16 @@ def published_once(history: History) -> Iterator[str]:
 
 
 def never_diverges(history: History) -> Iterator[str]:
-    """No memory is damaged and nothing is vetoed, so a repair or a halt shows that two nodes computed other rows."""
+    """No memory is damaged and nothing is vetoed, so a repair or an unasked halt shows that two nodes' rows differ."""
     for status in history.events["status"]:
         yield from (f"{status['node']} repaired {name}" for name, table in status["tables"].items() if table["repairs"])
     yield from (f"{event['node']} logged {event['line']}" for event in history.events["mismatch"])
-    halted = {
-        (e["log"], v["version"]) for e in history.events["versions"] for v in e["versions"] if v["state"] == "halted"
+    listed = [(listing["log"], v) for listing in history.events["versions"] for v in listing["versions"]]
+    stopped = [(name, v) for name, v in listed if v["state"] == "halted"]
+    asked = {
+        (event["log"], f"replaced by the rollback to version {event['to']}") for event in history.events["rollback"]
     }
+    halted = {(name, v["version"]) for name, v in stopped if (name, v["note"]) not in asked}
     yield from (f"version {version} of {name} was halted" for name, version in halted)
 
 

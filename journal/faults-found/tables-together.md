@@ -16,7 +16,7 @@ No write was lost or doubled, and no staleness was understated.
 | A running attached reader got a dropped table back, at an earlier position | The same, with every origin down | Mended with it |
 | Since the second fix, hosts in three regions show tags late: by about 0.5 s as a rule, by 1.7 s at worst, and by 2.4 s just after a cut heals | Probably that a host goes by its newest tick, however loose a bound that is | In known issues. The manual gives no bound, and the audit allows 1 s |
 | Hosts that staged a delta late failed its digest, and loaded the whole chain | Taken to be the known guess at whether a row is empty or absent. The row was not found | They no longer guess, and still load the chain. In known issues |
-| Every origin warns that it `could not rehearse leading` | The rehearsal sends sweeps as if they were writes | REHEARSE |
+| Every origin warns that it `could not rehearse leading` | The rehearsal sends sweeps as if they were writes | It now leaves them out. Not run again |
 | An origin may warn that a table's log `cannot be written to disk` as the table is dropped | Not traced | In known issues |
 
 ## Runs
@@ -32,7 +32,8 @@ No write was lost or doubled, and no staleness was understated.
 | d6f7e2e6 | `tables-regions` 8, 9 | 7, 8 | **Failed:** late expiry. In 9 the leader's region was lost three times, and every other check held |
 | | `tables` 10 | 10 | Passed |
 | | `tables-chains` 11 | 9 | Passed, with up to 18 versions of a table |
-LATER
+| ec5af280 | `tables-alone` 7 | 16 | No reader went back. It failed only for a halt that its own rollback had asked for, so [that check was changed](../changed-tests/tables-audit.md) |
+| | `tables-uplinks` 6 | 1 | Passed |
 
 ## The audit's own mistakes
 

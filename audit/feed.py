@@ -1,4 +1,4 @@
-"""Makes the sources a continuous feed, by the steps in docs/staleness.md."""
+"""Makes the sources a continuous feed, by the steps in docs/reference/staleness.md."""
 
 import random
 import threading

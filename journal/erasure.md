@@ -3,7 +3,7 @@
 ## The problem
 
 A deleted user came back with any build that still held them, and their bytes stayed in snapshots, logs and Raft's files for as long as
-nothing pushed them out. On a quiet cluster that was for ever. [The manual](../docs/erasure.md) has the promises.
+nothing pushed them out. On a quiet cluster that was for ever. [The manual](../docs/reference/erasure.md) has the promises.
 
 ## What a build's row for an erased key becomes
 

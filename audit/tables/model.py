@@ -1,4 +1,4 @@
-"""Rows with deadlines, as docs/expiry.md defines them, and slices, as docs/slices.md does."""
+"""Rows with deadlines, as docs/reference/expiry.md defines them, and slices, as docs/reference/slices.md does."""
 
 import ctypes
 from functools import cache

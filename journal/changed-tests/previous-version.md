@@ -7,5 +7,5 @@
 
 A second reading found both as strict. The first still compares exact lists.
 
-The second changes a fault test's timing, which is allowed only because the old set-up was wrong: it waited for a rollout that [rightly waits](../../docs/rollouts.md) for a silent canary.
+The second changes a fault test's timing, which is allowed only because the old set-up was wrong: it waited for a rollout that [rightly waits](../../docs/reference/rollouts.md) for a silent canary.
 The stories' seed, limits and assertions are the same. The reading did not see that hang: at cc087e73, without the pause, two stories pass and the two that are expected to fail do so after the set-up.

@@ -38,7 +38,7 @@ No write was lost or doubled, and no staleness was understated.
 ## The audit's own mistakes
 
 - The checker took a sweep for a change, as `log` gives it an empty key.
-- In seed 3 a build lost a counter. The audit's job had dropped it on expiry while an earlier increment was still lacking, which [the manual](../../docs/expiry.md#builds) warns of.
+- In seed 3 a build lost a counter. The audit's job had dropped it on expiry while an earlier increment was still lacking, which [the manual](../../docs/reference/expiry.md#builds) warns of.
   It is an easy mistake: any job that replays its changes by the manual's rules makes it. The job now keeps such counters.
 - In seed 8 the audit waited for `temp.table.new` to go after a drop. Both agents kept one, presumably for the next table of that name. Its contents were not looked at, and only `temp.table` is now waited for.
 - Drawn faults did not send readers back in seed 5. That took two chosen faults at one agent, after reading when a takeover is refused.

@@ -41,6 +41,7 @@ public final class Replica {
   private static final Duration HOUSEKEEPING = Duration.ofMillis(250);
   private static final long SMALL_TABLE_BYTES = 32 << 20;
   private static final long TINY_TABLE_BYTES = 8 << 20;
+  private static final long SCRUB_TURN_BYTES = 256 << 10;
   private static final int IDLE_FACTOR = 4;
   private static final int WORK_SLICE = 500;
 
@@ -321,7 +322,7 @@ public final class Replica {
       if (table.loaded()) {
         long millis = HOUSEKEEPING.toMillis() * (loop.isIdle() ? merged : 1);
         long bytes = parts.settings().scrubBytesPerSecond() * millis / 1000;
-        parts.integrity().scrub(bytes, planner::scrubStaged);
+        scrub(bytes);
       }
       parts.previous().review();
       keeper.housekeep();
@@ -335,6 +336,15 @@ public final class Replica {
       reviewDue = true;
       step();
     });
+  }
+
+  /** In turns, as a change that arrives meanwhile would wait for it all. */
+  private void scrub(long bytes) {
+    long now = table.rowBytes() < TINY_TABLE_BYTES ? bytes : Math.min(bytes, SCRUB_TURN_BYTES);
+    parts.integrity().scrub(now, planner::scrubStaged);
+    if (now < bytes) {
+      parts.env().loop().afterInput(() -> guarded(() -> scrub(bytes - now)));
+    }
   }
 
   /** On a broken invariant it stops applying and says so; its staleness then grows by itself. */

@@ -34,7 +34,7 @@ final class Prefetch {
     for (long image : images(rows, shards)) {
       read += allocator.inUse(image) ? 1 : 0;
     }
-    sum = read;
+    sum = read + twins(rows, shards);
   }
 
   /** Returns where the images are likely to be. */
@@ -49,6 +49,20 @@ final class Prefetch {
     }
     sum = names.read(dictionary.names());
     return keys(hashes, shards);
+  }
+
+  /** A version that is staged or kept looks each key up too, and mostly finds the same image. */
+  private static long twins(List<RowChanges> rows, Shard[] shards) {
+    var indexes = new long[rows.size()];
+    for (int i = 0; i < indexes.length; i++) {
+      Shard twin = shards[rows.get(i).shard()].twin;
+      indexes[i] = twin == null || twin.discarded ? Index.EMPTY : twin.index();
+    }
+    long read = 0;
+    for (int i = 0; i < indexes.length; i++) {
+      read += Index.first(indexes[i], rows.get(i).keyHash);
+    }
+    return read;
   }
 
   /** The same, by the hashes of their keys. */

@@ -311,8 +311,10 @@ final class ShardWriter {
     for (Draft draft : drafts) {
       if (draft.slot() != 0) {
         int added = Slot.indexed(draft.previous()) == 0 ? 1 : 0;
-        newKeys.merge(draft.shard(), added, Integer::sum);
-        if (draft.sharer() != null) {
+        if (added > 0 || reclaimer.frozen(draft.shard())) {
+          newKeys.merge(draft.shard(), added, Integer::sum);
+        }
+        if (draft.sharer() != null && (added > 0 || reclaimer.frozen(draft.sharer()))) {
           newKeys.merge(draft.sharer(), added, Integer::sum);
         }
       }

@@ -16,7 +16,6 @@ import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.Peer;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -205,10 +204,10 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   private void flush() {
     flushDue = false;
-    if (failing) {
+    Channel socket = channel;
+    if (failing || socket == null) {
       return;
     }
-    Channel socket = Objects.requireNonNull(channel);
     for (int slices = 0; slices < SLICES_A_TURN && queue.bytes() > 0; slices++) {
       ByteBuf slice = queue.takeSlice(socket.alloc());
       writingBytes = slice.readableBytes();

@@ -79,7 +79,7 @@ class TripwiresTest {
   static final class Holder {
     public static void main(String[] server) throws Exception {
       System.out.println(Tripwires.start() ? "started" : "refused");
-      Env env = new Transport(null, null, Throwable::printStackTrace).streamEnv();
+      Env env = new Transport(null, null, _ -> Runtime.getRuntime().halt(1)).streamEnv();
       Link first = set(env, server[0]);
       set(env, server[0]);
       System.out.println("set");
@@ -96,7 +96,14 @@ class TripwiresTest {
               .get();
       events.seen.take();
       Set<String> before = sharedSockets();
-      env.loop().execute(link::becomeTripwire);
+      CompletableFuture.runAsync(
+              () -> {
+                link.send(new byte[1]); // Its write is then still to come.
+                link.becomeTripwire();
+              },
+              env.loop())
+          .thenRunAsync(() -> {}, env.loop())
+          .get();
       while (sharedSockets().containsAll(before)) {
         Thread.sleep(10);
       }

@@ -100,9 +100,18 @@ class StalenessTest {
   /** Also the test of convergence, and of links cut in mid-frame: the readers check every batch. */
   @Test
   void stalenessIsNeverBelowTheTruthUnderRandomFaultsAndWrongClocks() {
+    playRandomFaults(Tree.SMALL);
+  }
+
+  @Test
+  void norIsThatOfSubscribersThatAskForAShorterInterval() {
+    playRandomFaults(Tree.SMALL.asking(Duration.ofMillis(2)));
+  }
+
+  private static void playRandomFaults(StreamSettings settings) {
     long first = Seed.fresh();
     for (int run = 0; run < Integer.getInteger("runs", 4); run++) {
-      var tree = new Tree(first + run, 3, 5, Tree.SMALL);
+      var tree = new Tree(first + run, 3, 5, settings);
       tree.origins.changesPerStep = 5;
       RandomGenerator random = tree.sim.random();
       for (SimHost host : tree.sim.hosts()) {

@@ -24,6 +24,9 @@ final class LogTail {
   /** Without a bound, a tail that has fallen behind would run out of patience at every try. */
   private static final int CHANGES_A_CALL = 3000;
 
+  /** Origins export the log at their lowest priority, which a crowded machine makes very slow. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   private final Origins origins;
   private final Ledger ledger;
   private volatile long movedMicros;
@@ -56,13 +59,13 @@ final class LogTail {
                 .query("through", most < ledger.highest() ? most : null)
                 .query("after", ledger.read())
                 .query("positions", true)
-                .patience(Duration.ofSeconds(5));
+                .patience(PATIENCE);
         new String(origins.call(call), UTF_8)
             .lines()
             .map(Json.mapper()::readTree)
             .forEach(this::note);
       } catch (UnavailableException | RefusedException e) {
-        LOG.debug("the log will be asked for again", e);
+        LOG.info("the log after {} will be asked for again: {}", ledger.read(), e.getMessage());
       }
       Waits.sleep(Duration.ofMillis(500));
     }

@@ -1,5 +1,7 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.consensus.journal.Journal;
+import java.io.IOException;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
@@ -34,7 +36,7 @@ final class Eraser {
     this.fleet = fleet;
     fleet
         .sim()
-        .every(Duration.ofSeconds(3), () -> fleet.origins().forEach(host -> host.ask(this::tend)));
+        .every(Duration.ofSeconds(3), () -> fleet.origins().forEach(host -> host.ask(origin -> tend(host, origin))));
   }
 
   /** Now and then adds to a write a new secret, or the erasure of the last and of a busy row. */
@@ -55,11 +57,16 @@ final class Eraser {
     return all;
   }
 
-  private void tend(Origin origin) {
+  private void tend(OriginHost host, Origin origin) {
     if (!origin.consensus().caughtUp()) {
       return;
     }
     origin.consensus().renewJournal();
+    try {
+      Journal.discardDamaged(Origin.journalIn(host.host.disk()));
+    } catch (IOException _) {
+      // The disk is broken for now.
+    }
     // Spares the run the ten minutes for which a publish that died holds the log.
     origin.versions().holds().stream()
         .filter(hold ->

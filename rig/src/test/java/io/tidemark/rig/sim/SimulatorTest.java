@@ -99,13 +99,4 @@ class SimulatorTest {
         });
   }
 
-  @Test
-  void soDoErasureAndExpiryBesideOldDisksChangesOfMembersAndTables() {
-    Stream.of(Run.Mix.OLD_COPIES, Run.Mix.MEMBERS, Run.Mix.TABLES)
-        .parallel()
-        .forEach(mix ->
-            assertThat(new Run(1, mix, _ -> {}).expiring().erasing().execute())
-                .as("%s", mix)
-                .isPositive());
-  }
 }

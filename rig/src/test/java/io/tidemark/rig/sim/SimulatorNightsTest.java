@@ -1,0 +1,18 @@
+package io.tidemark.rig.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+@EnabledIfSystemProperty(named = "long", matches = "true")
+class SimulatorNightsTest {
+  @Test
+  void erasureAndExpiryKeepEveryInvariantBesideOldDisksChangesOfMembersAndTables() {
+    Stream.of(Run.Mix.OLD_COPIES, Run.Mix.MEMBERS, Run.Mix.TABLES)
+        .parallel()
+        .forEach(mix ->
+            assertThat(new Run(1, mix, _ -> {}).expiring().erasing().execute())
+                .as("%s", mix)
+                .isPositive());
+  }
+}

@@ -56,3 +56,13 @@ they made the same wrong guess, agreed on its digest, and a host served an absen
 | **Give up only if the row may have seen both a removal and an expiry** | Chosen. It takes the row's earliest deadline, which the edit now carries in place of the latest, and a note of removals that find the partial row absent |
 
 `ExpiringEditsTest` holds 5,000 random histories to "exact, or refused". Without the rule it failed within the first twenty.
+
+## Empty or absent, under a stamp by offsets
+
+A build that lacks one of a row's changes and holds a later one takes them out of order. If no tag is left, the order also decides whether the row is empty or absent.
+
+| Rule | Outcome |
+|---|---|
+| Always as in the live table | Changes tables without deadlines: there a row may be absent because an earlier build dropped it |
+| As live if a deadline is in sight, or the row was made after the live version's build | A copying job that lagged behind that build still brought back an expired row |
+| **As live if the table has ever had a deadline** | Chosen. The ledger notes the first write or build with one, and the cursors carry that through backups and to standbys |

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Deadlines through the commands and ports of a real origin. */
@@ -167,6 +169,33 @@ class ExpiryTest {
       ok(origin.run("write", Files.writeString(dir.resolve("log.jsonl"), line), "--name", "again"));
 
       assertThat(read(origin, "u").at("/rows/0/cap").asString()).isEqualTo("2");
+    }
+  }
+
+  private static boolean hasHadDeadlines(OneOrigin origin) {
+    return origin.call(Call.get("/v1/cursors")).requiredAt("/cursors/has_deadlines").asBoolean();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableIsKnownToHaveHadADeadlineOnceNoneIsLeft(boolean inBuild) throws IOException {
+    try (OneOrigin origin = inBuild ? start() : new OneOrigin(dir, json("{'key':'u','tags':{}}"));
+        var restored = new OneOrigin(dir.resolve("restored"));
+        var standby = new OneOrigin(dir.resolve("standby"))) {
+      assertThat(hasHadDeadlines(origin)).isEqualTo(inBuild);
+      if (!inBuild) {
+        write(origin, "'op':'put','key':'u','tags':{'a':''},'ttl':'1h'");
+      }
+      write(origin, "'op':'put','key':'u','tags':{'a':''}");
+
+      ok(origin.run("backup", "--to", dir.resolve("backup")));
+      ok(restored.run("restore", "--from", dir.resolve("backup")));
+      ok(standby.run("follow", "--from", origin.url(), "--until-end"));
+
+      assertThat(List.of(restored, standby)).allMatch(ExpiryTest::hasHadDeadlines);
+    }
+    try (var restarted = new OneOrigin(dir)) {
+      assertThat(hasHadDeadlines(restarted)).isTrue();
     }
   }
 }

@@ -17,6 +17,7 @@ public final class CursorBook {
   private final Map<String, Standing> standings = new TreeMap<>();
   private long position;
   private long time;
+  private boolean hasDeadlines;
   private @Nullable Long lastErasure;
   private List<Erasing> erasings;
   private List<Epoch> epochs;
@@ -31,6 +32,7 @@ public final class CursorBook {
     sourceless = start.sourceless();
     builtMillis = start.builtMillis();
     time = start.time();
+    hasDeadlines = start.hasDeadlines();
   }
 
   /** Moves past the batch that follows {@link #position}. */
@@ -42,6 +44,7 @@ public final class CursorBook {
   public void apply(Batch.Contents batch, @Nullable BatchId id) {
     for (Write write : batch.writes()) {
       time = Math.max(time, write.time());
+      hasDeadlines = hasDeadlines || write.hasDeadlines();
       if (!write.offsets().isEmpty()) {
         Cursors.Source known = sources.get(write.source());
         long last = write.offsets().getLast();
@@ -107,6 +110,7 @@ public final class CursorBook {
         List.copyOf(feeds.values()),
         List.copyOf(standings.values()),
         builtMillis,
-        time);
+        time,
+        hasDeadlines);
   }
 }

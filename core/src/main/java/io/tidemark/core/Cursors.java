@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param builtMillis when the table that these go with was built, on an origin's wall clock; null
  *     if that is unknown, and in all but a manifest's and a subscriber's
  * @param time the Unix second of the last write; 0 if that is unknown, and in what a batch states
+ * @param hasDeadlines whether any write or build of the table has ever had one
  */
 public record Cursors(
     long position,
@@ -39,13 +40,15 @@ public record Cursors(
     List<DeclaredFeed> feeds,
     List<Standing> standings,
     @Nullable Long builtMillis,
-    Long time) {
+    Long time,
+    Boolean hasDeadlines) {
 
   public Cursors {
     sources = List.copyOf(sources);
     writers = List.copyOf(writers);
     bookmarks = List.copyOf(bookmarks);
     // The JSON of release 0.2.0 has none of these.
+    hasDeadlines = Objects.requireNonNullElse(hasDeadlines, false);
     time = Objects.requireNonNullElse(time, 0L);
     epochs = List.copyOf(Objects.requireNonNullElse(epochs, List.of()));
     erasings = List.copyOf(Objects.requireNonNullElse(erasings, List.of()));
@@ -57,7 +60,7 @@ public record Cursors(
       long position, List<Source> sources, List<Writer> writers, List<Bookmark> bookmarks) {
     this(
         position, sources, writers, bookmarks, null, null, List.of(), List.of(), List.of(),
-        List.of(), null, 0L);
+        List.of(), null, 0L, false);
   }
 
   public Cursors(long position, List<Source> sources, List<Writer> writers) {
@@ -260,7 +263,8 @@ public record Cursors(
         feeds,
         standings,
         builtMillis,
-        time);
+        time,
+        hasDeadlines);
   }
 
   public Cursors withSourceless(@Nullable Boolean any) {
@@ -276,7 +280,8 @@ public record Cursors(
         feeds,
         standings,
         builtMillis,
-        time);
+        time,
+        hasDeadlines);
   }
 
   public Cursors withSources(List<Source> others) {
@@ -292,7 +297,8 @@ public record Cursors(
         feeds,
         standings,
         builtMillis,
-        time);
+        time,
+        hasDeadlines);
   }
 
   public Cursors withEpochs(List<Epoch> latest) {
@@ -308,7 +314,8 @@ public record Cursors(
         feeds,
         standings,
         builtMillis,
-        time);
+        time,
+        hasDeadlines);
   }
 
   public Cursors withFeeds(List<DeclaredFeed> declared, List<Standing> followed) {
@@ -324,7 +331,8 @@ public record Cursors(
         declared,
         followed,
         builtMillis,
-        time);
+        time,
+        hasDeadlines);
   }
 
   public Cursors withBuilt(@Nullable Long millis) {
@@ -340,7 +348,8 @@ public record Cursors(
         feeds,
         standings,
         millis,
-        time);
+        time,
+        hasDeadlines);
   }
 
   public Cursors withTime(long seconds) {
@@ -356,7 +365,25 @@ public record Cursors(
         feeds,
         standings,
         builtMillis,
-        seconds);
+        seconds,
+        hasDeadlines);
+  }
+
+  public Cursors withDeadlines(boolean any) {
+    return new Cursors(
+        position,
+        sources,
+        writers,
+        bookmarks,
+        lastErasure,
+        sourceless,
+        erasings,
+        epochs,
+        feeds,
+        standings,
+        builtMillis,
+        time,
+        any);
   }
 
   /** That of the last change. */
@@ -391,7 +418,8 @@ public record Cursors(
               slice(feeds, from, most),
               slice(standings, from, most),
               null,
-              time));
+              time,
+              hasDeadlines));
     }
     return parts;
   }
@@ -406,6 +434,7 @@ public record Cursors(
     out.optionalBool(6, sourceless).messages(7, erasings, Erasing::write);
     out.messages(8, epochs, Epoch::write).messages(9, feeds, DeclaredFeed::write);
     out.messages(10, standings, Standing::write).optionalUint(11, builtMillis).uint(12, time);
+    out.bool(13, hasDeadlines);
   }
 
   public static Cursors read(FieldReader in) {
@@ -421,6 +450,7 @@ public record Cursors(
         in.messages(9, DeclaredFeed::read),
         in.messages(10, Standing::read),
         in.optionalUint(11),
-        in.uint(12));
+        in.uint(12),
+        in.bool(13));
   }
 }

@@ -60,7 +60,8 @@ public final class PositionalCursors {
         plain ? List.of() : in.list(DeclaredFeed::decode),
         plain ? List.of() : in.list(Standing::decode),
         plain ? null : in.optional(Decoder::i64),
-        0L);
+        0L,
+        false);
   }
 
   private static void encodeSource(Source source, Encoder out, boolean plain) {

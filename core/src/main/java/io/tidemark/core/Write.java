@@ -45,6 +45,15 @@ public record Write(List<Change> changes, String source, List<Long> offsets, lon
     return true;
   }
 
+  public boolean hasDeadlines() {
+    for (Change change : changes) {
+      if (change.tags().hasDeadlines()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether it is a sweep, which is always a write of its own. */
   public boolean isSweep() {
     return changes.size() == 1 && changes.getFirst().op() == Change.Op.SWEEP;

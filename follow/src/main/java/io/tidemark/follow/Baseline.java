@@ -64,6 +64,7 @@ record Baseline(CapturedState captured, String cut) {
             List.of()));
     return new Cursors(position(), sources, List.of(), bookmarks())
         .withSourceless(captured.cursors().sourceless())
+        .withDeadlines(captured.cursors().hasDeadlines())
         .withEpochs(captured.cursors().epochs());
   }
 

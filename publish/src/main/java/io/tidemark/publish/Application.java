@@ -97,7 +97,7 @@ final class Application {
    */
   void trial(long position, @Nullable String files, Job job) {
     var basis = new Basis(request.at(), request.offsets(), 0, "");
-    job.await(site.versions().trial(terms(basis), premises(position)));
+    job.await(site.versions().trial(terms(basis), premises(position, false)));
     site.versions()
         .history()
         .withId(request.id())
@@ -105,7 +105,9 @@ final class Application {
   }
 
   long commit(Draft draft, Basis basis) throws IOException {
-    Published version = draft.commit(terms(basis), premises(draft.measures().position()));
+    Published version =
+        draft.commit(
+            terms(basis), premises(draft.measures().position(), draft.findings().sawDeadline()));
     // Another publish may have taken the id meanwhile.
     Provenance.checkRetry(version, request, basis.files());
     return version.number();
@@ -121,7 +123,7 @@ final class Application {
         Objects.requireNonNullElse(request.ageMs(), 0L));
   }
 
-  private Premises premises(long position) {
+  private Premises premises(long position, boolean hasDeadlines) {
     return new Premises(
         position,
         read,
@@ -130,6 +132,7 @@ final class Application {
         request.force(),
         site.sources().awaitsRestore(),
         request.followed(),
-        Objects.requireNonNullElse(request.epochs(), Map.of()));
+        Objects.requireNonNullElse(request.epochs(), Map.of()),
+        hasDeadlines);
   }
 }

@@ -44,7 +44,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Builds of a table whose tags expire while they are made. */
 class ExpiringBuildsTest {
@@ -235,7 +234,6 @@ class ExpiringBuildsTest {
   }
 
   @Test
-  @ExpectedToFail("the row may as well have been dropped by the live version's build")
   void alsoIfTheBuildLagsBehindTheLiveVersion() throws IOException {
     expireUnseen();
     publish(live(now), new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));

@@ -5,13 +5,15 @@ import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.publish.build.SourceLedger;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The sources of a {@link MemoryLog}. */
-record MemorySources(Map<String, Long> standing) implements SourceLedger {
+record MemorySources(Map<String, Long> standing, BooleanSupplier hasDeadlines)
+    implements SourceLedger {
   @Override
   public Cursors cursors() {
-    return Cursors.none(0);
+    return Cursors.none(0).withDeadlines(hasDeadlines.getAsBoolean());
   }
 
   @Override

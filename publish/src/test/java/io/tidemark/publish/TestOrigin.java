@@ -77,6 +77,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   long spareBytes = Long.MAX_VALUE;
   Predicate<ChunkId> lost = _ -> false;
 
+  private volatile boolean hasDeadlines;
   private volatile Erasures erasures = Erasures.NONE;
   private final UUID logId = UUID.randomUUID();
   private final List<Published> published = new ArrayList<>();
@@ -90,7 +91,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
             log,
             chunks,
             live,
-            new MemorySources(log.sources),
+            new MemorySources(log.sources, () -> hasDeadlines),
             this,
             log::lastChanges,
             scratch,
@@ -98,6 +99,9 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   }
 
   void write(List<Write> writes) {
+    if (writes.stream().anyMatch(Write::hasDeadlines)) {
+      hasDeadlines = true;
+    }
     Batch batch = log.append(writes);
     if (Write.anyErasure(writes)) {
       erasures =

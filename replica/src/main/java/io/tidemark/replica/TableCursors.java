@@ -75,6 +75,7 @@ final class TableCursors {
         .withSources(List.copyOf(sources.values()))
         .withFeeds(logged.feeds(), List.copyOf(standings.values()))
         .withSourceless(sourceless)
+        .withDeadlines(logged.hasDeadlines() || manifest.hasDeadlines())
         .withBuilt(manifest.builtMillis());
   }
 

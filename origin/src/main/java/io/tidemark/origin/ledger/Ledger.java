@@ -324,6 +324,7 @@ public final class Ledger {
     long millis = Math.max(atMillis, 1000 * writeTime);
     writeTime = millis / 1000;
     saved.add(sources.place(write.savedAt(millis), head));
+    sources.noteDeadlines(sources.hasDeadlines() || saved.getLast().hasDeadlines());
     head += write.changes().size();
   }
 

@@ -184,6 +184,7 @@ record LedgerGate(
     Map<String, Long> offsets = build.offsets();
     Long followed = build.premises().followed();
     sources.committed(build.number(), build.number());
+    sources.noteDeadlines(build.premises().hasDeadlines());
     if (followed != null) {
       sources.followedVersion(followed, build.number());
     }

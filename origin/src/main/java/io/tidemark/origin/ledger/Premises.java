@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitsRestore whether the proposer was started to wait for a restore
  * @param followed its version in the cluster that this one follows; null for any other build
  * @param epochs for some sources, the leader epoch of the last record that the job read
+ * @param hasDeadlines whether any of its rows has one
  */
 public record Premises(
     long position,
@@ -31,8 +32,9 @@ public record Premises(
     Set<Guess> forced,
     boolean awaitsRestore,
     @Nullable Long followed,
-    Map<String, Integer> epochs) {
-  /** With a stamp that names no epochs. */
+    Map<String, Integer> epochs,
+    boolean hasDeadlines) {
+  /** With a stamp that names no epochs, and no deadlines. */
   public Premises(
       long position,
       long read,
@@ -41,7 +43,7 @@ public record Premises(
       Set<Guess> forced,
       boolean awaitsRestore,
       @Nullable Long followed) {
-    this(position, read, unheard, inThisLog, forced, awaitsRestore, followed, Map.of());
+    this(position, read, unheard, inThisLog, forced, awaitsRestore, followed, Map.of(), false);
   }
 
   boolean forces(Guess guess) {
@@ -51,7 +53,7 @@ public record Premises(
   public void write(FieldWriter out) {
     out.uint(1, position).uint(2, read).strings(3, new TreeSet<>(unheard)).bool(4, inThisLog);
     out.messages(5, new TreeSet<>(forced), (guess, to) -> to.constant(1, guess));
-    out.bool(6, awaitsRestore).optionalUint(7, followed);
+    out.bool(6, awaitsRestore).optionalUint(7, followed).bool(9, hasDeadlines);
     out.map(8, new TreeMap<>(epochs), (epoch, to) -> to.uint(2, epoch));
   }
 
@@ -64,7 +66,8 @@ public record Premises(
         Set.copyOf(in.messages(5, each -> each.constant(1, Guess.values()))),
         in.bool(6),
         in.optionalUint(7),
-        in.map(8, each -> (int) each.uint(2)));
+        in.map(8, each -> (int) each.uint(2)),
+        in.bool(9));
   }
 
   /** As releases up to 0.3.0 stored it. */
@@ -78,6 +81,7 @@ public record Premises(
         in.bool(),
         in.optional(Decoder::varint),
         in.list(each -> Map.entry(each.string(), (int) each.varint())).stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)));
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)),
+        false);
   }
 }

@@ -24,7 +24,8 @@ record Senders(
         sources.list().stream().map(source -> source(source.name(), fingerprints > 1)).toList();
     Cursors cursors =
         new Cursors(head, all, writers.cursors(fingerprints), bookmarks.cursors())
-            .withSourceless(sources.anySourceless(liveBuild.getAsLong()));
+            .withSourceless(sources.anySourceless(liveBuild.getAsLong()))
+            .withDeadlines(sources.hasDeadlines());
     return !sources.level().has(SENDER_HISTORY)
         ? cursors
         : cursors.withFeeds(feeds.cursors(), handover.cursors(sources));

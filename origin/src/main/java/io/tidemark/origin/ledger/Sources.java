@@ -41,6 +41,8 @@ final class Sources {
    */
   private boolean formerHadNone;
 
+  private boolean hasDeadlines;
+
   /** The version that was forced in without those changes; 0 if none was. */
   private long formerDroppedBy;
 
@@ -84,6 +86,15 @@ final class Sources {
 
   Coverage coverage(String name) {
     return coverages.computeIfAbsent(name, _ -> new Coverage());
+  }
+
+  /** See {@link Cursors#hasDeadlines}. */
+  boolean hasDeadlines() {
+    return hasDeadlines;
+  }
+
+  void noteDeadlines(boolean any) {
+    hasDeadlines |= any;
   }
 
   /** Whether the table may hold changes with no source that only a former log had. */
@@ -459,6 +470,7 @@ final class Sources {
   /** Takes over the sources of a former log, and what it says of changes that have none. */
   void seed(Cursors from, long nowMillis) {
     seeded = true;
+    hasDeadlines |= from.hasDeadlines();
     if (level.has(SENDER_HISTORY)) {
       formerHadNone = Objects.equals(from.sourceless(), false);
       setAside.goOnFrom(nowMillis);
@@ -511,7 +523,7 @@ final class Sources {
     out.map(2, lastChanges, (offset, to) -> to.uint(2, offset)).uint(3, setAside.lastId());
     out.map(4, coverages, (coverage, to) -> to.message(2, coverage::write));
     out.bool(5, upgraded).bool(6, seeded).bool(7, formerHadNone).uint(8, formerDroppedBy);
-    out.uint(9, build).uint(10, version).uint(11, startsBy);
+    out.uint(9, build).uint(10, version).uint(11, startsBy).bool(13, hasDeadlines);
     followed.forEach((there, here) -> out.message(12, to -> to.uint(1, there).uint(2, here)));
   }
 
@@ -528,6 +540,7 @@ final class Sources {
     sources.build = in.uint(9);
     sources.version = in.uint(10);
     sources.startsBy = in.uint(11);
+    sources.hasDeadlines = in.bool(13);
     in.forEach(12, each -> sources.followed.put(each.uint(1), each.uint(2)));
     return sources;
   }

@@ -1,6 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.RowComparer;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
@@ -17,6 +18,7 @@ final class BuildExpiry {
   private final long time;
   private final RowComparer comparer = new RowComparer();
   private boolean altered;
+  private boolean sawDeadline;
 
   /** {@code time} is that of the position. */
   BuildExpiry(Rows next, Rows base, long time) {
@@ -29,15 +31,13 @@ final class BuildExpiry {
    * For a row that took its changes out of order. Whether its last tag was removed or expired, and
    * so whether it is empty or absent, depends on the order too.
    *
-   * @param baseBuiltAt the base lacks a row that was made after this position only if it expired
+   * @param expiring whether the table has ever had a deadline
    */
-  void fit(EncodedRow key, Crossing crossing, long baseBuiltAt) {
+  void fit(EncodedRow key, Crossing crossing, boolean expiring) {
     takeWindows(key, crossing.reordered());
     EncodedRow built = shown(next, key);
     EncodedRow live = shown(base, key);
-    boolean byExpiry =
-        crossing.mayEndByExpiry() || (live == null && crossing.isMadeAfter(baseBuiltAt));
-    if (byExpiry && isBare(built) && isBare(live) && !same(built, live)) {
+    if (expiring && isBare(built) && isBare(live) && !same(built, live)) {
       next.set(key, live);
       altered = true;
     }
@@ -82,7 +82,7 @@ final class BuildExpiry {
   void sweep() {
     List<EncodedRow> expiring =
         Stream.concat(next.all().stream(), base.all().stream())
-            .filter(row -> row.expiresBy(time) && next.knows(row))
+            .filter(row -> hasExpiredTag(row) && next.knows(row))
             .distinct()
             .toList();
     for (EncodedRow key : expiring) {
@@ -93,6 +93,12 @@ final class BuildExpiry {
     }
   }
 
+  /** Reads a row only once, except the first that has a deadline. */
+  private boolean hasExpiredTag(EncodedRow row) {
+    sawDeadline = sawDeadline || row.expiresBy(Deadlines.LATEST);
+    return sawDeadline && row.expiresBy(time);
+  }
+
   private @Nullable EncodedRow shown(Rows table, EncodedRow key) {
     EncodedRow row = table.get(key);
     return row == null ? null : row.at(time);
@@ -100,6 +106,10 @@ final class BuildExpiry {
 
   private boolean same(@Nullable EncodedRow one, @Nullable EncodedRow other) {
     return one == null ? other == null : other != null && one.sameTags(other, comparer);
+  }
+
+  boolean sawDeadline() {
+    return sawDeadline;
   }
 
   /** Whether it has changed a row of the build. */

@@ -2,7 +2,6 @@ package io.tidemark.publish.build;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
-import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Versions;
 import java.nio.file.Path;
 import java.util.Map;
@@ -25,14 +24,6 @@ public record BuildSite(
     Supplier<Map<String, Long>> lastChanges,
     Path scratch,
     Workers workers) {
-
-  /** The position after which a version has taken every change, as far as that is known. */
-  long builtAt(long version) {
-    Published found = versions.history().get(version).orElse(null);
-    return found == null || found.chain() == null
-        ? Long.MAX_VALUE
-        : Math.max(found.position(), found.chain().last().position());
-  }
 
   public Catalog catalog() {
     return Objects.requireNonNull(versions.catalog(), "the cluster has not formed yet");

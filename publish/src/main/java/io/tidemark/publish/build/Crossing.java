@@ -51,7 +51,6 @@ final class Crossing {
 
   private boolean endsDeleted;
   private boolean crossed;
-  private boolean hasDeadlines;
 
   /** Starts at the row's first change that the build lacks. */
   Crossing(long firstPosition) {
@@ -68,7 +67,6 @@ final class Crossing {
     var mark = new Mark(logged.position(), lacking);
     Op op = logged.change().op().effect();
     crossed |= !pastStamp;
-    hasDeadlines |= logged.change().tags().hasDeadlines();
     if (op != Op.REMOVE_TAGS) {
       lastMaker = mark;
       endsDeleted = op == Op.DELETE;
@@ -107,16 +105,6 @@ final class Crossing {
     return found;
   }
 
-  /** Whether the build's row or one of its changes has a deadline, and no delete ends it. */
-  boolean mayEndByExpiry() {
-    return hasDeadlines && !endsDeleted;
-  }
-
-  /** Whether a change after this position makes the row, and no delete ends it. */
-  boolean isMadeAfter(long position) {
-    return lastMaker.position() > position && !endsDeleted;
-  }
-
   /** Whether the build holds any of the changes that were surveyed. */
   boolean crossed() {
     return crossed;
@@ -148,7 +136,6 @@ final class Crossing {
 
   /** Makes the row exist, and takes from it what a lacking put or delete has ended. */
   private void prepare(byte[] key, @Nullable EncodedRow built, List<Change> needed) {
-    hasDeadlines |= built != null && tags(built).hasDeadlines();
     if (lastMaker.lacking()) {
       needed.add(Change.setTags(key, Tags.EMPTY));
     }

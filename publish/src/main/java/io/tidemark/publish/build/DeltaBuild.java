@@ -42,7 +42,7 @@ final class DeltaBuild implements Closeable {
   private final long base;
   private final Job job;
   private final ChunkOutput output;
-  private Findings findings = new Findings(ErasedRows.NONE, true, 0);
+  private Findings findings = new Findings(ErasedRows.NONE, true, false);
   private BuildTotals old = BuildTotals.ZERO;
   private BuildTotals gain = BuildTotals.ZERO;
   private Difference difference = Difference.NONE;
@@ -71,7 +71,7 @@ final class DeltaBuild implements Closeable {
       old =
           new BuildTotals(scan.rows(), scan.rowBytes(), GroupDigests.ofShards(scan.shardDigests()));
       ErasedRows erased = plan.restores() ? ErasedRows.NONE : ErasedRows.at(position, site, job);
-      findings = new Findings(erased, plan.restores(), site.builtAt(base));
+      findings = new Findings(erased, plan.restores(), site.sources().cursors().hasDeadlines());
       long after = plan.logAfter(erased, site.catalog().logAfter());
       try (var fresh =
           new RollForward(

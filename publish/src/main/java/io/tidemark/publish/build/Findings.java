@@ -11,15 +11,16 @@ public final class Findings {
   private final AtomicReference<@Nullable String> misfit = new AtomicReference<>();
 
   private final boolean restores;
-  private final long baseBuiltAt;
+  private final boolean expiring;
+  private volatile boolean sawDeadline;
   private volatile boolean fittedToBase;
 
   /**
    * @param restores whether the rows are a version's own, and must stay exactly so
-   * @param baseBuiltAt the position of the first base's version
+   * @param expiring whether the table has ever had a deadline
    */
-  Findings(ErasedRows erased, boolean restores, long baseBuiltAt) {
-    this.baseBuiltAt = baseBuiltAt;
+  Findings(ErasedRows erased, boolean restores, boolean expiring) {
+    this.expiring = expiring;
     this.restores = restores;
     this.erased = erased;
   }
@@ -36,9 +37,12 @@ public final class Findings {
     if (!restores) {
       var expiry = new BuildExpiry(next, firstBase == null ? new Rows() : firstBase, log.time());
       if (firstBase != null) {
-        misfits.reordered().forEach((key, crossing) -> expiry.fit(key, crossing, baseBuiltAt));
+        misfits.reordered().forEach((key, crossing) -> expiry.fit(key, crossing, expiring));
       }
       expiry.sweep();
+      if (expiry.sawDeadline()) {
+        sawDeadline = true;
+      }
       if (expiry.altered()) {
         fittedToBase = true;
       }
@@ -51,6 +55,10 @@ public final class Findings {
         newlyOverfull.compareAndSet(null, row.key());
       }
     }
+  }
+
+  public boolean sawDeadline() {
+    return sawDeadline;
   }
 
   /** Whether the new version would have other rows beside another base, or at another position. */

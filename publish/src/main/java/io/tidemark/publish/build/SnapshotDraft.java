@@ -57,8 +57,7 @@ final class SnapshotDraft implements Draft {
     long dropped = site.catalog().logAfter();
     long first = scans.isEmpty() && erased.any() ? dropped : plan.logAfter(erased, dropped);
     long after = scans.stream().mapToLong(Scan::position).reduce(first, Math::min);
-    findings =
-        new Findings(erased, plan.restores(), bases.isEmpty() ? 0 : site.builtAt(bases.getFirst()));
+    findings = new Findings(erased, plan.restores(), site.sources().cursors().hasDeadlines());
     build = new Build(inputs, findings, plan.store() ? site.chunks() : null);
     committer = new Committer(site, job);
     try (var fresh = new RollForward(site, after)) {

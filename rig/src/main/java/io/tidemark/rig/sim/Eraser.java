@@ -1,8 +1,7 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.consensus.journal.Journal;
-import java.io.IOException;
 import io.tidemark.bulk.Chunks;
+import io.tidemark.consensus.journal.Journal;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
@@ -15,6 +14,7 @@ import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.simkit.Residue;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,9 @@ final class Eraser {
     this.fleet = fleet;
     fleet
         .sim()
-        .every(Duration.ofSeconds(3), () -> fleet.origins().forEach(host -> host.ask(origin -> tend(host, origin))));
+        .every(
+            Duration.ofSeconds(3),
+            () -> fleet.origins().forEach(host -> host.ask(origin -> tend(host, origin))));
   }
 
   /** Now and then adds to a write a new secret, or the erasure of the last and of a busy row. */

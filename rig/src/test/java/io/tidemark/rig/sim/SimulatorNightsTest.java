@@ -1,9 +1,11 @@
 package io.tidemark.rig.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
 @EnabledIfSystemProperty(named = "long", matches = "true")
 class SimulatorNightsTest {
   @Test

@@ -98,5 +98,4 @@ class SimulatorTest {
               .isPositive();
         });
   }
-
 }

@@ -55,7 +55,8 @@ class Site:
         self.folder, self.rows, self.shared = folder, rows, shared
 
     def origin(self, name: str) -> str:
-        return f"bin/tidemark origin --dir {self.folder / name} --listen 127.0.0.1:{PORT} --http 127.0.0.1:{PORT + 1}"
+        words = f"bin/tidemark origin --name origin --dir {self.folder / name}"
+        return f"{words} --listen 127.0.0.1:{PORT} --http 127.0.0.1:{PORT + 1}"
 
     def agent(self, name: str) -> str:
         cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-4:]))

@@ -54,11 +54,7 @@ final class Checkpoints implements Keeper {
    */
   private static final double MAX_STAGGER = 1.5;
 
-  /** A shorter replay is not worth a checkpoint. */
-  private static final double LEAST_REPLAY_NANOS = 3e9;
-
-  /** At 2,000 changes a second, this keeps a day's checkpoints under 100 GB. */
-  private static final int MOST_BYTES_A_CHANGE = 560;
+  
 
   private static final double CORES = 0.1;
   private static final double WRITE_NANOS_A_BYTE = 4;
@@ -479,12 +475,9 @@ final class Checkpoints implements Keeper {
 
   /** Whether a restart would take longer to replay the log than to load the table. */
   private boolean replaysTooLong(double factor) {
-    Costs costs = parts.served().costs();
     long changes = (long) ((table.position() - position) / factor);
     return position != Health.NONE
-        && changes * MOST_BYTES_A_CHANGE > Math.min(table.rowBytes(), table.memoryBytes())
-        && costs.replayNanos(changes)
-            > Math.max(LEAST_REPLAY_NANOS, costs.loadNanos(table.rowBytes()));
+        && parts.served().costs().isWorthACheckpoint(changes, table.rowBytes(), table.memoryBytes());
   }
 
   /** Enough to be done in a fifth of the time that it took for this one to become due. */

@@ -16,6 +16,12 @@ final class Costs {
   /** Placing rows takes about this part of the time of unpacking them. */
   private static final int PLACING_SHARE = 3;
 
+  /** A shorter replay is not worth a checkpoint. */
+  private static final double LEAST_REPLAY_NANOS = 3e9;
+
+  /** At 2,000 changes a second, this keeps a day's checkpoints under 100 GB. */
+  private static final int MOST_BYTES_A_CHANGE = 560;
+
   private double loadNanosPerByte = LOAD_NANOS_A_BYTE;
   private double replayNanos = GUESS_CHANGES * NANOS_A_CHANGE;
   private double replayedChanges = GUESS_CHANGES;
@@ -35,6 +41,12 @@ final class Costs {
     double kept = Math.min(1, 10 * GUESS_CHANGES / replayedChanges);
     replayNanos = replayNanos * kept + (double) nanos;
     replayedChanges = replayedChanges * kept + (double) changes;
+  }
+
+  /** Whether a restart would take longer to replay so many changes than to load the table. */
+  boolean isWorthACheckpoint(long changes, long rowBytes, long memoryBytes) {
+    return changes * MOST_BYTES_A_CHANGE > Math.min(rowBytes, memoryBytes)
+        && replayNanos(changes) > Math.max(LEAST_REPLAY_NANOS, loadNanos(rowBytes));
   }
 
   double loadNanos(long rowBytes) {

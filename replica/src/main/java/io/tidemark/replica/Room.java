@@ -125,6 +125,16 @@ final class Room {
   }
 
   /**
+   * As {@link #makeFor}, for a table of another history. No way leads back from that, so a host that may veto it keeps its rows.
+   */
+  Answer makeForAdoption() {
+    Manifest manifest = download.forecast();
+    return table.loaded() && failedBeside && !parts.observer().reviews() && table.hasRoomInstead(manifest)
+        ? emptyInTurn(Objects.requireNonNull(manifest.table()).rowBytes(), true, false)
+        : Answer.GO;
+  }
+
+  /**
    * Opens the stage of a repair, or gives null while it must wait. One that did not fit beside the
    * damaged shards takes their place, as they answer no read anyway. The table stands still
    * meanwhile.

@@ -388,7 +388,7 @@ final class Staging implements StageBuilder.Owner {
   }
 
   private boolean hasRoom() {
-    Room.Answer answer = sameHistory ? room.makeFor(released, admission) : Room.Answer.GO;
+    Room.Answer answer = sameHistory ? room.makeFor(released, admission) : room.makeForAdoption();
     if (answer == Room.Answer.TOO_LARGE) {
       end(new Cramped("it would not fit under the memory cap either", false));
     } else if (answer == Room.Answer.NO_WAY_BACK) {
@@ -412,7 +412,7 @@ final class Staging implements StageBuilder.Owner {
    */
   private boolean rolledForward(Stage staged) {
     boolean serving = admission.hasReaders();
-    if (!serving && (outgrown || takenBefore() || !parts.observer().reviews())) {
+    if (outgrown || (!serving && (takenBefore() || !parts.observer().reviews()))) {
       return true;
     }
     Tick recent = parts.recentTick();
@@ -424,12 +424,13 @@ final class Staging implements StageBuilder.Owner {
     return !serving && waited && (builder.lacksLog() || staged.position() >= parts.feed().head());
   }
 
-  private boolean rollForward(Stage staged) {
+  
+
+private boolean rollForward(Stage staged) {
     try {
       return builder.replay(staged, parts.feed().head());
     } catch (TableFullException e) {
-      if (admission.hasReaders()) {
-        throw e;
+      if (admission.hasReaders() && !parts.integrity().emptied()) { throw e;
       }
       outgrown = true; // A host with nothing else serves as far as its cap allows.
       return true;

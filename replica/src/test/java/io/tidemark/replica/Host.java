@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.function.Supplier;
 import static java.time.Duration.ofSeconds;
 
 import io.tidemark.core.Groups;
@@ -24,8 +25,14 @@ final class Host implements AutoCloseable {
   /** What the budget is charged for each piece of background work. */
   Duration pieceCost = Duration.ZERO;
 
-  Groups groups = Groups.ALL;
+  /** The processor time that applying a step of a backlog takes. */
+Duration stepCost = Duration.ZERO;
+
+Groups groups = Groups.ALL;
   Replica replica;
+
+/** Where the log that its disk must keep begins. */
+long keepsLogAfter = -1;
 
   Host(Simulation sim, Versions versions) {
     this.sim = sim;
@@ -42,23 +49,22 @@ final class Host implements AutoCloseable {
     var rows = new Table(table, env.clock());
     rows.holdGroups(groups);
     replica =
-        new Replica(
-            env,
+        new Replica(costly(env, () -> stepCost),
             versions.feed,
             versions.chunks,
             rows,
             settings,
-            new Pacer(costly(env), settings.stagingCores()),
+            new Pacer(costly(env, () -> pieceCost), settings.stagingCores()),
             observer,
             new Target.ByRollout("s"),
             new Errands(),
             parts ->
                 new Checkpoints(
-                    parts, host.disk(), _ -> {}, () -> CompletableFuture.completedFuture(null)));
+                    parts, host.disk(), after -> keepsLogAfter = after, () -> CompletableFuture.completedFuture(null)));
     sim.runUntil(replica::ready, ofSeconds(60));
   }
 
-  private Env costly(Env env) {
+  private static Env costly(Env env, Supplier<Duration> cost) {
     var clock =
         new Clock() {
           private long ranNanos;
@@ -70,7 +76,7 @@ final class Host implements AutoCloseable {
 
           @Override
           public long threadNanos() {
-            ranNanos += pieceCost.toNanos();
+            ranNanos += cost.get().toNanos();
             return ranNanos;
           }
 

@@ -43,7 +43,10 @@ final class Dictionary implements Names {
   /** Some bits of names that were seen once, and of their rows' keys. A race costs one sighting. */
   private volatile int[] sightings = new int[1024];
 
-  private volatile long learned;
+  /** A chunk with one large row would pass for part of a far larger table. */
+volatile long mostTableBytes = Long.MAX_VALUE;
+
+private volatile long learned;
   private volatile long refused;
 
   /** Has every id of each row that the caller had found before it asked. */
@@ -133,7 +136,7 @@ final class Dictionary implements Names {
     if (wanted > budgetBytes) {
       budgetBytes = wanted;
     }
-    int slots = Integer.highestOneBit(Math.clamp(tableBytes >>> 10, 1, 1 << 18));
+    int slots = Integer.highestOneBit(Math.clamp(Math.min(tableBytes, mostTableBytes) >>> 10, 1, 1 << 18));
     if (slots > sightings.length) {
       sightings = new int[slots];
     }

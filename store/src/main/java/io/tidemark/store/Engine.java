@@ -86,7 +86,8 @@ final class Engine {
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
     allocator = new Allocator(slabs, settings.memoryCapBytes());
     this.clock = clock;
-    pauses = new Pauses(clock);
+    dictionary.mostTableBytes = settings.memoryCapBytes();
+pauses = new Pauses(clock);
     viewClock = new ViewClock(clock);
     prefetch = new Prefetch(allocator, dictionary);
     if (path != null && slabs instanceof FileSlabs shared) {

@@ -69,7 +69,8 @@ final class Pages {
     return page;
   }
 
-  private static long address(long list, int number) {
+  /** A page of which nothing has been checked. */
+static long address(long list, int number) {
     return (list + read(entry(list, number))) & (Space.BYTES - Long.BYTES);
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.put;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,5 +63,41 @@ class RestoreAtTheCapTest {
   private static void load(Stage stage, RowChunk rows) {
     stage.replace(rows);
     stage.switchOver();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"header", "key", "list", "page's header"})
+  void inThePlaceOfALargeRowThatHasRottedInIts(String part) {
+    try (Table table = Fixtures.emptyTable(SETTINGS.withMemoryCapBytes(2_500_000), clock)) {
+      Fixtures.settle(table);
+apply(table, put("large", 900_000));
+      assertThatThrownBy(() -> IntStream.range(0, 9999).forEach(i -> apply(table, put("u" + i, 9000))))
+          .isInstanceOf(TableFullException.class);
+      Digest digest = table.digest();
+      byte[] key = Model.bytes("large");
+      int shard = Shards.of(key);
+      RowChunk rows;
+      try (Scan scan = table.scan()) {
+        rows = scan.read(shard, shard + 1);
+      }
+      long image = Slot.address(table.shards()[shard].find(Shards.hash(key, 0, key.length), key));
+      long list = Pages.list(Block.tags(image));
+      long at =
+          switch (part) {
+            case "header" -> image;
+            case "key" -> Block.body(image);
+            case "list" -> Pages.entry(list, 0);
+            default -> Pages.block(list, 0);
+          };
+      Block.write(at, new byte[] {(byte) (Block.u8(at) ^ 2)}, 0, 1);
+
+      var damaged = new BitSet();
+      damaged.set(shard);
+      load(table.stageInPlaceOf(damaged, table.position()), rows);
+      Fixtures.settle(table);
+
+      assertThat(table.digest()).isEqualTo(digest);
+      assertThat(IntStream.range(0, Shards.COUNT)).allMatch(table::scrub);
+    }
   }
 }

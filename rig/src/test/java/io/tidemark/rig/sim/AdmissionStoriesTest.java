@@ -48,10 +48,15 @@ class AdmissionStoriesTest {
   private final List<Long> reviewed = new ArrayList<>();
   private final List<Long> switches = new ArrayList<>();
   private boolean checking = true;
+private boolean hasReview = true;
 
   private void start() {
-    host().observer =
-        new Observer() {
+host().observer = new Observer() {
+@Override
+public boolean reviews() {
+return hasReview;
+}
+
           @Override
           public void onSwitched(long version, long position) {
             assertThat(ready()).as("views open when it hears of a switch").isTrue();
@@ -913,5 +918,15 @@ class AdmissionStoriesTest {
   private void until(BooleanSupplier condition) {
     sim.tryUntil(condition, ofSeconds(90));
     assertThat(condition.getAsBoolean()).as("%s", host().health()).isTrue();
+  }
+
+  @Test
+  void withNoReviewATableOfAFormerLogGivesWayToAnAdoptedOneThatFitsOnlyInItsPlace() {
+    hasReview = false;
+    UUID former = recreateTheLogWithOtherRows();
+    fleet.adopt();
+    until(() -> ready() && !former.equals(host().health().logId()));
+    until(() -> host().health().state() == LIVE);
+    host().reader().requireExact();
   }
 }

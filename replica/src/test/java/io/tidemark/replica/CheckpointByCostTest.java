@@ -1,0 +1,63 @@
+package io.tidemark.replica;
+
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Change;
+import io.tidemark.simkit.Simulation;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CheckpointByCostTest {
+  private static final long TEXT_BYTES = 10_000_000_000L;
+  private static final long PACKED_BYTES = 3_000_000_000L;
+
+  @ParameterizedTest(name = "the host replays slowly: {0}")
+  @ValueSource(booleans = {false, true})
+  void theSameSmallLogIsWorthACheckpointOnlyWhereItReplaysSlowly(boolean slow) {
+    var sim = new Simulation(1);
+    var versions = new Versions(sim.host("origin"), sim.random());
+    try (var host = new Host(sim, versions)) {
+      host.start();
+      sim.runFor(ofSeconds(30));
+      long first = host.keepsLogAfter;
+
+      host.stepCost = slow ? ofSeconds(3) : Duration.ZERO;
+      for (int batch = 0; batch < 60; batch++) {
+        versions.save(IntStream.range(0, 1000).mapToObj(i -> Change.increment("hot" + i % 5, "n", 1)).toArray(Change[]::new));
+      }
+      sim.runUntil(() -> host.replica.table().position() == versions.feed.head(), ofSeconds(60));
+      sim.runFor(ofSeconds(60));
+
+      assertThat(host.keepsLogAfter > first).as("a replay of %.0f ns", host.replica.parts().served().costs().replayNanos(60_000)).isEqualTo(slow);
+    }
+  }
+
+  @Test
+  void howeverSlowTheHostADaysCheckpointsStayUnder100Gigabytes() {
+    var costs = new Costs();
+    costs.replayed(1_000_000, ofSeconds(1000).toNanos());
+
+    assertThat(2000L * 86_400 / changesUntilDue(costs) * PACKED_BYTES).isBetween(90_000_000_000L, 100_000_000_000L);
+  }
+
+  @Test
+  void aHostThatLoadsSlowlyLetsTheReplayTakeAsLong() {
+    var costs = new Costs();
+    costs.loaded(TEXT_BYTES, ofSeconds(300).toNanos());
+
+    assertThat(costs.replayNanos(changesUntilDue(costs)) / costs.loadNanos(TEXT_BYTES)).isBetween(1.0, 1.01);
+  }
+
+  private static long changesUntilDue(Costs costs) {
+    long changes = 0;
+    while (!costs.isWorthACheckpoint(changes, TEXT_BYTES, PACKED_BYTES)) {
+      changes += 10_000;
+    }
+    return changes;
+  }
+}

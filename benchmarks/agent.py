@@ -41,7 +41,7 @@ def status(port: int) -> Any:
     return {}
 
 
-def seconds_until(reached: Callable[[], bool]) -> float:
+def seconds_until(reached: Callable[[], object]) -> float:
     start = time.monotonic()
     while not reached():
         if time.monotonic() > start + 600:

@@ -68,7 +68,8 @@ final class Dataset {
   private static Wanted wanted(Workload workload) {
     var random = new SplittableRandom(workload.seed());
     var names = new TreeSet<>(List.of(TAG, "clicks"));
-    while (names.size() < WANTED_NAMES) {
+    // Small rows have fewer names.
+    for (int draws = 0; draws < 1000 && names.size() < WANTED_NAMES; draws++) {
       var row = Objects.requireNonNull(workload.initialRow(random.nextInt(workload.rows())));
       names.add(List.copyOf(row.keySet()).get(random.nextInt(row.size())));
     }

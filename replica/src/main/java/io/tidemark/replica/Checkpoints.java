@@ -54,8 +54,6 @@ final class Checkpoints implements Keeper {
    */
   private static final double MAX_STAGGER = 1.5;
 
-  
-
   private static final double CORES = 0.1;
   private static final double WRITE_NANOS_A_BYTE = 4;
 
@@ -477,7 +475,10 @@ final class Checkpoints implements Keeper {
   private boolean replaysTooLong(double factor) {
     long changes = (long) ((table.position() - position) / factor);
     return position != Health.NONE
-        && parts.served().costs().isWorthACheckpoint(changes, table.rowBytes(), table.memoryBytes());
+        && parts
+            .served()
+            .costs()
+            .isWorthACheckpoint(changes, table.rowBytes(), table.memoryBytes());
   }
 
   /** Enough to be done in a fifth of the time that it took for this one to become due. */

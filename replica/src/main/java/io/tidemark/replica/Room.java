@@ -125,11 +125,15 @@ final class Room {
   }
 
   /**
-   * As {@link #makeFor}, for a table of another history. No way leads back from that, so a host that may veto it keeps its rows.
+   * As {@link #makeFor}, for a table of another history. No way leads back from that, so a host
+   * that may veto it keeps its rows.
    */
   Answer makeForAdoption() {
     Manifest manifest = download.forecast();
-    return table.loaded() && failedBeside && !parts.observer().reviews() && table.hasRoomInstead(manifest)
+    return table.loaded()
+            && failedBeside
+            && !parts.observer().reviews()
+            && table.hasRoomInstead(manifest)
         ? emptyInTurn(Objects.requireNonNull(manifest.table()).rowBytes(), true, false)
         : Answer.GO;
   }

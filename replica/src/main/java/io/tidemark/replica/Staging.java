@@ -424,13 +424,12 @@ final class Staging implements StageBuilder.Owner {
     return !serving && waited && (builder.lacksLog() || staged.position() >= parts.feed().head());
   }
 
-  
-
-private boolean rollForward(Stage staged) {
+  private boolean rollForward(Stage staged) {
     try {
       return builder.replay(staged, parts.feed().head());
     } catch (TableFullException e) {
-      if (admission.hasReaders() && !parts.integrity().emptied()) { throw e;
+      if (admission.hasReaders() && !parts.integrity().emptied()) {
+        throw e;
       }
       outgrown = true; // A host with nothing else serves as far as its cap allows.
       return true;

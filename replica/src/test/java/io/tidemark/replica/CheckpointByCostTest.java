@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,12 +27,17 @@ class CheckpointByCostTest {
 
       host.stepCost = slow ? ofSeconds(3) : Duration.ZERO;
       for (int batch = 0; batch < 60; batch++) {
-        versions.save(IntStream.range(0, 1000).mapToObj(i -> Change.increment("hot" + i % 5, "n", 1)).toArray(Change[]::new));
+        versions.save(
+            IntStream.range(0, 1000)
+                .mapToObj(i -> Change.increment("hot" + i % 5, "n", 1))
+                .toArray(Change[]::new));
       }
       sim.runUntil(() -> host.replica.table().position() == versions.feed.head(), ofSeconds(60));
       sim.runFor(ofSeconds(60));
 
-      assertThat(host.keepsLogAfter > first).as("a replay of %.0f ns", host.replica.parts().served().costs().replayNanos(60_000)).isEqualTo(slow);
+      assertThat(host.keepsLogAfter > first)
+          .as("a replay of %.0f ns", host.replica.parts().served().costs().replayNanos(60_000))
+          .isEqualTo(slow);
     }
   }
 
@@ -42,7 +46,8 @@ class CheckpointByCostTest {
     var costs = new Costs();
     costs.replayed(1_000_000, ofSeconds(1000).toNanos());
 
-    assertThat(2000L * 86_400 / changesUntilDue(costs) * PACKED_BYTES).isBetween(90_000_000_000L, 100_000_000_000L);
+    assertThat(2000L * 86_400 / changesUntilDue(costs) * PACKED_BYTES)
+        .isBetween(90_000_000_000L, 100_000_000_000L);
   }
 
   @Test
@@ -50,7 +55,8 @@ class CheckpointByCostTest {
     var costs = new Costs();
     costs.loaded(TEXT_BYTES, ofSeconds(300).toNanos());
 
-    assertThat(costs.replayNanos(changesUntilDue(costs)) / costs.loadNanos(TEXT_BYTES)).isBetween(1.0, 1.01);
+    assertThat(costs.replayNanos(changesUntilDue(costs)) / costs.loadNanos(TEXT_BYTES))
+        .isBetween(1.0, 1.01);
   }
 
   private static long changesUntilDue(Costs costs) {

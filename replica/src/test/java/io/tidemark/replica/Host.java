@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.function.Supplier;
 import static java.time.Duration.ofSeconds;
 
 import io.tidemark.core.Groups;
@@ -12,6 +11,7 @@ import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A subscriber's replica beside {@link Versions}. It keeps its checkpoint across restarts. */
 final class Host implements AutoCloseable {
@@ -26,13 +26,13 @@ final class Host implements AutoCloseable {
   Duration pieceCost = Duration.ZERO;
 
   /** The processor time that applying a step of a backlog takes. */
-Duration stepCost = Duration.ZERO;
+  Duration stepCost = Duration.ZERO;
 
-Groups groups = Groups.ALL;
+  Groups groups = Groups.ALL;
   Replica replica;
 
-/** Where the log that its disk must keep begins. */
-long keepsLogAfter = -1;
+  /** Where the log that its disk must keep begins. */
+  long keepsLogAfter = -1;
 
   Host(Simulation sim, Versions versions) {
     this.sim = sim;
@@ -49,7 +49,8 @@ long keepsLogAfter = -1;
     var rows = new Table(table, env.clock());
     rows.holdGroups(groups);
     replica =
-        new Replica(costly(env, () -> stepCost),
+        new Replica(
+            costly(env, () -> stepCost),
             versions.feed,
             versions.chunks,
             rows,
@@ -60,7 +61,10 @@ long keepsLogAfter = -1;
             new Errands(),
             parts ->
                 new Checkpoints(
-                    parts, host.disk(), after -> keepsLogAfter = after, () -> CompletableFuture.completedFuture(null)));
+                    parts,
+                    host.disk(),
+                    after -> keepsLogAfter = after,
+                    () -> CompletableFuture.completedFuture(null)));
     sim.runUntil(replica::ready, ofSeconds(60));
   }
 

@@ -44,9 +44,9 @@ final class Dictionary implements Names {
   private volatile int[] sightings = new int[1024];
 
   /** A chunk with one large row would pass for part of a far larger table. */
-volatile long mostTableBytes = Long.MAX_VALUE;
+  volatile long mostTableBytes = Long.MAX_VALUE;
 
-private volatile long learned;
+  private volatile long learned;
   private volatile long refused;
 
   /** Has every id of each row that the caller had found before it asked. */
@@ -136,7 +136,8 @@ private volatile long learned;
     if (wanted > budgetBytes) {
       budgetBytes = wanted;
     }
-    int slots = Integer.highestOneBit(Math.clamp(Math.min(tableBytes, mostTableBytes) >>> 10, 1, 1 << 18));
+    int slots =
+        Integer.highestOneBit(Math.clamp(Math.min(tableBytes, mostTableBytes) >>> 10, 1, 1 << 18));
     if (slots > sightings.length) {
       sightings = new int[slots];
     }

@@ -87,7 +87,7 @@ final class Engine {
     allocator = new Allocator(slabs, settings.memoryCapBytes());
     this.clock = clock;
     dictionary.mostTableBytes = settings.memoryCapBytes();
-pauses = new Pauses(clock);
+    pauses = new Pauses(clock);
     viewClock = new ViewClock(clock);
     prefetch = new Prefetch(allocator, dictionary);
     if (path != null && slabs instanceof FileSlabs shared) {

@@ -70,7 +70,7 @@ final class Pages {
   }
 
   /** A page of which nothing has been checked. */
-static long address(long list, int number) {
+  static long address(long list, int number) {
     return (list + read(entry(list, number))) & (Space.BYTES - Long.BYTES);
   }
 

@@ -465,9 +465,9 @@ public final class Table implements AutoCloseable {
     Stage started = stageCheckpoint(version, stagedPosition);
     taps.closeScans();
     damaged.stream().forEach(number -> engine.shards.clear(shards[number]));
-if (!folding()) {
-Orphans.retire(engine, damaged, shards);
-}
+    if (!folding()) {
+      Orphans.retire(engine, damaged, shards);
+    }
     publish();
     return started;
   }

@@ -1,7 +1,5 @@
 package io.tidemark.store;
 
-import java.util.BitSet;
-import java.util.stream.IntStream;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.put;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,8 +70,9 @@ class RestoreAtTheCapTest {
   void inThePlaceOfALargeRowThatHasRottedInIts(String part) {
     try (Table table = Fixtures.emptyTable(SETTINGS.withMemoryCapBytes(2_500_000), clock)) {
       Fixtures.settle(table);
-apply(table, put("large", 900_000));
-      assertThatThrownBy(() -> IntStream.range(0, 9999).forEach(i -> apply(table, put("u" + i, 9000))))
+      apply(table, put("large", 900_000));
+      assertThatThrownBy(
+              () -> IntStream.range(0, 9999).forEach(i -> apply(table, put("u" + i, 9000))))
           .isInstanceOf(TableFullException.class);
       Digest digest = table.digest();
       byte[] key = Model.bytes("large");

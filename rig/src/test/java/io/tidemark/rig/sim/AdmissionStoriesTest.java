@@ -48,14 +48,15 @@ class AdmissionStoriesTest {
   private final List<Long> reviewed = new ArrayList<>();
   private final List<Long> switches = new ArrayList<>();
   private boolean checking = true;
-private boolean hasReview = true;
+  private boolean hasReview = true;
 
   private void start() {
-host().observer = new Observer() {
-@Override
-public boolean reviews() {
-return hasReview;
-}
+    host().observer =
+        new Observer() {
+          @Override
+          public boolean reviews() {
+            return hasReview;
+          }
 
           @Override
           public void onSwitched(long version, long position) {

@@ -33,6 +33,11 @@ The same code found a row in the cache in about 85 ns in one run and 170 in the 
 limit is 15, and past it each load makes real calls. Whether a load is that deep depends on the order of compilation, and the shared file had added a level.
 The hot loads now use their `VarHandle` directly. Such failures in the log fell from about 70 for each copy of the store to 14. The table above is from before this change.
 
+## A sieve with no branch, again
+
+The first try above summed the codes' widths for every tag. The second keeps only a bit for each tag and its column, by `Long.compress`, and counts bits where a name matches.
+Alternating in one JVM on a busy machine, a batched key went from 571 to 517 ns, and a single one from 1,286 to 1,201. Loading eight lines of a row, which helps in C, lost 5%.
+
 ## What is left
 
 With its row in the cache, a lookup and match takes 250 ns, of which 85 is the lookup. Three times the old rate is 255 ns in all. So the batch is bound by the match's instructions, and by about 120 ns of misses that do not overlap, as Java has no prefetch instruction.

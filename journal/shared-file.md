@@ -41,8 +41,22 @@ A host that starts from disk, though, refuses a halted version and goes back to 
 
 | Option | Verdict |
 |---|---|
-| Judge it as a host that has served nothing | Killing a canary's agent would fail its bidders' reads, and then take their version back |
-| **Judge it as a host that serves this version** | Chosen. It is the same function, with the evidence that is true. A host that is left on a rolled-back version has unknown staleness |
+| Judge it as a host that serves this version | Our first choice, and wrong. The agent was ready at once, so new bidders started on a halted or rolled-back version, and no restart could take a host off one |
+| Refuse attached reads until the verdict | Every takeover would fail reads until its first tick |
+| Keep running readers on the halted version, and refuse new ones | No bidder could start on that host until the next build |
+| **Judge the agent as one that has served nothing, and answer its readers meanwhile** | Chosen. It leaves the version in place, before it is ready. Their staleness is unknown only while it knows the version to be undone |
+
+The price is that a running reader's version goes back when a new agent leaves a halted one. Its position does not.
+
+A successor used to make staleness unknown until its first tick. It now keeps the last agent's bound, with that tick's epoch, so that it can drop the bound if the origins have abandoned the epoch.
+It also wrote a whole checkpoint after each takeover, because only the manifest said where the old one stood.
+
+## When another file takes the path
+
+Deleting the folder stranded readers, as only a writer marked a file as superseded. Now both sides look at the path once a second, which costs a reading of the clock for each view.
+
+An independent test then saw readers go from position 3,202 to 617: an agent with another slice, an old disk and no source had replaced their file. A rule in the agent would miss a deleted file and a dropped table, of which it knows nothing.
+So the reader decides, and declines an earlier state until that proves to be the head.
 
 A new table is different: it may pass through any version before the agent is ready, so its file gets its name only then.
 

@@ -53,7 +53,7 @@ class CheckpointByCostTest {
   @Test
   void aHostThatLoadsSlowlyLetsTheReplayTakeAsLong() {
     var costs = new Costs();
-    costs.loaded(TEXT_BYTES, ofSeconds(300).toNanos());
+    costs.loaded(TEXT_BYTES, Duration.ofMinutes(5).toNanos());
 
     assertThat(costs.replayNanos(changesUntilDue(costs)) / costs.loadNanos(TEXT_BYTES))
         .isBetween(1.0, 1.01);

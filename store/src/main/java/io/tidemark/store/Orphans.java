@@ -16,7 +16,8 @@ final class Orphans {
     for (long block = memory.takenFrom(0); block != 0; block = memory.takenFrom(block + 1)) {
       if (!memory.inUse(block) || Block.kind(block) != Block.PAGE) {
         continue;
-      } else if (!Block.sound(block, Block.shard(block))) {
+      }
+      if (!Block.sound(block, Block.shard(block))) {
         nameless.add(block);
       } else if (cleared.get(Block.shard(block))) {
         engine.reclaimer.retire(block);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControlLinks {
   private static final Duration PULSE = Duration.ofMillis(500);
+  private static final Duration WHEN_IDLE = Duration.ofSeconds(1);
 
   /** Well below the silence after which a node is missed, so that its reports go round in time. */
   private static final long UNHEARD_NANOS = Duration.ofMillis(1500).toNanos();
@@ -55,7 +56,7 @@ final class ControlLinks {
   void start() {
     env.network().listen(Plane.CONTROL, this::accept);
     pulse();
-    env.every(PULSE, this::pulse);
+    env.every(PULSE, WHEN_IDLE, this::pulse);
   }
 
   void broadcast(Gossip.Body body) {

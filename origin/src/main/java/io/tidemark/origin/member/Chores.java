@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 public final class Chores implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
   private static final Duration WHEN_IDLE = Duration.ofSeconds(4);
+  private static final long BEAT_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration RETRY = Duration.ofMillis(1500);
 
   /** One that is done when its call returns. */
@@ -61,6 +62,12 @@ public final class Chores implements AutoCloseable {
     closed = true;
   }
 
+  /** Ends a pause at the nearest common beat, so that all chores cost one wake-up of each thread. */
+  private Duration toBeat(Duration pause) {
+    long past = Math.floorMod(env.clock().nanos() + pause.toNanos() + BEAT_NANOS / 2, BEAT_NANOS);
+    return pause.toNanos() < BEAT_NANOS ? pause : pause.plusNanos(BEAT_NANOS / 2 - past);
+  }
+
   private final class Job {
     private final Duration pause;
     private final String what;
@@ -82,7 +89,7 @@ public final class Chores implements AutoCloseable {
                 (_, failure) -> {
                   if (failure == null) {
                     lastFailure = "";
-                    env.loop().routinely(pause, WHEN_IDLE, this::run);
+                    env.loop().routinely(toBeat(pause), WHEN_IDLE, this::run);
                   } else {
                     onFailure(Failures.cause(failure));
                   }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import java.util.ArrayList;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
@@ -139,6 +140,10 @@ public final class WriterQueues {
     final String writer;
     final Deque<Waiting> waiting = new ArrayDeque<>();
     final LinkedHashSet<IdempotencyKey> proposed = new LinkedHashSet<>();
+
+    /** Retries of proposed writes, whose outcomes decide whether to check them. */
+    final List<Waiting> retries = new ArrayList<>();
+
     long bytes;
     boolean checking;
 
@@ -331,6 +336,9 @@ public final class WriterQueues {
   }
 
   private void advance(Queue queue) {
+    if (!queue.retries.isEmpty()) {
+      resumeRetries(queue);
+    }
     while (!queue.checking && !queue.waiting.isEmpty()) {
       try {
         if (!start(queue, queue.waiting.element())) {
@@ -343,8 +351,20 @@ public final class WriterQueues {
     dropIfIdle(queue);
   }
 
+  /** They came before all that wait, and so go first once their first tries have ended. */
+  private void resumeRetries(Queue queue) {
+    for (int i = queue.retries.size() - 1; i >= 0 && !queue.checking; i--) {
+      if (!queue.proposed.contains(queue.retries.get(i).save.claim())) {
+        queue.waiting.addFirst(queue.retries.remove(i));
+      }
+    }
+    if (!queue.retries.isEmpty()) {
+      lookAgain(queue);
+    }
+  }
+
   private void dropIfIdle(Queue queue) {
-    if (queue.waiting.isEmpty() && queue.proposed.isEmpty()) {
+    if (queue.retries.isEmpty() && queue.waiting.isEmpty() && queue.proposed.isEmpty()) {
       queues.remove(queue.writer, queue);
     }
   }
@@ -353,9 +373,10 @@ public final class WriterQueues {
   private boolean start(Queue queue, Waiting first) {
     IdempotencyKey claim = first.save.claim();
     if (queue.proposed.contains(claim)) {
-      // A retry of a write that is under way: that one's outcome decides whether to check it.
+      // After an election each write comes by two ways, and would hold the next up for a commit.
+      queue.retries.add(queue.waiting.remove());
       lookAgain(queue);
-      return false;
+      return true;
     }
     recent.headIs(applied.head());
     Outcome.Refused refusal = applied.isSpent(claim) ? Router.BUSY : lackOfDisk(first.save);

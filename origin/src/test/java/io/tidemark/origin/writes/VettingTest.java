@@ -407,6 +407,20 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   }
 
   @Test
+  void aRetryOfAWriteThatIsUnderWayHoldsUpNoLaterWrite() {
+    load(WIDEN);
+    Proposal.Save first = write(COUNT);
+    Proposal.Save second = write(COUNT);
+    assertThat(verdicts(first, first, second, second)).hasSize(2);
+
+    commit();
+    verdicts(write(COUNT));
+
+    assertThat(proposed.stream().map(each -> each.proposal instanceof Proposal.Save))
+        .containsExactly(true, true, false, false, true);
+  }
+
+  @Test
   void largeWritesThatWouldFillTheHeapAreRefusedBeforeTheyWaitAndSmallOnesAreNot() {
     load();
     Change[] most = new Change[Limits.WRITE_CHANGES];

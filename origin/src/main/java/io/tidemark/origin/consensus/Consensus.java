@@ -140,7 +140,7 @@ public final class Consensus {
     succession =
         new Succession(
             options.self().name(), name -> isReady.test(name), applier::hasTable, applier::hasRoom);
-    forwarder = group.forwarderOf(number, this::lead);
+    forwarder = group.forwarderOf(number, loops.heavy, this::lead);
     proofs =
         new Proofs(
             applier,

@@ -1,5 +1,7 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.io.Loop;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.peers.PeerLinks;
@@ -24,20 +26,22 @@ final class Forwarder {
   private final Function<Proposal, CompletableFuture<Outcome>> lead;
   private final PeerLinks links;
   private final Router router;
+  private final ApplyLane decoding;
 
-  /** {@code lead} takes a proposal as the leader. */
+  /** {@code lead} takes a proposal as the leader, and {@code heavy} decodes large ones first. */
   Forwarder(
       Env env,
       String self,
       long table,
       Replication replication,
-      PeerLinks links,
+      PeerLinks links, Loop heavy,
       Function<Proposal, CompletableFuture<Outcome>> lead) {
     this.self = self;
     this.table = table;
     this.replication = replication;
     this.lead = lead;
     this.links = links;
+    decoding = new ApplyLane(env.loop(), heavy);
     router = new Router(env, self, table, links, this::leaderName, replication::applied, lead);
   }
 
@@ -46,8 +50,18 @@ final class Forwarder {
     return router.submit(proposal, deadline);
   }
 
+  /** Takes a follower's proposals, in the order of the calls. */
+  CompletableFuture<Outcome> receive(byte[] proposal, EntryId sendersLast) {
+    var inTurn = new CompletableFuture<CompletableFuture<Proposal>>();
+    decoding.run(
+        proposal.length,
+        () -> CompletableFuture.completedFuture(proposal).thenApply(bytes -> Proposal.read(FieldReader.of(bytes))),
+        inTurn::complete);
+    return inTurn.thenCompose(decoded -> decoded).thenCompose(read -> take(read, sendersLast));
+  }
+
   /** Followers know of a new leader a moment before it can take their proposals, so those wait. */
-  CompletableFuture<Outcome> receive(Proposal proposal, EntryId sendersLast) {
+  private CompletableFuture<Outcome> take(Proposal proposal, EntryId sendersLast) {
     if (!replication.raft().holds(sendersLast)) {
       // A sender of another history would take the answer as proof that its own state is current.
       return CompletableFuture.completedFuture(Router.NO_LEADER);

@@ -38,12 +38,18 @@ public record Entry(
   }
 
   public void encode(Encoder bytes) {
+    encode(bytes, proposals.stream().map(Proposal::toBytes).toList());
+  }
+
+  /** The same with these proposals, each already a {@link Proposal#toBytes}, in place of its own. */
+  public void encode(Encoder bytes, List<byte[]> encoded) {
     if (level != FeatureLevel.CURRENT) {
       throw new IllegalStateException("an earlier release's entry is only ever read");
     }
     var out = new FieldWriter(bytes.u8(level.format()));
     out.uuid(1, logId).uint(2, wallMillis).uint(3, namedWriters);
-    out.messages(4, proposals, Proposal::write).uint(6, downMillis);
+    encoded.forEach(proposal -> out.bytes(4, proposal));
+    out.uint(6, downMillis);
   }
 
   public static Entry decode(Decoder bytes) {

@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.core.Encoder;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
@@ -257,6 +258,13 @@ public sealed interface Proposal {
   /** No kind is passed over, as each may change the ledger. */
   static Proposal read(FieldReader in) {
     return in.oneOf("proposal", Proposal::readKind);
+  }
+
+  /** Its {@link #write} as a message. A large one takes too long for Raft's loop. */
+  default byte[] toBytes() {
+    var bytes = new Encoder(weight());
+    write(new FieldWriter(bytes));
+    return bytes.toBytes();
   }
 
   private static @Nullable Proposal readKind(int kind, FieldReader in) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one member asks of another. */
 public sealed interface PeerRequest {
-  /** Answered with the proposal's outcome. {@code applied} is the sender's last entry. */
-  record Forward(long table, Proposal proposal, EntryId applied) implements PeerRequest {}
+  /** Holds a {@link Proposal#toBytes}, and is answered with its outcome. {@code applied} is the sender's last entry. */
+  record Forward(long table, byte[] proposal, EntryId applied) implements PeerRequest {}
 
   /** Answered with the peer's wall clock. */
   record AskTime() implements PeerRequest {}
@@ -27,7 +27,7 @@ public sealed interface PeerRequest {
           out.message(
               1,
               to ->
-                  to.message(1, request.proposal, Proposal::write)
+                  to.bytes(1, request.proposal)
                       .message(2, request.applied::write)
                       .uint(3, request.table));
       case Change request -> out.message(3, to -> to.message(1, request.next, Members::write));
@@ -40,7 +40,7 @@ public sealed interface PeerRequest {
   static @Nullable PeerRequest read(int kind, FieldReader in) {
     return switch (kind) {
       case 1 ->
-          new Forward(in.uint(3), in.message(1, Proposal::read), in.message(2, EntryId::read));
+          new Forward(in.uint(3), in.bytes(1), in.message(2, EntryId::read));
       case 2 -> new AskTime();
       case 3 -> new Change(in.message(1, Members::read));
       case 4 -> new HandOver(in.string(1));

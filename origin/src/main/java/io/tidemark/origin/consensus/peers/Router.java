@@ -83,6 +83,7 @@ public final class Router {
     if (isDirect()) {
       proposeHere(next);
     } else {
+      next.encoded = proposal.toBytes();
       arriving.incrementAndGet();
       env.loop()
           .execute(() -> {
@@ -178,7 +179,7 @@ public final class Router {
         ? CompletableFuture.completedFuture(BUSY)
         : links.call(
             target,
-            new PeerRequest.Forward(table, each.proposal, applied.get()),
+            new PeerRequest.Forward(table, each.takeEncoded(), applied.get()),
             Outcome::read,
             () -> each.startAt(env.clock().nanos()));
   }
@@ -229,6 +230,7 @@ public final class Router {
     final CompletableFuture<Outcome> result = new CompletableFuture<>();
     Outcome.Refused latest = NO_LEADER;
     @Nullable String sentTo;
+    byte @Nullable [] encoded;
     int attempts;
     long deadlineNanos;
 
@@ -240,6 +242,13 @@ public final class Router {
       this.weight = proposal.weight();
       this.allowed = allowed;
       startAt(nowNanos);
+    }
+
+    /** Its caller's thread has made the first try's. */
+    byte[] takeEncoded() {
+      byte[] bytes = encoded == null ? proposal.toBytes() : encoded;
+      encoded = null;
+      return bytes;
     }
 
     void startAt(long nowNanos) {

@@ -20,7 +20,9 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Changing the origins](members.md) | The members are in the log. A change of voters needs both majorities, as the safe start is unsafe without that |
 | [Several tables in one Raft group](tables.md) | Each table has its own ledger, loops and links, and large entries go in pieces. A group for each is an experiment. The targets for idle tables are missed |
 | [One loop for the log](origin-loop.md) | Routing, Raft and light applying share a thread. Its beat of 4 ms is replaced |
-| [The origin's speed](origin-speed.md) | Entries leave every 5 ms of the log's clock, and each origin rehearses a leader's code. The targets for processor time and one writer's rate are missed |
+| [The origin's speed](origin-speed.md) | Each origin rehearses a leader's code. Its beat and its patience are replaced |
+| [Waiting only under load](waiting-under-load.md) | A token bucket whose gap doubles while that fills batches. What an origin really writes to disk |
+| [Noticing a lost leader](notice-of-death.md) | A link that closes the moment that its process dies. A frozen leader still costs its silence |
 | [The origin log](origin-log.md) | One batch an entry, and each member's own ticks, still hold. Its choice of Ratis is replaced |
 | [Leader failover](leader-failover.md) | Release 0.1's cures, replaced by the new Raft and a writer's lines |
 | [Cluster identity](cluster-identity.md) | The hello of every link carries the log id |

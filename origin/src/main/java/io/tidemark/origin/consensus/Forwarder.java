@@ -1,9 +1,9 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.io.Loop;
 import io.tidemark.consensus.raft.EntryId;
+import io.tidemark.core.FieldReader;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.ledger.Outcome;
@@ -34,7 +34,8 @@ final class Forwarder {
       String self,
       long table,
       Replication replication,
-      PeerLinks links, Loop heavy,
+      PeerLinks links,
+      Loop heavy,
       Function<Proposal, CompletableFuture<Outcome>> lead) {
     this.self = self;
     this.table = table;
@@ -55,7 +56,9 @@ final class Forwarder {
     var inTurn = new CompletableFuture<CompletableFuture<Proposal>>();
     decoding.run(
         proposal.length,
-        () -> CompletableFuture.completedFuture(proposal).thenApply(bytes -> Proposal.read(FieldReader.of(bytes))),
+        () ->
+            CompletableFuture.completedFuture(proposal)
+                .thenApply(bytes -> Proposal.read(FieldReader.of(bytes))),
         inTurn::complete);
     return inTurn.thenCompose(decoded -> decoded).thenCompose(read -> take(read, sendersLast));
   }

@@ -1,12 +1,12 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.core.io.Loop;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
 import io.tidemark.origin.consensus.peers.PeerClocks;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.PeerRequest;
@@ -102,7 +102,8 @@ public final class RaftGroup {
             name -> isReady.test(name),
             others -> tables.values().forEach(table -> table.peers(others)),
             name -> defaultTable().applier().member(name));
-    forwarder = forwarderOf(TableDefinition.DIRECTORY, env.loop(), replication.directoryProposer()::submit);
+    forwarder =
+        forwarderOf(TableDefinition.DIRECTORY, env.loop(), replication.directoryProposer()::submit);
   }
 
   private PeerLinks newLinks() {
@@ -112,7 +113,8 @@ public final class RaftGroup {
   /**
    * The default table shares the links that the clocks keep open, so an election costs no dialling.
    */
-  Forwarder forwarderOf(long table, Loop heavy, Function<Proposal, CompletableFuture<Outcome>> lead) {
+  Forwarder forwarderOf(
+      long table, Loop heavy, Function<Proposal, CompletableFuture<Outcome>> lead) {
     PeerLinks own = table == TableDefinition.DEFAULT ? links : newLinks();
     return new Forwarder(env, self(), table, replication, own, heavy, lead);
   }

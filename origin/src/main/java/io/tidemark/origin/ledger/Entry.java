@@ -41,7 +41,9 @@ public record Entry(
     encode(bytes, proposals.stream().map(Proposal::toBytes).toList());
   }
 
-  /** The same with these proposals, each already a {@link Proposal#toBytes}, in place of its own. */
+  /**
+   * The same with these proposals, each already a {@link Proposal#toBytes}, in place of its own.
+   */
   public void encode(Encoder bytes, List<byte[]> encoded) {
     if (level != FeatureLevel.CURRENT) {
       throw new IllegalStateException("an earlier release's entry is only ever read");

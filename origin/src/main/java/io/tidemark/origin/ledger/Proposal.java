@@ -1,11 +1,11 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;

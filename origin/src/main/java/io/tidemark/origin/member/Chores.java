@@ -62,7 +62,9 @@ public final class Chores implements AutoCloseable {
     closed = true;
   }
 
-  /** Ends a pause at the nearest common beat, so that all chores cost one wake-up of each thread. */
+  /**
+   * Ends a pause at the nearest common beat, so that all chores cost one wake-up of each thread.
+   */
   private Duration toBeat(Duration pause) {
     long past = Math.floorMod(env.clock().nanos() + pause.toNanos() + BEAT_NANOS / 2, BEAT_NANOS);
     return pause.toNanos() < BEAT_NANOS ? pause : pause.plusNanos(BEAT_NANOS / 2 - past);

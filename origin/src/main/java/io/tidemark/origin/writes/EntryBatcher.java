@@ -87,7 +87,11 @@ public final class EntryBatcher {
   }
 
   private record Waiting(
-      Proposal proposal, byte[] encoded, int weight, long atNanos, CompletableFuture<Outcome> result) {
+      Proposal proposal,
+      byte[] encoded,
+      int weight,
+      long atNanos,
+      CompletableFuture<Outcome> result) {
     Waiting withoutBytes() {
       return new Waiting(proposal, new byte[0], weight, atNanos, result);
     }
@@ -138,7 +142,9 @@ public final class EntryBatcher {
         > (proposal instanceof Proposal.Save ? QUEUE_BYTES : 2 * QUEUE_BYTES)) {
       return CompletableFuture.completedFuture(Router.BUSY);
     }
-    var waiting = new Waiting(proposal, proposal.toBytes(), weight, env.clock().nanos(), new CompletableFuture<>());
+    var waiting =
+        new Waiting(
+            proposal, proposal.toBytes(), weight, env.clock().nanos(), new CompletableFuture<>());
     queue.add(waiting);
     boolean full = queuedBytes.addAndGet(weight) >= ENTRY_BYTES;
     if (lookDue.compareAndSet(false, true) || full) {
@@ -205,10 +211,11 @@ public final class EntryBatcher {
       return;
     }
     var out = new Encoder(64 + batch.stream().mapToInt(Waiting::weight).sum());
-    
+
     long millis = clock.millis(log.wallMillis());
     long down = clock.downMillis(millis, log.unixMillis());
-    new Entry(log.offer(), millis, maxWriters, List.of(), FeatureLevel.CURRENT, down).encode(out, batch.stream().map(Waiting::encoded).toList());
+    new Entry(log.offer(), millis, maxWriters, List.of(), FeatureLevel.CURRENT, down)
+        .encode(out, batch.stream().map(Waiting::encoded).toList());
     batch.replaceAll(Waiting::withoutBytes);
     if (appendPiece(new Unfinished(log.cut(out.toBytes()), batch)) && callers(batch) > 0) {
       onWritten(batch);

@@ -1,6 +1,5 @@
 package io.tidemark.origin.writes;
 
-import java.util.ArrayList;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
@@ -13,6 +12,7 @@ import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.origin.ledger.Proposal;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What one member asks of another. */
 public sealed interface PeerRequest {
-  /** Holds a {@link Proposal#toBytes}, and is answered with its outcome. {@code applied} is the sender's last entry. */
+  /**
+   * Holds a {@link Proposal#toBytes}, and is answered with its outcome. {@code applied} is the
+   * sender's last entry.
+   */
   record Forward(long table, byte[] proposal, EntryId applied) implements PeerRequest {}
 
   /** Answered with the peer's wall clock. */
@@ -39,8 +42,7 @@ public sealed interface PeerRequest {
   /** Null for a request that only a later release knows. */
   static @Nullable PeerRequest read(int kind, FieldReader in) {
     return switch (kind) {
-      case 1 ->
-          new Forward(in.uint(3), in.bytes(1), in.message(2, EntryId::read));
+      case 1 -> new Forward(in.uint(3), in.bytes(1), in.message(2, EntryId::read));
       case 2 -> new AskTime();
       case 3 -> new Change(in.message(1, Members::read));
       case 4 -> new HandOver(in.string(1));

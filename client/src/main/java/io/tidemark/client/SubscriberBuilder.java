@@ -221,7 +221,7 @@ public final class SubscriberBuilder {
     return this;
   }
 
-  /** How fast it re-hashes each table to find rotted memory: 1 KiB to 64 MiB, by default 4 MiB. */
+  /** How fast it checks each table to find rotted memory: 1 KiB to 64 MiB, by default 4 MiB. */
   public SubscriberBuilder scrubBytesPerSecond(long bytes) {
     replica = replica.withScrubBytesPerSecond(bytes);
     return this;

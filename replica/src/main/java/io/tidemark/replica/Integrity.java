@@ -32,6 +32,9 @@ final class Integrity {
   /** Keeps the scrub of a tiny table from spinning. */
   private static final int MIN_SHARD_BYTES = 8 << 10;
 
+  /** Every pass tests a shard's checksums, and one in so many also hashes its rows. */
+  private static final int PASSES_A_HASH = 4;
+
   private final Env env;
   private final Feed feed;
   private final Table table;
@@ -54,6 +57,7 @@ final class Integrity {
   private long verifiedPosition = Health.NONE;
   private long verifiedAtNanos;
   private int nextShard;
+  private long passes;
   private long scrubCreditBytes;
 
   Integrity(Env env, Feed feed, Table table, Served served, Runnable wake) {
@@ -139,7 +143,7 @@ final class Integrity {
   }
 
   /**
-   * Re-hashes about this many bytes of memory, going round the shards.
+   * Checks about this many bytes of memory, going round the shards.
    *
    * @param also told of each shard that was found sound
    */
@@ -147,10 +151,12 @@ final class Integrity {
     scrubCreditBytes += bytes;
     while (scrubCreditBytes >= scrubBytes(nextShard)) {
       scrubCreditBytes -= scrubBytes(nextShard);
-      if (table.scrub(nextShard)) {
+      boolean hashes = (passes + nextShard) % PASSES_A_HASH == 0;
+      if (hashes ? table.scrub(nextShard) : table.scrubChecksums(nextShard)) {
         also.accept(nextShard);
       }
       nextShard = (nextShard + 1) % Shards.COUNT;
+      passes += nextShard == 0 ? 1 : 0;
     }
     noteDamage();
   }

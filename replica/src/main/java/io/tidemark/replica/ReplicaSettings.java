@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param readyWithoutSourceAfter how long a loaded table waits for a fresh source before it serves
  * @param stagingCores the most cores that background work may use while reads are served, if the
  *     host can spare them
- * @param scrubBytesPerSecond how fast memory is re-hashed
+ * @param scrubBytesPerSecond how fast memory is checked for rot
  * @param checkpointAfterBytes the least log, on average, that makes a new checkpoint worthwhile
  * @param reloadSavesBytes the least that a snapshot must save to be loaded in place of the log
  */

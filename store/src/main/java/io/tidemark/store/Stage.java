@@ -43,7 +43,6 @@ public final class Stage {
   private final Shard[] shards;
   private final BitSet replaced = new BitSet();
   private final Edits edits;
-  private final ShardReader checker;
   private final State.Source published = new State.Source();
   private long version;
   private long position;
@@ -68,7 +67,6 @@ public final class Stage {
     this.version = version;
     this.position = position;
     shards = served.clone();
-    checker = new ShardReader(engine.dictionary);
     edits = new Edits(engine, shards, served);
   }
 
@@ -402,18 +400,9 @@ public final class Stage {
     return IntStream.range(0, Shards.COUNT).filter(number -> shards[number].damaged()).findFirst();
   }
 
-  /** As {@link Table#scrub}. A kept version's rows were hashed while they were served. */
+  /** As {@link Table#scrub}, of a staged shard. */
   public boolean scrub(int number) {
-    return (kept && (!forked(number) || isIntact(shards[number]))) || table.scrub(shards[number]);
-  }
-
-  private boolean isIntact(Shard shard) {
-    boolean intact =
-        !shard.damaged() && checker.isIntact(shard.content(), shard.rows, engine.allocator::inUse);
-    if (intact) {
-      engine.shards.repackIfLoose(shard);
-    }
-    return intact && !shard.damaged();
+    return (kept && !forked(number)) || table.scrub(shards[number]);
   }
 
   /** Serves the staged state, which must be {@link #whole}. Open views keep their own. */

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -319,8 +318,9 @@ public final class Table implements AutoCloseable {
               Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
               drafts.add(engine.rows.draft(row, shards[row.shard()], sharer));
             }
-            engine.shards.draftIndexes(
-                Stream.concat(drafts.stream(), stageDrafts.stream()).toList(), indexes);
+            var all = new ArrayList<>(drafts);
+            all.addAll(stageDrafts);
+            engine.shards.draftIndexes(all, indexes);
           });
     } catch (TableFullException e) {
       torn = false;
@@ -493,15 +493,26 @@ public final class Table implements AutoCloseable {
     return scrub(shards[number]);
   }
 
-  boolean scrub(Shard shard) {
-    return scrub(shard, false);
+  /**
+   * The same at half the price, by the rows' checksums and number. That finds any rot, but not a
+   * row that was written wrongly.
+   */
+  public boolean scrubChecksums(int number) {
+    return scrub(shards[number], false, true);
   }
 
-  private boolean scrub(Shard shard, boolean suspected) {
+  /** A kept version's rows were hashed while they were served. */
+  boolean scrub(Shard shard) {
+    return scrub(shard, false, shard.kept);
+  }
+
+  private boolean scrub(Shard shard, boolean suspected, boolean byChecksums) {
     if (closed || shard.damaged()) {
       return !shard.damaged();
     }
-    boolean sound = scrubber.read(shard.content(), shard.digest(), engine.allocator::inUse, null);
+    boolean sound =
+        (byChecksums && scrubber.isIntact(shard.content(), shard.rows, engine.allocator::inUse))
+            || scrubber.read(shard.content(), shard.digest(), engine.allocator::inUse, null);
     // Each shard has its share of the dictionary checked, and all of it if that may be the cause.
     boolean all = suspected || !sound;
     if (!engine.dictionary.scrub(all ? 0 : shard.number, all ? 1 : Shards.COUNT)) {
@@ -537,7 +548,7 @@ public final class Table implements AutoCloseable {
       engine.sharing.checkPath();
     }
     for (var suspects = engine.suspects.iterator(); suspects.hasNext(); ) {
-      scrub(shards[suspects.next()], true);
+      scrub(shards[suspects.next()], true, false);
       suspects.remove();
     }
     taps.tend();

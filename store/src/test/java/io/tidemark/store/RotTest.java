@@ -122,6 +122,7 @@ class RotTest {
       int position = Index.positionOf(shard.index(), newest, Slot.address(newest));
       long at = Block.body(Index.block(shard.index())) + 8L * position;
       Space.MEMORY.set(JAVA_LONG, at, Block.word(at) ^ newest ^ older);
+      assertThat(new ShardReader(table.engine().dictionary).isIntact(shard.content(), shard.rows, _ -> true)).isFalse();
       assertThatThrownBy(() -> table.newView().open().get(key))
           .isInstanceOf(DivergedException.class);
     }
@@ -190,6 +191,29 @@ class RotTest {
           KEYS.forEach(key -> assertThat(Model.read(view, key)).isEqualTo(truth.rows.get(key)));
         }
       }
+    }
+  }
+
+  @Test
+  void checksumsAloneFindAnyRotThatHashingFinds() {
+    var random = new SplittableRandom(Seed.fresh());
+    var truth = new Model();
+    KEYS.forEach(key -> truth.rows.put(key, Map.of("name", key.repeat(random.nextInt(1, 30)))));
+    try (Table table = Fixtures.load(new Table(Fixtures.SETTINGS, new Fixtures.ManualClock()), truth)) {
+      int found = 0;
+      for (int round = 0; round < 1000; round++) {
+        int shard = random.nextInt(2);
+        if (!maybeRotBucket(table.shards()[shard], random)) {
+          rot(table.shards()[shard].index(), random);
+        }
+        if (table.scrubChecksums(shard)) {
+          assertThat(table.scrub(shard)).isTrue();
+        } else {
+          found++;
+          repair(table, truth, shard);
+        }
+      }
+      assertThat(found).isGreaterThan(500);
     }
   }
 

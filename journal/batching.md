@@ -124,3 +124,20 @@ The curve again, once each, from `experiments/stream/run --relays 1 --children 2
 | 4 | 4.3 | 15 | 0.34 | 0.5 |
 
 A frame costs a real subscriber about 0.3 ms, so every 50 a second are 1.5% of a core. The default stays at 20 ms. The commit alone takes 11 ms in the median second, so no interval reaches 12.
+
+## Saved slots
+
+The target became 12 ms in a quiet table's worst second. At 20 changes a second at random times, about one in six falls in the same slot as the one before it, and waited up to 26 ms.
+So nearly every second had such a change.
+
+| Option | Verdict |
+|---|---|
+| A frame for every batch | A prototype took a busy subscriber from 8 or 9% of a core to 18 to 20, and a relay with 100 children from 23% to 73 |
+| Measure the rate of batches, and use slots only above some rate | Not built. Just after a stall the log still counts as busy, so the batches that were held up would wait once more |
+| **A slot that had no frame is saved, up to 320 ms of them** | Chosen. It is a token bucket on the log's clock, in one line of `Lane`. The mean rate of frames keeps its bound |
+
+In the simulator, spells of five changes a few ms apart now cross both hops in under 2 ms, and so do three batches after a stall. A busy log gets the same 50 frames a second as before,
+and the first second after a long calm gets 16 more.
+
+A subscriber may ask for a shorter interval. We first meant to use the interval in its greeting, but every subscriber states 20 ms there, which would have overruled a relay that was set to 50.
+And the origins hold a slot's batches back, so the relay has to pass the wish on, and withdraw it when the child leaves. Hence a message of its own, `Up.Pace`.

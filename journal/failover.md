@@ -140,3 +140,20 @@ send a held batch just before the next one came.
 
 - A failover at 2,000 children a relay core. [The healthy figure](relay-cost.md#2000-children-a-core-missed) is a miss.
 - A far region on real links. `FarRegionTest` holds it to 50 ms over the one-way delay with two of its three carriers frozen, without loss.
+
+## A quiet table
+
+We had believed that a quiet table behind a frozen relay waited for old ticks. Its changes did not: an ask stands until the standby has something.
+There were two other gaps.
+
+| Gap | Before | Change | After, simulated |
+|---|---|---|---|
+| A change soon after another, before the next ask | Up to 108 ms, as the child waited out the usual gap between batches | After a frame of few changes, one standby is asked as soon as on a busy table | Under 35 ms |
+| Ticks come from the primary alone, so staleness grew until the child moved | 450 to 650 ms, by the rules | A primary that has sent nothing for 200 ms is left, if a standby has a newer tick | Stated staleness peaks at 199 to 210 ms, in 25 seeds |
+
+A relay that is cut off but still talks is found by old ticks as before, at 455 to 559 ms.
+
+Asking at once after every change would make a frozen relay cost nothing, but every change would then take two asks and three frames. Asking one standby after 33 ms adds at most 11 asks and answers
+a second at random times. That spends a standby's budget at about 370 children to a relay. Past it, a child falls back on the 200 ms.
+
+We weighed one timer for the silence of a shared connection. A timer for each table also covers the default table, and a relay at which only one table's loop is stuck. It costs about 0.25% of a core for a hundred tables.

@@ -74,6 +74,24 @@ Most of what is left follows the ticks: each origin applies 30 a second to every
 Slower ticks for idle tables would cut that. We kept them, because old ticks are how a host finds that a quiet table's relay is frozen, and a campaign's stop is a write to a quiet table.
 The better way is one tick on a connection for all tables whose heads have not moved. It is not built.
 
+### A second look at hosts
+
+We had blamed the ticks, but a profile of a host with 101 tables gave them under a third. Reviews of the parents took 1.3% of a core, housekeeping 1.3, and some 500 wake-ups a second about 2,
+as each table kept its own time for polls and reports.
+
+Hosts followed one cluster side by side*. Percent of a core for the tables' and connections' threads, without compilers:
+
+| Change | Before | After | One table |
+|---|---|---|---|
+| Idle chores fall on common instants. Reviews come once a second, polls every 4 s and choices every 15 | 5.0 | 3.4 | 1.0 |
+| And housekeeping every 4 s for tiny tables, with the scrub's rate kept, and one lock fewer for each frame; two samples | 6.3, 5.9 | 3.0, 3.4 | 1.2, 1.2 |
+
+So a hundred idle tables add about 2 points where they added 5, and **the target of 1 is still missed.** Two minutes after the start, the compiler takes 1.6 to 4.9 more.
+
+Now the ticks are most of it: 1,000 a second at over 10 µs each, spread over many cache misses. One message for all tables would save only their decoding. Each table's loop would still have to take
+the tick and publish a state, since views, watches and the shared file each read freshness from what that table's writer published. The floor, one wake-up and one store for all tables, needs all
+three to read a time that another thread renews. That is not built. Fewer ticks would be simple, but would raise the staleness that a quiet table states.
+
 ## Found on the way
 
 A table whose log was lost on every origin kept Raft from taking any snapshot, which would have stopped all tables 256 MiB later. A gap that no peer can fill no longer holds a snapshot back.

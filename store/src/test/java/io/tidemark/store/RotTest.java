@@ -122,7 +122,10 @@ class RotTest {
       int position = Index.positionOf(shard.index(), newest, Slot.address(newest));
       long at = Block.body(Index.block(shard.index())) + 8L * position;
       Space.MEMORY.set(JAVA_LONG, at, Block.word(at) ^ newest ^ older);
-      assertThat(new ShardReader(table.engine().dictionary).isIntact(shard.content(), shard.rows, _ -> true)).isFalse();
+      assertThat(
+              new ShardReader(table.engine().dictionary)
+                  .isIntact(shard.content(), shard.rows, _ -> true))
+          .isFalse();
       assertThatThrownBy(() -> table.newView().open().get(key))
           .isInstanceOf(DivergedException.class);
     }
@@ -199,7 +202,8 @@ class RotTest {
     var random = new SplittableRandom(Seed.fresh());
     var truth = new Model();
     KEYS.forEach(key -> truth.rows.put(key, Map.of("name", key.repeat(random.nextInt(1, 30)))));
-    try (Table table = Fixtures.load(new Table(Fixtures.SETTINGS, new Fixtures.ManualClock()), truth)) {
+    try (Table table =
+        Fixtures.load(new Table(Fixtures.SETTINGS, new Fixtures.ManualClock()), truth)) {
       int found = 0;
       for (int round = 0; round < 1000; round++) {
         int shard = random.nextInt(2);

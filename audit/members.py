@@ -1,4 +1,4 @@
-"""Changes the origins once in each round, by the steps in docs/reference/origins.md, while that round's faults strike.
+"""Changes the origins once in each round, by the steps in docs/operating.md, while that round's faults strike.
 
 Each kind of change is a context manager: it prepares, yields the change to be made, and then tidies up."""
 

@@ -1,4 +1,4 @@
-"""What a change does to a table, as docs/reference/glossary.md defines it, and digests that stand for long answers."""
+"""What a change does to a table, as docs/reference/changes.md defines it, and digests that stand for long answers."""
 
 import hashlib
 import json

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The steps of docs/reference/origins.md. */
+/** The steps of docs/operating.md and docs/reference/origins.md. */
 @EnabledIfSystemProperty(named = "long", matches = "true")
 class ChangedOriginsNightsTest {
   private static final String READ = "{\"keys\": [\"user-1\"]}";

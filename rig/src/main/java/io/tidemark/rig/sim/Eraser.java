@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -95,9 +96,10 @@ final class Eraser {
         .whenComplete((_, _) -> writers.forEach(Chunks.Writer::close));
   }
 
-  /** The secrets whose erasure has been sent so far. */
+  /** The secrets that are erased by now. Origins that went back may have lost an erasure. */
   List<String> erased() {
-    return List.copyOf(erased);
+    Set<String> live = fleet.truth().rows(fleet.catalog().live()).keySet();
+    return erased.stream().filter(secret -> !live.contains(secret)).toList();
   }
 
   /** The files of all nodes that hold any of these. */

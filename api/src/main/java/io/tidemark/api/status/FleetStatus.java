@@ -82,8 +82,8 @@ public record FleetStatus(
   public record Table(
       String name, Level verdict, boolean unused, long head, long version, Totals totals) {}
 
-  /** The same, with the problems of all these tables, the worst first. */
-  public FleetStatus covering(List<Table> all, List<Problem> found) {
+  /** The same, with the problems of all these tables, the worst first, and the releases and certificates of all their nodes. */
+  public FleetStatus covering(List<Table> all, List<Problem> found, Map<String, Integer> allReleases, @Nullable Expiry soonest, int expiring) {
     return new FleetStatus(
         found.isEmpty() ? Level.OK : found.getFirst().level(),
         found,
@@ -98,10 +98,7 @@ public record FleetStatus(
         totals,
         zones,
         slices,
-        releases,
-        features,
-        firstExpiry,
-        expiringCertificates,
+allReleases, features, soonest, expiring,
         rollout,
         sources,
         feeds,

@@ -68,19 +68,16 @@ public record StatusRoutes(
             Duration.ofMillis(
                 request.queryLong(
                     "max_source_silence_ms", defaults.maxSourceSilence().toMillis())));
-    var statuses = new ArrayList<FleetStatus>();
-    statuses.add(
-        observer
-            .status(query)
-            .orElseThrow(
-                () -> ApiException.unavailable("this origin has not joined its cluster yet")));
-    if (request.query("table") == null) {
-      others.get().stream()
-          .filter(other -> request.mayUse(other.table().name()))
-          .sorted(Comparator.comparing(other -> other.table().name()))
-          .forEach(other -> other.status(query).ifPresent(statuses::add));
-    }
-    return Response.json(ClusterStatus.of(statuses));
+    List<StatusAssembler> covered =
+        request.query("table") != null
+            ? List.of()
+            : others.get().stream()
+                .filter(other -> request.mayUse(other.table().name()))
+                .sorted(Comparator.comparing(other -> other.table().name()))
+                .toList();
+    return Response.json(
+        ClusterStatus.of(observer, covered, query)
+            .orElseThrow(() -> ApiException.unavailable("this origin has not joined its cluster yet")));
   }
 
   private Response rollout(Request request) {

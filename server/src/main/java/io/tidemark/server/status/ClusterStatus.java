@@ -1,5 +1,6 @@
 package io.tidemark.server.status;
 
+import java.util.Optional;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.FleetStatus.Problem;
 import io.tidemark.core.TableName;
@@ -14,8 +15,18 @@ public final class ClusterStatus {
 
   private ClusterStatus() {}
 
-  /** The first of them, with the problems of all. One that several have is told once. */
-  public static FleetStatus of(List<FleetStatus> each) {
+  /** One table's status, with the problems and nodes of others too. Empty until the cluster has formed. */
+  public static Optional<FleetStatus> of(StatusAssembler first, List<StatusAssembler> others, StatusAssembler.Query query) {
+    var nodes = new Inventory(first.wallMillis().getAsLong());
+    return first.status(query, nodes).map(status -> {
+      var each = new ArrayList<>(List.of(status));
+      others.forEach(other -> other.status(query, nodes).ifPresent(each::add));
+      return join(each, nodes);
+    });
+  }
+
+  /** A problem that several have is told once. */
+  private static FleetStatus join(List<FleetStatus> each, Inventory nodes) {
     var tables = new ArrayList<FleetStatus.Table>();
     var sufferers = new LinkedHashMap<Problem, List<String>>();
     for (FleetStatus status : each) {
@@ -34,7 +45,7 @@ public final class ClusterStatus {
                 (names.size() == tables.size() ? "" : "in " + words(names) + ": ")
                     + new TableName(names.getFirst()).inAdvice(problem.text()))));
     problems.sort(Comparator.comparing(Problem::level).reversed());
-    return each.getFirst().covering(tables, problems);
+    return each.getFirst().covering(tables, problems, nodes.releases(), nodes.firstExpiry(), nodes.expiring().size());
   }
 
   private static String words(List<String> names) {

@@ -1,5 +1,7 @@
 package io.tidemark.server.status;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.tidemark.api.status.FleetStatus.Expiry;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Validity;
@@ -18,13 +20,18 @@ final class Inventory {
   private final long wallMillis;
   private final Map<String, Integer> releases = new TreeMap<>();
   private final List<Expiry> expiring = new ArrayList<>();
+  private final Set<String> counted = new HashSet<>();
   private @Nullable Expiry first;
 
   Inventory(long wallMillis) {
     this.wallMillis = wallMillis;
   }
 
+  /** A node counts once, however many tables it holds. */
   void add(String node, NodeInfo nodeInfo) {
+    if (!counted.add(node)) {
+      return;
+    }
     releases.merge(nodeInfo.release(), 1, Integer::sum);
     Validity certificate = nodeInfo.certificate();
     if (certificate == null) {

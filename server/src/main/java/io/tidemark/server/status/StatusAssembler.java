@@ -79,9 +79,14 @@ public record StatusAssembler(
 
   /** Empty until the cluster has formed. */
   public Optional<FleetStatus> status(Query query) {
+    return status(query, new Inventory(wallMillis.getAsLong()));
+  }
+
+  /** The same, adding its nodes to those of other tables. */
+  Optional<FleetStatus> status(Query query, Inventory cluster) {
     ControlState.Applied applied = state.applied();
     return Optional.ofNullable(applied.catalog())
-        .map(catalog -> status(query, applied.control(), catalog));
+        .map(catalog -> status(query, applied.control(), catalog, cluster));
   }
 
   ErasureDelays erasureDelays(Control control) {
@@ -116,7 +121,7 @@ public record StatusAssembler(
         : health.position();
   }
 
-  private FleetStatus status(Query query, Control control, Catalog catalog) {
+  private FleetStatus status(Query query, Control control, Catalog catalog, Inventory cluster) {
     Survey survey = watch.survey();
     List<FleetStatus.Feed> continuous = feeds.get();
     Long feedLag =
@@ -135,7 +140,9 @@ public record StatusAssembler(
     Long age =
         control.history().live().map(live -> ageMillis(control.history(), live)).orElse(null);
 
-    Inventory inventory = inventory(catalog, survey, List.of(relays, subscribers));
+    var inventory = new Inventory(wallMillis.getAsLong());
+    count(catalog, survey, List.of(relays, subscribers), inventory);
+    count(catalog, survey, List.of(relays, subscribers), cluster);
     List<FleetStatus.Expiry> expiring = inventory.expiring();
 
     var verdict = new Findings();
@@ -209,8 +216,7 @@ public record StatusAssembler(
     return features;
   }
 
-  private Inventory inventory(Catalog catalog, Survey survey, List<List<Member>> counted) {
-    var inventory = new Inventory(wallMillis.getAsLong());
+  private void count(Catalog catalog, Survey survey, List<List<Member>> counted, Inventory inventory) {
     for (Node origin : catalog.nodes(Role.ORIGIN)) {
       OriginStanding standing = standings.apply(origin.name());
       if (standing != null) {
@@ -225,7 +231,6 @@ public record StatusAssembler(
         }
       }
     }
-    return inventory;
   }
 
   private long ageMillis(VersionHistory history, Published version) {

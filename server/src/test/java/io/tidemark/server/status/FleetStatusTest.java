@@ -1,5 +1,6 @@
 package io.tidemark.server.status;
 
+import io.tidemark.core.TableName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -136,6 +137,19 @@ class FleetStatusTest {
     story.run(Duration.ofSeconds(2));
     assertThat(status().problems())
         .containsExactly(new FleetStatus.Problem(Level.CRITICAL, "1 of 11 subscribers are live"));
+  }
+
+  @Test
+  void releasesAndCertificatesCoverEachNodeOfEveryTableOnce() {
+    var campaigns = new Story(6);
+    campaigns.actors.get("sub-5").nodeInfo = new NodeInfo("9.0.0", new Validity(0, 4_102_444_800L));
+    campaigns.refresh();
+    story.refresh();
+    FleetStatus all =
+        ClusterStatus.of(story.observer(), List.of(campaigns.observer(new TableName("campaigns"))), StatusAssembler.Query.TOTALS).orElseThrow();
+    assertThat(status().releases()).isEqualTo(Map.of(NodeInfo.RELEASE, 4));
+    assertThat(all.releases()).isEqualTo(Map.of(NodeInfo.RELEASE, 5, "9.0.0", 1));
+    assertThat(all.firstExpiry().node()).isEqualTo("sub-5");
   }
 
   @Test

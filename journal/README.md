@@ -114,6 +114,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [A budget for each port](port-budgets.md) | A caller's share may grow only while a quarter of its size stays free |
 | [Security](security.md) | Mutual TLS with one kind of credential, judged by role |
 | [Timing every command](command-speed.md) | A short command takes about as long as the JVM's start. Measured on 0.1 |
+| [Timing them again](command-speed-0.4.md) | Large writes and dumps are slower than in 0.1. Object storage was bound by the test's own server |
 | [Deployment](deployment.md) | The manifests allow for the worst ordinary rows and for tainted nodes. A moved origin needs its peers restarted, and the Redis port calls itself a master |
 
 ## Checking and measuring

@@ -15,6 +15,18 @@ an adoption, a repair, a write too large to copy, and the changes that come whil
 A deadline changes no memory, so the watcher must find it. It keeps a copy of the rows that will lose a tag soonest, within half of its memory, and asks for a scan when the time passes what it knows.
 While all of its rows fit, that copy is whole. It then stands in for a scan that cannot be had: of a rotted row, or of a table that was dropped to make room or replaced after a failure.
 
+## What it costs
+
+One run of `bin/rig reads watch --rows 1000000`, on a busy machine, so differences under a microsecond are noise. [Timings](../docs/reference/timings.md) has the command on an idle one.
+
+| | Writer | Watcher |
+|---|---|---|
+| A change, with no watcher | 3.0 us | |
+| With one: of no row; of all rows; stopped | 3.5; 3.5; 3.6 | 0.03; 5.0; none |
+| With four of all rows | 4.6 | 4.8 each |
+| The first state: of all rows; of a prefix | | 3.1 s; 0.24 s |
+| A build that changes 1%: of all rows; of a prefix | | 0.58 s; 0.24 s |
+
 ## The other options
 
 None of these was built. Their figures are reckoned for 10 million rows of 1 KB.

@@ -82,8 +82,16 @@ public record FleetStatus(
   public record Table(
       String name, Level verdict, boolean unused, long head, long version, Totals totals) {}
 
-  /** The same, with the problems of all these tables, the worst first, and the releases and certificates of all their nodes. */
-  public FleetStatus covering(List<Table> all, List<Problem> found, Map<String, Integer> allReleases, @Nullable Expiry soonest, int expiring) {
+  /**
+   * The same, with the problems of all these tables, the worst first, and the releases and
+   * certificates of all their nodes.
+   */
+  public FleetStatus covering(
+      List<Table> all,
+      List<Problem> found,
+      Map<String, Integer> allReleases,
+      @Nullable Expiry soonest,
+      int expiring) {
     return new FleetStatus(
         found.isEmpty() ? Level.OK : found.getFirst().level(),
         found,
@@ -98,7 +106,10 @@ public record FleetStatus(
         totals,
         zones,
         slices,
-allReleases, features, soonest, expiring,
+        allReleases,
+        features,
+        soonest,
+        expiring,
         rollout,
         sources,
         feeds,

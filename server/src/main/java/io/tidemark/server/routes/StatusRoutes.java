@@ -1,6 +1,5 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.VersionList;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -17,7 +16,6 @@ import io.tidemark.server.status.StatusAssembler;
 import io.tidemark.server.status.VersionLists;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +75,8 @@ public record StatusRoutes(
                 .toList();
     return Response.json(
         ClusterStatus.of(observer, covered, query)
-            .orElseThrow(() -> ApiException.unavailable("this origin has not joined its cluster yet")));
+            .orElseThrow(
+                () -> ApiException.unavailable("this origin has not joined its cluster yet")));
   }
 
   private Response rollout(Request request) {

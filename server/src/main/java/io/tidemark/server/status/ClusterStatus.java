@@ -1,6 +1,5 @@
 package io.tidemark.server.status;
 
-import java.util.Optional;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.FleetStatus.Problem;
 import io.tidemark.core.TableName;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 
 /** Joins the statuses of a cluster's tables into one verdict. */
 public final class ClusterStatus {
@@ -15,14 +15,20 @@ public final class ClusterStatus {
 
   private ClusterStatus() {}
 
-  /** One table's status, with the problems and nodes of others too. Empty until the cluster has formed. */
-  public static Optional<FleetStatus> of(StatusAssembler first, List<StatusAssembler> others, StatusAssembler.Query query) {
+  /**
+   * One table's status, with the problems and nodes of others too. Empty until the cluster has
+   * formed.
+   */
+  public static Optional<FleetStatus> of(
+      StatusAssembler first, List<StatusAssembler> others, StatusAssembler.Query query) {
     var nodes = new Inventory(first.wallMillis().getAsLong());
-    return first.status(query, nodes).map(status -> {
-      var each = new ArrayList<>(List.of(status));
-      others.forEach(other -> other.status(query, nodes).ifPresent(each::add));
-      return join(each, nodes);
-    });
+    return first
+        .status(query, nodes)
+        .map(status -> {
+          var each = new ArrayList<>(List.of(status));
+          others.forEach(other -> other.status(query, nodes).ifPresent(each::add));
+          return join(each, nodes);
+        });
   }
 
   /** A problem that several have is told once. */
@@ -45,7 +51,8 @@ public final class ClusterStatus {
                 (names.size() == tables.size() ? "" : "in " + words(names) + ": ")
                     + new TableName(names.getFirst()).inAdvice(problem.text()))));
     problems.sort(Comparator.comparing(Problem::level).reversed());
-    return each.getFirst().covering(tables, problems, nodes.releases(), nodes.firstExpiry(), nodes.expiring().size());
+    return each.getFirst()
+        .covering(tables, problems, nodes.releases(), nodes.firstExpiry(), nodes.expiring().size());
   }
 
   private static String words(List<String> names) {

@@ -1,14 +1,14 @@
 package io.tidemark.server.status;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.tidemark.api.status.FleetStatus.Expiry;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Validity;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

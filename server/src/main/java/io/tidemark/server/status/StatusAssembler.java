@@ -216,7 +216,8 @@ public record StatusAssembler(
     return features;
   }
 
-  private void count(Catalog catalog, Survey survey, List<List<Member>> counted, Inventory inventory) {
+  private void count(
+      Catalog catalog, Survey survey, List<List<Member>> counted, Inventory inventory) {
     for (Node origin : catalog.nodes(Role.ORIGIN)) {
       OriginStanding standing = standings.apply(origin.name());
       if (standing != null) {

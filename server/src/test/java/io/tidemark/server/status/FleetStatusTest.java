@@ -1,6 +1,5 @@
 package io.tidemark.server.status;
 
-import io.tidemark.core.TableName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.core.Validity;
 import io.tidemark.node.Metrics;
 import io.tidemark.origin.control.Command;
@@ -146,7 +146,11 @@ class FleetStatusTest {
     campaigns.refresh();
     story.refresh();
     FleetStatus all =
-        ClusterStatus.of(story.observer(), List.of(campaigns.observer(new TableName("campaigns"))), StatusAssembler.Query.TOTALS).orElseThrow();
+        ClusterStatus.of(
+                story.observer(),
+                List.of(campaigns.observer(new TableName("campaigns"))),
+                StatusAssembler.Query.TOTALS)
+            .orElseThrow();
     assertThat(status().releases()).isEqualTo(Map.of(NodeInfo.RELEASE, 4));
     assertThat(all.releases()).isEqualTo(Map.of(NodeInfo.RELEASE, 5, "9.0.0", 1));
     assertThat(all.firstExpiry().node()).isEqualTo("sub-5");

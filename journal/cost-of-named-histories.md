@@ -26,3 +26,15 @@ The worst second is about 20 ms longer. We have not profiled it. One suspect is 
 | Sent by the origins for the refresh, median MB | 27.7 | 0.4 |
 
 The worst second and the processor time are worse. Neither has been profiled.
+
+## Where it was
+
+The same command with `--steady 10s`, in turn, before the origins' own changes. Each cell is the worst second for 99% of the subscribers, and in brackets the slowest answer to the writer.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 0.3.0, ms | 179 (194) | 158 (149) | 137 (130) |
+| With tables and the rest | 171 (164) | 170 (156) | 214 (210) |
+
+The tree adds at most 14 ms to the commit in either, so the catalog was the wrong suspect: the difference is in the election and the commit.
+A subscriber took 8.9 to 9.6% of a core against 7.5 to 8.7. Profiles found no one cause, but [several small ones](subscriber-cpu.md#the-code).

@@ -239,3 +239,53 @@ quicker. The gain lasts minutes and the loss would last for good, so the flags s
 
 **The target of 3% is still missed.** Warm, on this busy machine, the product takes about 4% and 1% more for checkpoints. In its first minutes the whole process takes 8 to 12%, with the compilers and the rig.
 These changes were not timed in turn with a24d765.
+
+## Sixth look: ten minutes old
+
+One origin and one relay, TLS, 100,000 rows, on a machine at a load of 100 to 200. Percent of a core. Totals include about 0.5 for the rig's reads and listener.
+
+### The compilers
+
+A prototype had gained 1.4 by lowering the JVM's thresholds. Subscribers followed one fleet side by side, one of each:
+
+| Flags | At 4 minutes: the stream's threads | Total | From 10 to 12 minutes: those threads | Total |
+|---|---|---|---|---|
+| **`conf/jvm/subscriber`** | 7.8 | 10.0 | 5.3 | 6.6 |
+| Optimising after 2,000 calls, and no flushing of code | 5.4 | 10.3 | 5.0 | 6.8 |
+| After 300 calls, as the prototype | 5.3 | 8.4 | 5.0 | 6.9 |
+| And no flushing of code or concurrent refinement | 5.2 | 8.4 | 4.6 | 6.1 |
+| And less inlining | 5.4 | 7.5 | 5.2 | 6.2 |
+| No speculation, in place of that | 5.9 | 8.1 | 5.7 | 7.4 |
+
+The gain is real at four minutes and within the noise at ten, so the flags stay. We had also guessed that each checkpoint has its code compiled again. The compiler's log showed one burst,
+in the sixth minute, of 156 methods, and under 60 in each of the next four.
+
+### The code
+
+| Change | Gain by itself, from profiles |
+|---|---|
+| Three passes of the scrub in four test only checksums and the number of rows. The prototype's lower rate would have found rot later | Hashing was 0.28 to 0.37 |
+| A version that is kept for a rollback is scrubbed only so | It had doubled the scrub for an hour after each refresh. Not measured alone |
+| Its index is read ahead with the served one's | Not measured alone |
+| A parent's features and epochs are not worked out again for each frame | About 0.1 |
+| A step makes no stream and no map to find indexes that must grow | Up to 0.2 |
+
+Then two fleets ran side by side, measured from 9 to 16 minutes of age. The machine was so busy that frames merged, to 37 a second, which flatters every row.
+
+| | The stream's threads | Total |
+|---|---|---|
+| 0.3.0 | 3.9, 3.9 | 4.8, 4.9 |
+| Before these changes | 4.1 | 5.6 |
+| After | 4.0, 3.9 | 5.0, 4.9 |
+
+So a subscriber costs about what it did in 0.3.0, and **3% is still missed.** A warm profile before the last changes, of 6.2 in all:
+
+| Part | Now | Floor |
+|---|---|---|
+| Waking, sockets and TLS | 1.0 | 0.3 to 0.5 for a whole C subscriber that copies and checksums a row for each change |
+| Decoding frames and changes, with zstd | 0.9 | |
+| The table | 2.3, or 11 µs a change | 0.5, at the 2.7 µs of a hot loop |
+| The scrub | 0.7 | |
+| Waking the listener | 0.3 | |
+
+Netty's own share of the first row is about 0.3, so a second receive path was not built. The gap that matters is between a hot loop and 40 changes on cold caches, and no single function has over 0.25 of it.

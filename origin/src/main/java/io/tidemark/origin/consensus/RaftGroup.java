@@ -63,7 +63,13 @@ public final class RaftGroup {
   final DiskRoom room;
   final WriteMemory writeMemory = new WriteMemory(Runtime.getRuntime().maxMemory());
   final Membership membership;
+  
+  /** For ticks and the group's own requests. The clocks keep them open. */
   private final PeerLinks links;
+
+  /** For the default table's writes. They are kept open too, so an election costs no dialling. */
+  private final PeerLinks writeLinks;
+
   private final PeerClocks wallClocks;
   private final HealthGate healthGate;
   private final Forwarder forwarder;
@@ -86,6 +92,7 @@ public final class RaftGroup {
     clockId = env.random().nextLong();
     clocks = new MemberClocks(env.clock(), clockId);
     links = newLinks();
+    writeLinks = newLinks();
     wallClocks = new PeerClocks(env.clock(), links, () -> membership().otherVoters());
     var clock =
         new LeaderClock(
@@ -110,13 +117,11 @@ public final class RaftGroup {
     return new PeerLinks(env, peer -> membership().addressOf(peer));
   }
 
-  /**
-   * The default table shares the links that the clocks keep open, so an election costs no dialling.
-   */
+  
   Forwarder forwarderOf(
       long table, Loop heavy, Function<Proposal, CompletableFuture<Outcome>> lead) {
-    PeerLinks own = table == TableDefinition.DEFAULT ? links : newLinks();
-    return new Forwarder(env, self(), table, replication, own, heavy, lead);
+    PeerLinks own = table == TableDefinition.DIRECTORY ? links : table == TableDefinition.DEFAULT ? writeLinks : newLinks();
+    return new Forwarder(env, self(), table, replication, own, links, heavy, lead);
   }
 
   private String self() {
@@ -261,7 +266,9 @@ public final class RaftGroup {
       }
       tables.values().forEach(table -> table.proofs().restate());
       replication.raiseMark();
-      wallClocks.askIfDue();
+      if (wallClocks.askIfDue()) {
+        membership.otherVoters().forEach(peer -> writeLinks.call(peer, new PeerRequest.AskTime(), answer -> answer));
+      }
       long lastTick = defaultTable().applier().lastTickNanos(self());
       String unfit = healthGate.review(status().sick(), lastTick, env.clock().nanos());
       tables.values().forEach(table -> table.holdBack(unfit));

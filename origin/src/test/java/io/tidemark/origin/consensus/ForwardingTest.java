@@ -1,5 +1,8 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.core.Role;
+import io.tidemark.core.Node;
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,8 +34,7 @@ class ForwardingTest {
           follower.env(),
           "follower",
           TableDefinition.DEFAULT,
-          links,
-          () -> "leader",
+          links, new PeerLinks(follower.env(), Map.of("leader", leader.address())::get), () -> "leader",
           () -> EntryId.NONE,
           _ -> new CompletableFuture<>());
 
@@ -58,6 +60,16 @@ class ForwardingTest {
     CompletableFuture<Outcome> large = submit(1_000_000);
     assertThat(sim.await(submit(1), Duration.ofSeconds(4))).isEqualTo(Router.UNKNOWN);
     assertThat(sim.await(large, Duration.ofSeconds(6))).isInstanceOf(Outcome.Answered.class);
+  }
+
+  @Test
+  void aTickDoesNotWaitBehindIt() {
+    CompletableFuture<Outcome> large = submit(1_000_000);
+    var member = new Node("follower", Role.ORIGIN, "", follower.address(), "");
+    var tick = new Proposal.Beat(member, 1, 0, false, List.of());
+    assertThat(sim.await(router.submit(tick, Duration.ofSeconds(3)), Duration.ofSeconds(4)))
+        .isInstanceOf(Outcome.Answered.class);
+    assertThat(large).isNotDone();
   }
 
   @Test

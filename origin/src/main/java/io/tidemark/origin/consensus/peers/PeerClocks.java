@@ -26,9 +26,10 @@ public final class PeerClocks {
     this.peers = peers;
   }
 
-  /** To be called several times a second. */
-  public void askIfDue() {
-    if (clock.nanos() >= dueNanos) {
+  /** To be called several times a second. Says whether it asked. */
+  public boolean askIfDue() {
+    boolean due = clock.nanos() >= dueNanos;
+    if (due) {
       dueNanos = clock.nanos() + ASK_EVERY_NANOS;
       latest.keySet().retainAll(peers.get());
       for (String peer : peers.get()) {
@@ -37,6 +38,7 @@ public final class PeerClocks {
             .thenAccept(millis -> latest.put(peer, new Reading(millis, clock.nanos())));
       }
     }
+    return due;
   }
 
   /** One for each peer that has answered lately. Safe on any thread. */

@@ -47,6 +47,7 @@ public final class Router {
   private final String self;
   private final long table;
   private final PeerLinks links;
+  private final PeerLinks tickLinks;
   private final Supplier<@Nullable String> leader;
   private final Supplier<EntryId> applied;
   private final Function<Proposal, CompletableFuture<Outcome>> proposer;
@@ -57,11 +58,12 @@ public final class Router {
   private volatile boolean ledAtReview;
   private volatile boolean closed;
 
+  /** {@code tickLinks} carry no writes, behind which a tick would make the whole fleet seem stale. */
   public Router(
       Env env,
       String self,
       long table,
-      PeerLinks links,
+      PeerLinks links, PeerLinks tickLinks,
       Supplier<@Nullable String> leader,
       Supplier<EntryId> applied,
       Function<Proposal, CompletableFuture<Outcome>> proposer) {
@@ -69,6 +71,7 @@ public final class Router {
     this.self = self;
     this.table = table;
     this.links = links;
+    this.tickLinks = tickLinks;
     this.leader = leader;
     this.applied = applied;
     this.proposer = proposer;
@@ -175,9 +178,10 @@ public final class Router {
 
   /** A write that was given up still lies in its link's queue. */
   private CompletableFuture<Outcome> forward(String target, Pending each) {
+    PeerLinks way = each.proposal instanceof Proposal.Beat ? tickLinks : links;
     return each.proposal instanceof Proposal.Save && links.queuedBytes(target) > WAITING_BYTES
         ? CompletableFuture.completedFuture(BUSY)
-        : links.call(
+        : way.call(
             target,
             new PeerRequest.Forward(table, each.takeEncoded(), applied.get()),
             Outcome::read,

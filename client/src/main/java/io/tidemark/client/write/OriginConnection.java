@@ -258,6 +258,11 @@ final class OriginConnection {
     switch (message) {
       case null -> {} // Only a later release knows it.
       case LineMessage.Standing news -> {
+        if (news.leads() && standing != null && !standing.leads()) {
+          // What it held during the election could not be saved sooner anywhere.
+          attempts.values().forEach(attempt -> attempt.waitsSinceNanos = heardNanos);
+          overdue = false;
+        }
         standing = news;
         problem = null;
         pauseNanos = 0;

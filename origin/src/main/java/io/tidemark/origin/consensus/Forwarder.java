@@ -34,7 +34,8 @@ final class Forwarder {
       String self,
       long table,
       Replication replication,
-      PeerLinks links, PeerLinks tickLinks,
+      PeerLinks links,
+      PeerLinks tickLinks,
       Loop heavy,
       Function<Proposal, CompletableFuture<Outcome>> lead) {
     this.self = self;
@@ -43,7 +44,9 @@ final class Forwarder {
     this.lead = lead;
     this.links = links;
     decoding = new ApplyLane(env.loop(), heavy);
-    router = new Router(env, self, table, links, tickLinks, this::leaderName, replication::applied, lead);
+    router =
+        new Router(
+            env, self, table, links, tickLinks, this::leaderName, replication::applied, lead);
   }
 
   /** Safe on any thread. */

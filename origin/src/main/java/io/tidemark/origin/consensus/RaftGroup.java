@@ -63,7 +63,7 @@ public final class RaftGroup {
   final DiskRoom room;
   final WriteMemory writeMemory = new WriteMemory(Runtime.getRuntime().maxMemory());
   final Membership membership;
-  
+
   /** For ticks and the group's own requests. The clocks keep them open. */
   private final PeerLinks links;
 
@@ -117,10 +117,12 @@ public final class RaftGroup {
     return new PeerLinks(env, peer -> membership().addressOf(peer));
   }
 
-  
   Forwarder forwarderOf(
       long table, Loop heavy, Function<Proposal, CompletableFuture<Outcome>> lead) {
-    PeerLinks own = table == TableDefinition.DIRECTORY ? links : table == TableDefinition.DEFAULT ? writeLinks : newLinks();
+    PeerLinks own =
+        table == TableDefinition.DIRECTORY
+            ? links
+            : table == TableDefinition.DEFAULT ? writeLinks : newLinks();
     return new Forwarder(env, self(), table, replication, own, links, heavy, lead);
   }
 
@@ -267,7 +269,9 @@ public final class RaftGroup {
       tables.values().forEach(table -> table.proofs().restate());
       replication.raiseMark();
       if (wallClocks.askIfDue()) {
-        membership.otherVoters().forEach(peer -> writeLinks.call(peer, new PeerRequest.AskTime(), answer -> answer));
+        membership
+            .otherVoters()
+            .forEach(peer -> writeLinks.call(peer, new PeerRequest.AskTime(), answer -> answer));
       }
       long lastTick = defaultTable().applier().lastTickNanos(self());
       String unfit = healthGate.review(status().sick(), lastTick, env.clock().nanos());

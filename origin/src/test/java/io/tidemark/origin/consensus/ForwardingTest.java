@@ -1,12 +1,11 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.core.Role;
-import io.tidemark.core.Node;
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.raft.EntryId;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.directory.TableDefinition;
@@ -15,6 +14,7 @@ import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,7 +34,9 @@ class ForwardingTest {
           follower.env(),
           "follower",
           TableDefinition.DEFAULT,
-          links, new PeerLinks(follower.env(), Map.of("leader", leader.address())::get), () -> "leader",
+          links,
+          new PeerLinks(follower.env(), Map.of("leader", leader.address())::get),
+          () -> "leader",
           () -> EntryId.NONE,
           _ -> new CompletableFuture<>());
 

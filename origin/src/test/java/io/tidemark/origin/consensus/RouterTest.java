@@ -27,7 +27,8 @@ class RouterTest {
           env,
           "self",
           TableDefinition.DEFAULT,
-          new PeerLinks(env, _ -> null), new PeerLinks(env, _ -> null),
+          new PeerLinks(env, _ -> null),
+          new PeerLinks(env, _ -> null),
           () -> leader,
           () -> EntryId.NONE,
           this::propose);

@@ -58,12 +58,15 @@ public final class Router {
   private volatile boolean ledAtReview;
   private volatile boolean closed;
 
-  /** {@code tickLinks} carry no writes, behind which a tick would make the whole fleet seem stale. */
+  /**
+   * {@code tickLinks} carry no writes, behind which a tick would make the whole fleet seem stale.
+   */
   public Router(
       Env env,
       String self,
       long table,
-      PeerLinks links, PeerLinks tickLinks,
+      PeerLinks links,
+      PeerLinks tickLinks,
       Supplier<@Nullable String> leader,
       Supplier<EntryId> applied,
       Function<Proposal, CompletableFuture<Outcome>> proposer) {

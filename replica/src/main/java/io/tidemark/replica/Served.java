@@ -57,6 +57,7 @@ final class Served {
   private final Runnable wake;
   private final Costs costs = new Costs();
   private final Trail trail = new Trail();
+  private final LogTime time = new LogTime();
 
   /** An origin holds versions that no catalog lists yet. */
   private final boolean goesByCatalog;
@@ -327,7 +328,8 @@ final class Served {
   private void keepTime() {
     Tick newest = feed.tickAt(Long.MAX_VALUE);
     if (newest != null && newest.unixMillis() > 0) {
-      table.setTime(newest.unixMillis(), newest.atNanos());
+      Tick best = time.best(newest, env.clock().nanos());
+      table.setTime(best.unixMillis(), best.atNanos());
     }
   }
 

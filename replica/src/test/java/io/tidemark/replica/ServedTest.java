@@ -74,6 +74,39 @@ class ServedTest {
   }
 
   @Test
+  void ticksThatWereSlowAfterACutDoNotHoldTheTimeBack() {
+    secondsLateAfterTick(0);
+    sim.runFor(Duration.ofSeconds(20));
+
+    for (int tick = 0; tick < 3; tick++) {
+      assertThat(secondsLateAfterTick(5)).isZero();
+    }
+  }
+
+  @Test
+  void theTimeFollowsALogThatStaysBehind() {
+    secondsLateAfterTick(0);
+    for (int tick = 0; tick < 10; tick++) {
+      secondsLateAfterTick(3);
+    }
+
+    assertThat(secondsLateAfterTick(3)).isEqualTo(3);
+  }
+
+  /** Gives it a tick that trails the true time, and looks at a view a second later. */
+  private long secondsLateAfterTick(int trailSeconds) {
+    long seconds = 1_800_000_000L + sim.nanos() / 1_000_000_000;
+    feed.tick =
+        new Tick(0, feed.chain(), env.clock().nanos())
+            .withTime((seconds - trailSeconds) * 1000 + 500);
+    stops();
+    sim.runFor(Duration.ofSeconds(1));
+    try (var view = table.newView().open()) {
+      return seconds + 1 - view.time();
+    }
+  }
+
+  @Test
   void aTickOffTheChainInsideAStepIsAFork() {
     saveAt(0, 1, 2, 3, 4);
     feed.tick = new Tick(3, 99, env.clock().nanos() - 7);

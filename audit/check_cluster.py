@@ -11,6 +11,7 @@ from .model import TOTAL
 from .record import Event, Events
 
 REGION_S = 2
+START_S = 25  # From the process's start. One that has waited out its 30 s cannot pass.
 
 
 def agreed_members(history: History) -> Iterator[str]:
@@ -23,7 +24,7 @@ def starts_without_origins(history: History) -> Iterator[str]:
     """A host that has vetoed a version may have nothing to start on."""
     for start in history.events["started_alone"]:
         vetoed = any(veto["node"] == start["node"] and veto["t1"] < start["t1"] for veto in history.events["veto"])
-        if not start["ready"] and not vetoed:
+        if not (start["ready"] and start["t1"] - start["t0"] < START_S) and not vetoed:
             yield f"it stayed unready beside a sound relay: {brief(start)}"
 
 
@@ -110,4 +111,6 @@ def plants(events: Events) -> Iterator[tuple[str, Check, Events]]:
         halted = [version | {"state": "halted"} for each in events["versions"] for version in each["versions"]]
         unready = add(events["started_alone"][0], node="sidecar-1", ready=False)
         yield "a host that waits for the origins", starts_without_origins, unready
+        slow = add(events["started_alone"][0], node="sidecar-1", t0=events["started_alone"][0]["t1"] - 30)
+        yield "a host that waits 30 s", starts_without_origins, slow
         yield "a start on a halted version", starts_on_sound_version, add(listing, versions=halted, t1=0)

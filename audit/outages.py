@@ -83,8 +83,10 @@ class NoOrigins(Outage):
                 for node in hosts + rng.sample(cluster.of("relay"), rng.choice([0, 0, 1])):
                     self.inflict(restart, rng.choice(["kill", "terminate", "wipe", "wipe", "old_disk"]), node)
             t0 = now()
-            while self.lacking(hosts) and now() < t0 + 1.5 * ALONE_S:
+            while hosts:
                 self.stop_readers.wait(0.1)
-            for node in hosts:
-                self.record.add("started_alone", node=node.name, life=node.life, t0=t0, ready=not self.lacking([node]))
+                for node in list(hosts):
+                    if (ready := not self.lacking([node])) or now() > t0 + 1.5 * ALONE_S:
+                        self.record.add("started_alone", node=node.name, life=node.life, t0=t0, ready=ready)
+                        hosts.remove(node)
         self.level()

@@ -1,0 +1,59 @@
+package io.tidemark.rig.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.simkit.Simulation;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A host starts on a disk of any age, beside origins that froze at any point of a rollout. */
+class StartWithoutOriginsTest {
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Boolean.getBoolean("soak") ? 120 : 6);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void itDoesNotWaitForThem(int seed) {
+    var sim = new Simulation(seed);
+    var random = new SplittableRandom(seed);
+    var fleet = new Fleet(sim, 2, 2, 2);
+    try {
+      SimSubscriber host = fleet.subscribers().get(random.nextInt(2));
+      fleet.start();
+      sim.runUntil(() -> host.subscription().replica().ready(), ofSeconds(30));
+      if (random.nextBoolean()) {
+        fleet.origins().forEach(origin -> origin.host.pause());
+        fleet.relays().get(random.nextInt(2)).start();
+        sim.runFor(ofSeconds(8));
+        fleet.origins().forEach(origin -> origin.host.resume());
+      }
+      sim.runFor(ofSeconds(12));
+      fleet.refresh(0.1);
+      sim.runFor(ofMillis(random.nextInt(15_000)));
+      Map<String, byte[]> oldDisk = host.host.disk().copy();
+      sim.runUntil(fleet::isSettled, ofSeconds(30));
+      fleet.refresh(0.1);
+      sim.runFor(ofMillis(random.nextInt(5000)));
+      fleet.origins().forEach(origin -> origin.host.pause());
+      sim.runFor(ofMillis(random.nextInt(3000)));
+      host.host.kill();
+      int disk = random.nextInt(4);
+      if (disk > 0) {
+        host.host.disk().restore(disk == 1 ? Map.of() : oldDisk);
+      }
+      fleet.nameRelay(fleet.relays().getFirst());
+      host.start();
+
+      sim.runFor(ofSeconds(20));
+      assertThat(host.subscription().replica().ready()).as("seed %d, disk %d: %s", seed, disk, host.health()).isTrue();
+    } finally {
+      fleet.freeMemory();
+    }
+  }
+}

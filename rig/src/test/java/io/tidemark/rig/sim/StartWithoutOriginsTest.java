@@ -51,7 +51,9 @@ class StartWithoutOriginsTest {
       host.start();
 
       sim.runFor(ofSeconds(20));
-      assertThat(host.subscription().replica().ready()).as("seed %d, disk %d: %s", seed, disk, host.health()).isTrue();
+      assertThat(host.subscription().replica().ready())
+          .as("seed %d, disk %d: %s", seed, disk, host.health())
+          .isTrue();
     } finally {
       fleet.freeMemory();
     }

@@ -1,0 +1,5 @@
+# A start with no origin in reach
+
+| Old | New | Why it is as strict |
+|---|---|---|
+| The audit's `starts_without_origins` gave a round's hosts 45 s to be ready | Each has 25 s | It is stricter. A host that waits out its 30 s now fails, as a new plant shows |

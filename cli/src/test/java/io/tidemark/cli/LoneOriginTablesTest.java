@@ -48,4 +48,18 @@ class LoneOriginTablesTest extends TableStory {
     origin = origin.replacedBy(dir);
     assertThat(value(origin, "spend")).isEqualTo("later");
   }
+
+  @Test
+  void anErasureInAllTablesHoldsForTheDefaultTablesFirstBuild() throws Exception {
+    create("spend");
+    run("write", lines("{'op': 'erase', 'key': 'k'}"), "--all-tables");
+
+    run(
+        "publish",
+        lines("{'key': 'k', 'tags': {'v': '1'}}\n{'key': 'other', 'tags': {}}"),
+        "--at",
+        0);
+
+    assertThat(origin.rows()).singleElement().asString().contains("other");
+  }
 }

@@ -59,6 +59,7 @@ class TableCommandsTest extends SharedTableStory {
 
   @Test
   void aLoadsNameCountsOnceInEachTable() throws IOException {
+    long head = origin.head();
     create("a", "b");
     Path file = lines("{'op': 'increment', 'key': 'n', 'name': 'v', 'by': 1}");
     for (String table : List.of("a", "b")) {
@@ -67,7 +68,7 @@ class TableCommandsTest extends SharedTableStory {
       assertThat(run("write", file, "--name", "monday", "--table", table).out())
           .contains("already");
     }
-    assertThat(origin.head()).isZero();
+    assertThat(origin.head()).isEqualTo(head);
   }
 
   @Test
@@ -99,7 +100,8 @@ class TableCommandsTest extends SharedTableStory {
 
     run("write", erase, "--all-tables");
     assertThat(value(origin, "c")).isNull();
-    assertThat(origin.head()).as("the unused default table").isZero();
+    assertThat(origin.head()).as("the unused default table").isOne();
+    await().atMost(LIMIT).untilAsserted(() -> run("check"));
   }
 
   @Test

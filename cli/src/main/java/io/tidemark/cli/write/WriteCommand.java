@@ -1,7 +1,6 @@
 package io.tidemark.cli.write;
 
 import io.tidemark.api.seed.LogCursors;
-import io.tidemark.api.status.TableList;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.WriteSize;
@@ -33,7 +32,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -213,21 +211,7 @@ public final class WriteCommand extends TablesAction {
       if (!input.fitsOneWrite()) {
         throw new Failure("nothing was saved: split the input, as " + WriteSize.TOO_LARGE);
       }
-      var tables = new ArrayList<>(knownTables());
-      if (!isGiven("--table") && tables.size() > 1 && isDefaultUnused()) {
-        tables.remove(TableName.DEFAULT);
-      }
-      return forEach(tables, table -> outcome(saveInOneWrite(input, table), true));
-    }
-  }
-
-  /** A change would make `check` wait for its first build. */
-  private boolean isDefaultUnused() throws IOException {
-    TableList.Table first = cluster.listTables().getFirst();
-    try (Origins origins = cluster.connect(TableName.DEFAULT)) {
-      return new TableName(first.name()).isDefault()
-          && first.position() == 0
-          && !hasVersion(origins);
+      return forEach(knownTables(), table -> outcome(saveInOneWrite(input, table), true));
     }
   }
 

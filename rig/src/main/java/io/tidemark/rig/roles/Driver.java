@@ -139,6 +139,7 @@ public final class Driver implements AutoCloseable {
     load.markEnd();
     drain();
     awaitLog(() -> ledger.read() >= ledger.highest());
+    tail.stop();
   }
 
   private void awaitLog(BooleanSupplier done) {

@@ -127,7 +127,7 @@ final class ServedTable {
             new StatusAssembler.Subject(
                 table == null ? TableName.DEFAULT : table.name(),
                 takesBuilds,
-                () -> table == null && all.size() > 1));
+                () -> table == null && all.size() > 1 && consensus.lastChanges().isEmpty()));
     var timeline = new FreshnessHistory(observer);
     status =
         new OriginStatus(

@@ -55,7 +55,7 @@ public record StatusAssembler(
   /**
    * The table that it describes.
    *
-   * @param optional whether it is the default one, and the cluster has others
+   * @param optional whether it is the default one, has only erasures, and the cluster has others
    */
   public record Subject(TableName name, boolean builds, BooleanSupplier optional) {}
 
@@ -147,8 +147,7 @@ public record StatusAssembler(
 
     var verdict = new Findings();
     verdict.origins(self, watch.current(), origins);
-    boolean unused =
-        age == null && census.head() == 0 && subscribers.isEmpty() && table.optional.getAsBoolean();
+    boolean unused = age == null && subscribers.isEmpty() && table.optional.getAsBoolean();
     if (!unused) {
       verdict.closed(awaited.get());
       verdict.slices(control.roster(), subscribers);

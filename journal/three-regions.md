@@ -57,6 +57,15 @@ The audit delays packets in a TUN device. The machine had a load average of 100 
 | 2,000 changes/s under Reno, from a `Writer` 200 ms from the leader | The worst age elsewhere was 1.74 s when the leader's region was killed, and **2.45 s** when it was cut off. All 268,690 increments counted once. While healthy, that writer's changes were up to 2.2 s late, though staleness stayed under 0.9 s: it has one connection |
 | The runbook's steps, in that run | `origins add` ran out of time. An origin answered after twenty commits, which took longer than the command waits. It now answers after a second |
 
+## Ticks got a link of their own
+
+A later run of `regions` had the other hosts current after 1.43 to 1.62 s. Its logs showed the floor and no more: the candidate stood after 0.6 s, and won after 0.8.
+Reading the path found two waits which that run's light load and one table do not meet. A follower's ticks shared a cold connection with the backlog of writes that it
+forwards, which would explain the 2.45 s. And with named tables, the ticks' connection was dialled only after the election. Ticks now have a link that
+is always open and carries no writes. The run at 2,000 changes/s has not been repeated.
+
+By arithmetic, a packet that is lost on an idle stripe adds 400 to 600 ms, in about one election of 25, which fits the 2.13 s. Sending a new leader's first entries twice might remove that, and is not built.
+
 ## Limits
 
 - A writer's connection, and the one that forwards writes to the leader, are not striped. A writer far from the leader gets what one connection carries.

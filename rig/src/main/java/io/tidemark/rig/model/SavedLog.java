@@ -60,6 +60,11 @@ public final class SavedLog {
     return logged.getOrDefault(position, UNREAD);
   }
 
+  /** Whether the model lacks this position's time, and any sweep there, as a run was given up. */
+  public boolean isUnread(long position) {
+    return !logged.isEmpty() && position > logged.size();
+  }
+
   public long head() {
     return head;
   }

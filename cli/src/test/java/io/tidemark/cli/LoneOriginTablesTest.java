@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoneOriginTablesTest extends TableStory {
   @Test
@@ -61,5 +63,51 @@ class LoneOriginTablesTest extends TableStory {
         0);
 
     assertThat(origin.rows()).singleElement().asString().contains("other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesAfterARestoreOfTablesThatHadNoVersion(boolean erasedSince) throws Exception {
+    run("table", "create", "users");
+    Path earlier = dir.resolve("earlier");
+    Path later = dir.resolve("later");
+    run("backup", "--all-tables", "--to", earlier);
+    run(
+        "write",
+        lines(
+            "{'op':'erase','key':'k'}\n{'op':'erase','key':'back'}\n{'op':'unerase','key':'back'}"),
+        "--all-tables");
+    assertThat(run("backup", "--all-tables", "--to", later).err()).isEmpty();
+
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        done(
+            erasedSince
+                ? restored.run("restore", "--from", earlier, "--erasures", later)
+                : restored.run("restore", "--from", later));
+      }
+      for (String table : List.of("default", "users")) {
+        done(
+            restored.run(
+                "write",
+                lines("{'op':'set_tags','key':'k','tags':{'new':'1'}}"),
+                "--erased",
+                "save",
+                "--table",
+                table));
+        Path rows = lines("{'key':'k','tags':{'v':'1'}}\n{'key':'back','tags':{'v':'1'}}");
+        done(restored.run("publish", rows, "--at", 0, "--table", table));
+
+        assertThat(restored.run("get", "k", "--table", table, "--json").json().get("tags"))
+            .hasToString("{\"new\":\"1\"}");
+        assertThat(
+                restored
+                    .run("get", "back", "--table", table, "--json")
+                    .json()
+                    .at("/tags/v")
+                    .asString())
+            .isEqualTo("1");
+      }
+    }
   }
 }

@@ -30,6 +30,9 @@ public final class ErasureList {
   /** In place of a position: the key is not erased. */
   public static final long NOT_ERASED = -1;
 
+  /** Starts the id of a seed that brings a list and no table. */
+  public static final String SEED_PREFIX = "erasures-";
+
   /** As many as one array holds. */
   public static final int MAX_KEYS = 700_000_000;
 

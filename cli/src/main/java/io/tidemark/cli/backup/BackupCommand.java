@@ -7,6 +7,7 @@ import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
 import io.tidemark.core.TableName;
 import io.tidemark.core.TablePolicy;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -75,7 +77,7 @@ public final class BackupCommand extends TablesAction {
     } else if (cluster.tables().isEmpty() && specs.size() > 1) {
       progress("this takes the table default alone; --all-tables would take " + specs.keySet());
     }
-    return forChosenTables(table -> take(table, to));
+    return forChosenTables(table -> take(table, to, onlyErasures));
   }
 
   private void findTables() throws IOException {
@@ -114,13 +116,17 @@ public final class BackupCommand extends TablesAction {
     return forEach(
         tables,
         table -> {
-          boolean unused = isUnused(table);
+          Path dir = to.resolve(table.value());
+          Cursors unused = cursorsIfUnused(table);
+          boolean hasFolder = unused == null || unused.lastErasure() != null;
           Result result =
-              unused
-                  ? new Result(
-                      Map.of("unused", true), "It has no version, so only its name is noted.")
-                  : take(table, to.resolve(table.value()));
-          entries.add(new BackupSet.Entry(specOf(table), unused));
+              unused == null
+                  ? take(table, dir, onlyErasures)
+                  : hasFolder
+                      ? take(table, dir, /* listAlone= */ true)
+                      : new Result(
+                          Map.of("unused", true), "It has no version, so only its name is noted.");
+          entries.add(new BackupSet.Entry(specOf(table), unused != null, hasFolder));
           if (entries.size() == tables.size()) {
             folder.finish(new BackupSet(entries));
           }
@@ -129,27 +135,33 @@ public final class BackupCommand extends TablesAction {
   }
 
   /** A table that awaits its first build must not stop the others' backup. */
-  private boolean isUnused(TableName table) throws IOException {
+  private @Nullable Cursors cursorsIfUnused(TableName table) throws IOException {
     if (subscriber != null) {
-      return false;
+      return null;
     }
     try (Origins origins = connect(table)) {
       CapturedState head = StateExport.head(origins);
-      boolean noRows = head.version() == CapturedState.NO_VERSION;
-      if (noRows && head.position() > 0 && !onlyErasures) {
-        progress(
-            "the %,d changes of %s are in no backup until its first publish"
-                .formatted(head.position(), table));
+      if (head.version() != CapturedState.NO_VERSION) {
+        return null;
       }
-      return noRows && (head.position() == 0 || !onlyErasures);
+      Cursors cursors = head.cursors();
+      boolean hasData =
+          Objects.equals(cursors.sourceless(), true)
+              || cursors.sources().stream().anyMatch(source -> source.lastChange() >= 0);
+      if (hasData && !onlyErasures) {
+        progress(
+            "the changes of %s are in no backup until its first publish, apart from erasures"
+                .formatted(table));
+      }
+      return cursors;
     }
   }
 
-  private Result take(TableName table, Path dir) throws IOException {
+  private Result take(TableName table, Path dir, boolean listAlone) throws IOException {
     String wrote = "Wrote " + Text.printable(dir.toString());
     try (Origins node = connect(table)) {
       var folder = new BackupFolder(dir);
-      if (!onlyErasures) {
+      if (!listAlone) {
         Backup backup = take(node, specOf(table), folder);
         return new Result(backup.fields(), wrote + ", " + backup.summary() + ".");
       }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -93,9 +94,12 @@ public final class RestoreCommand extends TablesAction {
       throw usage("--as needs one --table");
     }
     var sources = new HashMap<TableName, Source>();
+    var lists = new HashMap<TableName, ErasureList>();
     for (TableName table : tables) {
       if (!set.get(table).unused()) {
         sources.put(table, check(from.resolve(table.value()), table));
+      } else {
+        listOfUnused(set.get(table)).ifPresent(list -> lists.put(table, list));
       }
     }
     return forEach(
@@ -104,12 +108,45 @@ public final class RestoreCommand extends TablesAction {
           Source source = sources.get(table);
           if (source != null) {
             return restore(source);
+          } else if (lists.containsKey(table)) {
+            return restoreErasures(set.get(table).table(), lists.get(table));
           } else if (!dryRun) {
             createIfMissing(set.get(table).table(), /* awaitRestore= */ false);
           }
           return new Result(
               Map.of("unused", true), "It had no version, so there are no rows to restore.");
         });
+  }
+
+  /** The newer of its own list and the given one. */
+  private Optional<ErasureList> listOfUnused(BackupSet.Entry entry) throws IOException {
+    String table = entry.table().name();
+    ErasureList own =
+        entry.hasFolder() ? BackupFolder.readErasures(from.resolve(table), table) : null;
+    BackupSet newer = erasures == null ? null : BackupSet.in(erasures).orElse(null);
+    if (erasures == null || (newer != null && !newer.get(new TableName(table)).hasFolder())) {
+      return Optional.ofNullable(own);
+    }
+    ErasureList given =
+        BackupFolder.readErasures(newer == null ? erasures : erasures.resolve(table), table);
+    if (own != null && (!given.logId().equals(own.logId()) || given.position() < own.position())) {
+      throw new Failure(
+          "those erasures of %s are not known to be newer than the backup's own: restore that table without --erasures"
+              .formatted(table));
+    }
+    return Optional.of(given);
+  }
+
+  private Result restoreErasures(TableSpec table, ErasureList list) throws IOException {
+    if (!dryRun) {
+      createIfMissing(table, /* awaitRestore= */ true);
+      try (Origins origins = cluster.connect(target(table))) {
+        Seeding.runWithoutRows(origins, list);
+      }
+    }
+    return new Result(
+        Map.of("unused", true, "erasures", list.size()),
+        "It had no version. Its first build will lack %d erased keys.".formatted(list.size()));
   }
 
   private Source check(Path dir, @Nullable TableName wanted) throws IOException {

@@ -53,7 +53,7 @@ record LedgerGate(
       return seeding("`tidemark restore`, as it was started with --await-restore");
     } else if (seed != null && !seed.finished() && !build.id().equals(seed.id())) {
       return seeding("`tidemark restore` or `follow` to finish (run it again if it stopped)");
-    } else if (seed != null && first && !isCopy(build)) {
+    } else if (seed != null && seed.bringsTable() && first && !isCopy(build)) {
       return seeding("the first table of the cluster that it follows: run `tidemark follow`");
     } else if (followed != null && followed <= sources.followedVersion()) {
       return new Refusal(
@@ -188,7 +188,7 @@ record LedgerGate(
     if (followed != null) {
       sources.followedVersion(followed, build.number());
     }
-    if (seed != null && build.number() == 1) {
+    if (seed != null && seed.bringsTable() && build.number() == 1) {
       // A backup has the live table, which may be older than one that has started a source.
       long former = followed == null ? seed.formerVersion() : 0;
       stampable().forEach(source -> sources.coverage(source.name()).renumber(former));

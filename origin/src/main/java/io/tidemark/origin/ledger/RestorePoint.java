@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
@@ -72,6 +73,11 @@ public record RestorePoint(
   /** A standby goes on past its seed, so only a restore's says what came from the former log. */
   public static @Nullable RestorePoint ofRestore(@Nullable RestorePoint seed) {
     return seed == null || seed.id.equals(Copy.SEED) ? null : seed;
+  }
+
+  /** Whether the first version is to be the former log's, and not a job's. */
+  boolean bringsTable() {
+    return !id.startsWith(ErasureList.SEED_PREFIX);
   }
 
   RestorePoint finish() {

@@ -50,7 +50,10 @@ public final class Mismatch {
 
   private static List<Mismatch> find(List<Trace> subscribers, Holding held, Model model) {
     Map<Integer, List<Answer>> byKey =
-        subscribers.stream().flatMap(Answer::of).filter(answer -> !model.log().isUnread(answer.state().position())).collect(Collectors.groupingBy(Answer::key));
+        subscribers.stream()
+            .flatMap(Answer::of)
+            .filter(answer -> !model.log().isUnread(answer.state().position()))
+            .collect(Collectors.groupingBy(Answer::key));
     return byKey.entrySet().parallelStream()
         .flatMap(entry -> compare(model, held, entry.getKey(), entry.getValue()).stream())
         .toList();

@@ -22,7 +22,11 @@ final class Recovery {
     history
         .all(Crashed.class)
         .forEach(e -> found.add(evidence.place(e.node(), e.micros()) + ": exited by itself"));
-    long unjudged = history.subscribers().stream().flatMap(Answer::of).filter(answer -> evidence.model().log().isUnread(answer.state().position())).count();
+    long unjudged =
+        history.subscribers().stream()
+            .flatMap(Answer::of)
+            .filter(answer -> evidence.model().log().isUnread(answer.state().position()))
+            .count();
     if (unjudged > 0) {
       found.add(unjudged + " answers cannot be judged, as the log was not read that far");
     }

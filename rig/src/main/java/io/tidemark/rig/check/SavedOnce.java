@@ -38,7 +38,9 @@ final class SavedOnce {
       }
       if (write.first() <= head) {
         found.add("two writes were acknowledged at position " + write.first());
-      } else if (write.first() > head + 1 && allAnswered && !evidence.model().log().isUnread(write.first())) {
+      } else if (write.first() > head + 1
+          && allAnswered
+          && !evidence.model().log().isUnread(write.first())) {
         found.add(
             "no write was acknowledged at positions " + (head + 1) + " to " + (write.first() - 1));
       }

@@ -18,8 +18,8 @@ import tools.jackson.core.JacksonException;
 public record BackupSet(List<Entry> tables) {
   static final String FILE = "tables.json";
 
-  /** An unused table has had no version, and so has no folder. */
-  public record Entry(TableSpec table, boolean unused) {}
+  /** An unused table has had no version. It has a folder only for a list of erased keys. */
+  public record Entry(TableSpec table, boolean unused, boolean hasFolder) {}
 
   public BackupSet {
     tables = List.copyOf(tables);

@@ -136,6 +136,17 @@ public record Restoration(
     return with(id, checked, list, caveat);
   }
 
+  /** The list for a seed with no rows, which reflects none of the erasures that stand. */
+  static ErasureList carriedToStart(ErasureList list, Cursors none) {
+    var empty = new Backup(Backup.FORMAT, list.logId(), 0, 0, 0, "", "", none, null, null, null);
+    ErasureList all = carried(list, Overlap.of(list, empty, null), empty);
+    List<ErasureList.Entry> entries =
+        all.entries()
+            .map(key -> new ErasureList.Entry(key.hash(), key.lifted() ? 0 : SINCE, key.lifted()))
+            .toList();
+    return all.with(entries, 0).with(all.erasureHistory());
+  }
+
   private static ErasureList carried(ErasureList own, Backup backup) {
     return carried(own, Overlap.of(own, backup, own), backup);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.client.http.Call;
@@ -61,6 +62,17 @@ public final class Seeding {
         .publish(request, table, TableOptions.DEFAULTS);
     origins.call(Call.post("/v1/seed/finish").query("id", id).retryFor(RETRY));
     return true;
+  }
+
+  /** For a table that had no version. Its first build takes the place of a backup's rows. */
+  public static void runWithoutRows(Origins origins, ErasureList list) throws IOException {
+    String id = ErasureList.SEED_PREFIX + list.logId() + "-" + list.position();
+    Cursors none = Cursors.none(0).withSourceless(false);
+    if (startRestore(origins, id, list.logId(), 0, none)) {
+      ErasureTransfer.startRestore(origins, id, Restoration.carriedToStart(list, none));
+      origins.call(
+          Call.post("/v1/seed/finish").query("id", id).query("table_later", true).retryFor(RETRY));
+    }
   }
 
   /** The first step alone, for one part of the cursors. False if the seed is finished already. */

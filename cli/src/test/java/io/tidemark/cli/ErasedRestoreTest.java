@@ -483,9 +483,9 @@ class ErasedRestoreTest {
   void aNamedWriterIsRefusedWhereTheLogDoesNotShowWhoChangedTheKey() throws IOException {
     Path backup = backUp();
     clerk(former, 1, add("ann"));
-    write(former, Change.erase("ann"));
     clerk(former, 2, ""); // The next batch states this number.
-    write(former, Change.increment("ann", "n", 5));
+    // In one write, as a list that was stored between the two would show that 1 is older.
+    write(former, Change.erase("ann"), Change.increment("ann", "n", 5));
     clerk(former, 3, add("ann"));
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       ok(restored.run("restore", "--from", backup, "--erasures", list(former)));

@@ -70,8 +70,9 @@ def outlives_a_region(history: History) -> Iterator[str]:
     for loss in history.events["region_lost"]:
         reads = [read for read in history.events["read"] if loss["t0"] < read["t0"] < loss["t1"]]
         for node in loss["others"]:
-            known = [r for r in reads if r["node"] == node and r.get("log_staleness_ms") is not None]
-            current = [r["t1"] for r in known if r["t0"] - r["log_staleness_ms"] / 1000 > loss["t0"]]
+            # Few reads give the log's staleness alone. The whole, which the others give, is never less.
+            stated = [(r, r.get("log_staleness_ms") or r.get("staleness_ms")) for r in reads if r["node"] == node]
+            current = [r["t1"] for r, ms in stated if ms is not None and r["t0"] - ms / 1000 > loss["t0"]]
             if (took := min(current, default=math.inf) - loss["t0"]) > REGION_S:
                 yield f"{node} was current only after {took:.2f} s: {brief(loss)}"
         for node in loss["cut_off"]:

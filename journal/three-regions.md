@@ -64,7 +64,10 @@ Reading the path found two waits which that run's light load and one table do no
 forwards, which would explain the 2.45 s. And with named tables, the ticks' connection was dialled only after the election. Ticks now have a link that
 is always open and carries no writes. The run at 2,000 changes/s has not been repeated.
 
-By arithmetic, a packet that is lost on an idle stripe adds 400 to 600 ms, in about one election of 25, which fits the 2.13 s. Sending a new leader's first entries twice might remove that, and is not built.
+A run with that link failed at 2.32 s. But the host had stated at 1.57 s that it was current. The check went only by reads of its status, and made none from 1.35 to 2.31 s.
+It now [counts every read](changed-tests/pacing-and-failover.md), and the same record passes. The earlier 2.13 s may have been that too.
+
+By arithmetic, a packet that is lost on an idle stripe adds 400 to 600 ms, in about one election of 25. Sending a new leader's first entries twice might remove that, and is not built.
 
 ## Limits
 

@@ -27,6 +27,18 @@ def sh(script: str) -> str:
     return subprocess.run(["bash", "-ec", script], check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def add_namespace(name: str, number: int) -> str:
+    """Adds a machine whose packets are routed through this one, and gives its address."""
+    net = f"10.0.{number}"
+    sh(
+        f"""ip netns add {name}; ip link add name {name} up type veth peer name eth0 netns {name}
+        ip addr add {net}.1/24 dev {name}; ip -n {name} addr add {net}.2/24 dev eth0
+        ip -n {name} link set lo up; ip -n {name} link set eth0 up
+        ip -n {name} route add default via {net}.1"""
+    )
+    return f"{net}.2"
+
+
 @dataclass(eq=False)
 class Node:
     name: str
@@ -81,20 +93,15 @@ class Cluster:
         counts = {"origin": traits.origins + traits.spares, "relay": traits.relays, "crowd": traits.crowds}
         for role, count in (ROLES | counts | {"sidecar": traits.sidecars}).items():
             for number in range(1, count + 1):
-                name, net = f"{role}-{number}", f"10.0.{len(self.nodes)}"
-                node = Node(name, role, f"z{number % 2}", f"{net}.2", Path("/run/disks", name), checkout)
+                name = f"{role}-{number}"
+                host = add_namespace(name, len(self.nodes))
+                node = Node(name, role, f"z{number % 2}", host, Path("/run/disks", name), checkout)
                 node.region = traits.regions[(number - 1) % len(traits.regions)] if traits.regions else ""
                 self.nodes.append(node)
                 if traits.real_disks:
                     node.disk = Disk(node.dir, paced=traits.paced_origins and role == "origin")
                 else:
                     sh(f"mount --mkdir -t tmpfs -o size={DISK_SIZE} tmpfs {node.dir}")
-                sh(
-                    f"""ip netns add {name}; ip link add name {name} up type veth peer name eth0 netns {name}
-                    ip addr add {net}.1/24 dev {name}; ip -n {name} addr add {node.host}/24 dev eth0
-                    ip -n {name} link set lo up; ip -n {name} link set eth0 up
-                    ip -n {name} route add default via {net}.1"""
-                )
         for node in self.origins[traits.origins :]:
             node.role = "spare"
         self.subscribers = self.of("sidecar", "embedded")

@@ -129,7 +129,7 @@ final class Setup {
     try {
       var recorder = new Recorder(out, role, name);
       if (!isHere(driver())) {
-        ClockClient.follow(driver().address(), recorder);
+        ClockClient.follow(driver().address(), recorder::add);
       }
       return recorder;
     } catch (IOException e) {

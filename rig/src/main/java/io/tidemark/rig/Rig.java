@@ -6,6 +6,7 @@ import io.tidemark.cli.Quantities;
 import io.tidemark.net.Address;
 import io.tidemark.rig.faults.FaultsCommand;
 import io.tidemark.rig.fleet.FleetCommand;
+import io.tidemark.rig.harder.HarderCommand;
 import io.tidemark.rig.report.ReportCommand;
 import io.tidemark.rig.roles.DriverCommand;
 import io.tidemark.rig.roles.MonitorCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
       ReportCommand.class,
       FleetCommand.class,
       FaultsCommand.class,
+      HarderCommand.class,
       DriverCommand.class,
       SubscriberCommand.class,
       MonitorCommand.class,

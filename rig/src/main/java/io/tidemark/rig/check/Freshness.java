@@ -36,7 +36,7 @@ public final class Freshness {
   private final NavigableMap<Long, Window> windows = new TreeMap<>();
   private final List<Viewer> viewers;
 
-  Freshness(History history, SavedLog log) {
+  public Freshness(History history, SavedLog log) {
     long[] due = log.dueMicros();
     long start = history.run().micros();
     viewers = history.subscribers().stream().map(trace -> new Viewer(trace, history, due)).toList();

@@ -105,7 +105,7 @@ final class Campaign {
         new Layout(
             Map.of(Kind.ORIGIN, 3, Kind.RELAY, 2, Kind.SIDECAR, 2, Kind.EMBEDDED, 2),
             1 + (int) (plan.seed() & 1),
-            plan.seed() % 4 == 0,
+            plan.seed() % 4 == 0 ? work.resolve("pki") : null,
             workload,
             out,
             work,

@@ -13,7 +13,7 @@ import io.tidemark.rig.fleet.Member.Place;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Stalled;
 import io.tidemark.rig.history.Recorder;
-import io.tidemark.rig.history.Trace;
+import io.tidemark.rig.roles.ClockClient;
 import io.tidemark.rig.roles.Monitor;
 import io.tidemark.rig.roles.NodeApi;
 import io.tidemark.rig.roles.SidecarProbe;
@@ -47,6 +47,7 @@ public final class Cluster implements AutoCloseable {
   private static final Duration EXIT_PATIENCE = Duration.ofSeconds(5);
 
   private final Layout layout;
+  private final Part part;
   private final Network network;
   private final Recorder recorder;
   private final AttachedReaders readers;
@@ -60,17 +61,28 @@ public final class Cluster implements AutoCloseable {
 
   /** Lays the hosts out. Faults are noted with the recorder. */
   public Cluster(Layout layout, Network network, Recorder recorder) throws IOException {
+    this(layout, network, Part.whole(layout, network), recorder);
+  }
+
+  /** The same for one machine's part of a cluster. */
+  public Cluster(Layout layout, Part part, Recorder recorder) throws IOException {
+    this(layout, new Network(Network.Kind.LOOPBACK), part, recorder);
+  }
+
+  private Cluster(Layout layout, Network network, Part part, Recorder recorder) throws IOException {
     this.layout = layout;
+    this.part = part;
     this.network = network;
     this.recorder = recorder;
     readers = new AttachedReaders(recorder);
     cores = layout.cores();
-    if (layout.tls()) {
+    Path pki = layout.pki();
+    if (pki != null && Files.notExists(pki)) {
       var issue =
           List.of(
               "credentials",
               "--out",
-              layout.work().resolve("pki").toString(),
+              pki.toString(),
               "origin",
               "relay",
               "subscriber",
@@ -78,21 +90,10 @@ public final class Cluster implements AutoCloseable {
       Commands.run(Jvms.tidemark(Jvms.flags("command"), issue), "");
     }
     Credentials credentials = target().credentials();
-    for (Kind kind : Kind.values()) {
-      for (int i = 0; i < layout.count(kind); i++) {
-        String name = (kind == Kind.SIDECAR ? "sidecar" : kind.role()) + "-" + (i + 1);
-        Host host =
-            network.add(
-                kind.role().equals(Trace.SUBSCRIBER)
-                    ? Network.SUBSCRIBER_MBIT
-                    : Network.SERVER_MBIT);
-        var place =
-            new Place(
-                kind, name, "z" + (i % layout.zones() + 1), host, layout.dataFolder(kind, name));
-        members.add(new Member(place, this));
-        if (kind != Kind.EMBEDDED) {
-          apis.put(name, new NodeApi(layout.url(place), credentials));
-        }
+    for (Place place : part.here()) {
+      members.add(new Member(place, this));
+      if (place.kind() != Kind.EMBEDDED) {
+        apis.put(place.name(), new NodeApi(layout.url(place), credentials));
       }
     }
     Files.createDirectories(layout.out().resolve("logs"));
@@ -140,9 +141,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   public Target target() {
-    return new Target(
-        members(Kind.ORIGIN).stream().map(origin -> layout.url(origin.place())).toList(),
-        layout.credentials("driver"));
+    return layout.target(part.origins());
   }
 
   /** The HTTP interface of any member but an embedded one. */
@@ -198,8 +197,7 @@ public final class Cluster implements AutoCloseable {
     if (abandoned) {
       throw new IOException("the run was interrupted");
     }
-    List<Place> origins = members(Kind.ORIGIN).stream().map(Member::place).toList();
-    var launcher = new Launcher(layout, origins);
+    var launcher = new Launcher(layout, part.origins());
     Process process = logged(launcher.command(place, cores.prefix(recovering)), place).start();
     process.getOutputStream().close();
     attachReader(place);
@@ -245,6 +243,7 @@ public final class Cluster implements AutoCloseable {
       return;
     }
     var trace = new Recorder(layout.traces(), place.kind().role(), place.name());
+    ClockClient.follow(part.clock(), trace::add);
     if (place.kind() == Kind.SIDECAR && layout.shared() == null) {
       probes.add(
           CompletableFuture.runAsync(

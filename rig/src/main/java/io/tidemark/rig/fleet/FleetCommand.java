@@ -202,7 +202,7 @@ public final class FleetCommand implements Callable<Integer> {
                 Kind.EMBEDDED,
                 settings.subscribers() - attached),
             zones,
-            tls,
+            tls ? work.resolve("pki") : null,
             settings.workload(),
             out,
             work,

@@ -1,6 +1,7 @@
 package io.tidemark.rig.fleet;
 
 import io.tidemark.rig.SubscriberMain;
+import io.tidemark.rig.cluster.Host;
 import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.cluster.Jvms;
 import io.tidemark.rig.fleet.Member.Kind;
@@ -16,8 +17,14 @@ import java.util.stream.Stream;
 /** Spells the command that starts a member on its host. */
 record Launcher(Layout layout, List<Place> origins) {
   List<String> command(Place place, List<String> subscriberPrefix) {
+    Host host = place.host();
     var arguments = new ArrayList<>(List.of("--name", place.name(), "--zone", place.zone()));
-    arguments.addAll(List.of("--dir", place.dir().toString(), "--listen", listen(place)));
+    arguments.addAll(
+        List.of("--dir", place.dir().toString(), "--listen", host.listensOn() + ":" + host.port()));
+    if (host.shared()) {
+      arguments.add("--advertise=" + host.address());
+    }
+    arguments.addAll(place.flags());
     Path credentials = layout.credentials(place.kind().role());
     arguments.add(credentials == null ? "--insecure" : "--credentials=" + credentials);
     arguments.addAll(
@@ -28,19 +35,20 @@ record Launcher(Layout layout, List<Place> origins) {
     List<String> jvm = layout.jvmFlags().getOrDefault(place.kind(), List.of());
     List<String> command;
     if (place.kind() == Kind.EMBEDDED) {
-      arguments.addAll(recording());
+      arguments.addAll(recording(place));
       command = new ArrayList<>(subscriberPrefix);
       command.addAll(Jvms.java(jvm, SubscriberMain.class.getName(), arguments));
     } else {
       arguments.addFirst(place.kind().role());
-      arguments.addAll(List.of("--http", place.host().address() + ":" + Member.HTTP_PORT));
+      arguments.addAll(List.of("--http", host.listensOn() + ":" + host.httpPort()));
+      place.tables().forEach(table -> arguments.add("--table=" + table.nameAndSlice()));
       Path shared = layout.sharedFolder(place);
       if (shared != null) {
         arguments.add("--share=" + shared);
       }
       command = Jvms.tidemark(jvm, arguments);
     }
-    return place.host().command(withOwnClock(place.name(), command));
+    return host.command(withOwnClock(place.name(), command));
   }
 
   /** That of the reader which attaches to an agent, and records under the agent's name. */
@@ -48,21 +56,23 @@ record Launcher(Layout layout, List<Place> origins) {
     var arguments =
         new ArrayList<>(
             List.of("--name", agent.name(), "--attach", "--dir=" + layout.sharedFolder(agent)));
-    arguments.addAll(recording());
+    arguments.addAll(recording(agent));
     arguments.addAll(layout.flags().getOrDefault(Kind.EMBEDDED, List.of()));
     List<String> jvm = layout.jvmFlags().getOrDefault(Kind.EMBEDDED, List.of());
     return withOwnClock(
         agent.name() + " reader", Jvms.java(jvm, SubscriberMain.class.getName(), arguments));
   }
 
-  private List<String> recording() {
+  private List<String> recording(Place place) {
     Workload workload = layout.workload();
-    return List.of(
-        "--out=" + layout.traces(),
-        "--seed=" + workload.seed(),
-        "--rows=" + workload.rows(),
-        "--shape=" + workload.shape(),
-        "--expiry=" + workload.expiring());
+    var flags =
+        Stream.of(
+            "--out=" + layout.traces(),
+            "--seed=" + workload.seed(),
+            "--rows=" + workload.rows(),
+            "--shape=" + workload.shape(),
+            "--expiry=" + workload.expiring());
+    return Stream.concat(flags, place.tables().stream().map(table -> "--hold=" + table)).toList();
   }
 
   /**
@@ -84,6 +94,6 @@ record Launcher(Layout layout, List<Place> origins) {
   }
 
   private static String listen(Place place) {
-    return place.host().address() + ":" + Member.LISTEN_PORT;
+    return place.host().address() + ":" + place.host().port();
   }
 }

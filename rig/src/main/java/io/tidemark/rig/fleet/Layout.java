@@ -1,6 +1,7 @@
 package io.tidemark.rig.fleet;
 
 import io.tidemark.net.FileTrees;
+import io.tidemark.rig.roles.Target;
 import io.tidemark.rig.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shape of a local cluster.
  *
+ * @param pki the folder of credentials, which are made if it is absent; null for no TLS
  * @param out the folder for traces and logs
- * @param work the folder for the origins' data and the credentials
+ * @param work the folder for the origins' data
  * @param fleetWork the folder for the other nodes' data
  * @param shared a folder on a tmpfs. With one, the sidecars are agents, each with an attached
  *     reader
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record Layout(
     Map<Member.Kind, Integer> counts,
     int zones,
-    boolean tls,
+    @Nullable Path pki,
     Workload workload,
     Path out,
     Path work,
@@ -34,7 +36,7 @@ public record Layout(
     Cores cores) {
   /** The folder of credentials for a role, or null without TLS. */
   @Nullable Path credentials(String role) {
-    return tls ? work.resolve("pki").resolve(role) : null;
+    return pki == null ? null : pki.resolve(role);
   }
 
   public Path traces() {
@@ -42,10 +44,18 @@ public record Layout(
   }
 
   String url(Member.Place place) {
-    return (tls ? "https://" : "http://") + place.host().address() + ":" + Member.HTTP_PORT;
+    return (pki != null ? "https://" : "http://")
+        + place.host().address()
+        + ":"
+        + place.host().httpPort();
   }
 
-  Path dataFolder(Member.Kind kind, String name) {
+  /** How the driver reaches these origins. */
+  public Target target(List<Member.Place> origins) {
+    return new Target(origins.stream().map(this::url).toList(), credentials("driver"));
+  }
+
+  public Path dataFolder(Member.Kind kind, String name) {
     return (kind == Member.Kind.ORIGIN ? work : fleetWork).resolve(name).resolve("data");
   }
 

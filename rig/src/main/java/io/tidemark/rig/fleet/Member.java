@@ -9,8 +9,10 @@ import io.tidemark.rig.history.Event.Fault;
 import io.tidemark.rig.history.Event.Healed;
 import io.tidemark.rig.history.Event.Stalled;
 import io.tidemark.rig.history.Trace;
+import io.tidemark.rig.roles.HeldTable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -24,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * trace, and so does any exit that the rig did not cause. One thread at a time may steer it.
  */
 public final class Member {
-  static final int LISTEN_PORT = 21000;
-  static final int HTTP_PORT = 21002;
 
   /** What a member runs. */
   public enum Kind {
@@ -41,8 +41,20 @@ public final class Member {
     }
   }
 
-  /** What stays the same through a member's lives. */
-  public record Place(Kind kind, String name, String zone, Host host, Path dir) {}
+  /**
+   * What stays the same through a member's lives.
+   *
+   * @param flags those that others of its kind lack
+   * @param tables a subscriber's, unless it holds just the layout's workload
+   */
+  public record Place(
+      Kind kind,
+      String name,
+      String zone,
+      Host host,
+      Path dir,
+      List<String> flags,
+      List<HeldTable> tables) {}
 
   /** One run of the process. */
   record Incarnation(Process process, AtomicBoolean ending) {

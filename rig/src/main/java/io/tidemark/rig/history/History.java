@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The traces of one run, in the order in which their processes started. */
@@ -25,8 +26,14 @@ public final class History {
 
   /** Merges the traces in a folder and below it. */
   public static History read(Path folder) throws IOException {
+    return read(folder, _ -> true);
+  }
+
+  /** The same for some of the files. */
+  public static History read(Path folder, Predicate<Path> wanted) throws IOException {
     try (var files = Files.walk(folder)) {
-      List<Path> found = files.filter(file -> file.toString().endsWith(Recorder.SUFFIX)).toList();
+      List<Path> found =
+          files.filter(file -> file.toString().endsWith(Recorder.SUFFIX)).filter(wanted).toList();
       return new History(
           found.parallelStream().flatMap(file -> Trace.read(file).stream()).toList());
     }

@@ -1,5 +1,6 @@
 package io.tidemark.rig.history;
 
+import io.tidemark.core.TableName;
 import io.tidemark.rig.history.Event.Started;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -25,6 +26,11 @@ public final class Recorder implements AutoCloseable {
     out.writeByte(EventCodec.FORMAT);
     codec.write(new Started(Event.now(), role, name), out);
     out.flush();
+  }
+
+  /** Where a table's traces go, in a run whose default table has this folder. */
+  public static Path folderOf(TableName table, Path traces) {
+    return table.isDefault() ? traces : traces.resolve(table.value());
   }
 
   /** Appends an event. After closing it does nothing, as samplers may outlive a run by a moment. */

@@ -21,7 +21,11 @@ public final class Report {
 
   /** Prints it, writes series and plots into the folder, and returns whether every promise held. */
   public static boolean print(Path folder, PrintStream out) throws IOException {
-    History history = History.read(folder);
+    return print(History.read(folder), folder, out);
+  }
+
+  /** The same for a history that has been read. */
+  public static boolean print(History history, Path folder, PrintStream out) throws IOException {
     var evidence = Evidence.of(history);
     var figures = new Figures();
     figures.put("subscribers", history.run().subscribers());

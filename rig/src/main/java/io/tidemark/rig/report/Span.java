@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.NavigableMap;
 
 /** The seconds of the run that one phase took; at least one. */
-record Span(String name, long fromSecond, long toSecond) {
-  static List<Span> phases(History history) {
+public record Span(String name, long fromSecond, long toSecond) {
+  public static List<Span> phases(History history) {
     long start = history.run().micros();
     var spans = new ArrayList<Span>();
     long to = Long.MAX_VALUE;
@@ -21,7 +21,7 @@ record Span(String name, long fromSecond, long toSecond) {
     return spans.reversed();
   }
 
-  <T> Collection<T> of(NavigableMap<Long, T> bySecond) {
+  public <T> Collection<T> of(NavigableMap<Long, T> bySecond) {
     return bySecond.subMap(fromSecond, toSecond).values();
   }
 }

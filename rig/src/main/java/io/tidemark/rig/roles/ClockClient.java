@@ -3,7 +3,6 @@ package io.tidemark.rig.roles;
 import io.tidemark.net.Address;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.ClockSample;
-import io.tidemark.rig.history.Recorder;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -12,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Measures this machine's clock against the driver's, by the quickest of a few round trips. */
 public final class ClockClient {
@@ -20,15 +21,21 @@ public final class ClockClient {
 
   private ClockClient() {}
 
-  /** Samples on a daemon thread for as long as the process lives. The driver may start later. */
-  public static void follow(Address driver, Recorder recorder) {
+  /**
+   * Samples on a daemon thread for as long as the process lives. The driver may start later, and is
+   * null if it has this clock.
+   */
+  public static void follow(@Nullable Address driver, Consumer<Event> trace) {
+    if (driver == null) {
+      return;
+    }
     Thread.ofPlatform()
         .daemon()
         .name("clock")
         .start(() -> {
           while (true) {
             Optional<ClockSample> sample = sample(driver);
-            sample.ifPresent(recorder::add);
+            sample.ifPresent(trace);
             Waits.sleep(Duration.ofSeconds(sample.isPresent() ? 10 : 1));
           }
         });

@@ -95,12 +95,13 @@ public final class Driver implements AutoCloseable {
     return load.rate(changesPerSecond);
   }
 
-  void atRandom(boolean value) {
+  /** Sets whether changes fall due one by one at random times. */
+  public void atRandom(boolean value) {
     load.atRandom(value);
   }
 
   /** How long the run has lasted. */
-  Duration elapsed() {
+  public Duration elapsed() {
     return Duration.ofMillis((Event.now() - startMicros) / 1000);
   }
 

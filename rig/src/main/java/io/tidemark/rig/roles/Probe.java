@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class Probe implements Listener {
   private static final int KEYS_PER_VIEW = 10_000;
 
-  /** An attached reader's freshness comes out too high by up to this much. */
-  private static final Duration POLL_EVERY = Duration.ofMillis(2);
-
   private final Workload workload;
   private final Recorder recorder;
   private final VisibleLog visible;
@@ -55,9 +52,11 @@ final class Probe implements Listener {
     recorder.add(new Ready(Event.now()));
   }
 
-  /** Keeps looking, for a reader that has no listener. */
-  void poll() {
-    for (; table != null; Waits.sleep(POLL_EVERY)) {
+  /**
+   * Keeps looking, for a reader that has no listener. Its freshness errs high by up to the pause.
+   */
+  void poll(Duration pause) {
+    for (; table != null; Waits.sleep(pause)) {
       try {
         look();
       } catch (NotReadyException | DivergedException e) {
@@ -114,7 +113,7 @@ final class Probe implements Listener {
       recorder.add(
           new Read(
               asked, Event.now() - asked, view.version(), view.position(), staleness, key, hash));
-      return view.get(workload.key(workload.endKey())) != null;
+      return hashIfHeld(view, workload.endKey()) != 0;
     }
   }
 

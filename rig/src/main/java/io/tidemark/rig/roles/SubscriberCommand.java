@@ -7,6 +7,7 @@ import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
 import io.tidemark.core.Node;
 import io.tidemark.core.Slice;
+import io.tidemark.core.TableName;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Refused;
 import io.tidemark.rig.history.Recorder;
@@ -18,13 +19,18 @@ import io.tidemark.store.NotReadyException;
 import io.tidemark.store.ViewExpiredException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,7 +114,15 @@ public final class SubscriberCommand implements Callable<Integer> {
   @Option(names = "--slices", description = "Hold one of 2 to 6 slices, drawn at each start.")
   private boolean slices;
 
+  @Option(
+      names = "--hold",
+      hidden = true,
+      converter = HeldTable.Converter.class,
+      description = "One of the tables of `rig harder`. The last one ends the run.")
+  private List<HeldTable> held = new ArrayList<>();
+
   private volatile boolean terminated;
+  private volatile boolean ended;
 
   @Override
   public Integer call() throws IOException {
@@ -119,29 +133,55 @@ public final class SubscriberCommand implements Callable<Integer> {
               terminated = true;
               left.join();
             }));
-    try (Recorder recorder = trace.open(Trace.SUBSCRIBER)) {
-      var probe =
-          new Probe(workload.workload(), recorder, new VisibleLog(recorder::add, stride, rate));
-
-      // It must hold the row that ends the run.
-      Workload rows = workload.workload();
-      Slice slice =
-          Slice.holding(
-              rows.key(rows.endKey()),
-              slices && !attach ? new SplittableRandom().nextInt(2, 7) : 1);
-      recorder.add(new Event.Holds(Event.now(), slice.index(), slice.count()));
-      try (Subscriber table =
-          attach
-              ? Subscriber.attach(dir)
-              : builder().tables("default:" + slice).listener(probe).start()) {
-
-        run(table, probe, recorder);
-        probe.unwatch();
-      }
+    List<HeldTable> tables = held.isEmpty() ? List.of(defaultTable()) : held;
+    var recorders = new ArrayList<Recorder>();
+    try {
+      recorders.addAll(trace.open(Trace.SUBSCRIBER, tables.stream().map(HeldTable::name).toList()));
+      read(
+          IntStream.range(0, tables.size())
+              .mapToObj(i -> new Reading(tables.get(i), recorders.get(i), i == tables.size() - 1))
+              .toList());
     } finally {
-      left.complete(true);
+      try {
+        for (Recorder recorder : recorders) {
+          recorder.close();
+        }
+      } finally {
+        left.complete(true);
+      }
     }
     return 0;
+  }
+
+  /** It must hold the row that ends the run. */
+  private HeldTable defaultTable() {
+    Workload rows = workload.workload();
+    int count = slices && !attach ? new SplittableRandom().nextInt(2, 7) : 1;
+    return new HeldTable(
+        TableName.DEFAULT, Slice.holding(rows.key(rows.endKey()), count), rows, stride, rate);
+  }
+
+  /** The last table is read on this thread, as a crowd has none to spare. */
+  private void read(List<Reading> readings) {
+    try (Subscriber all = attach ? Subscriber.attach(dir) : embed(readings)) {
+      List<Subscriber> tables =
+          readings.stream().map(reading -> all.table(reading.name())).toList();
+      var runs = new ArrayList<CompletableFuture<Void>>();
+      for (Reading reading : readings) {
+        Executor thread = reading.endsRun ? Runnable::run : Thread.ofPlatform().daemon()::start;
+        runs.add(
+            CompletableFuture.runAsync(
+                () -> reading.run(all.table(reading.name()), tables), thread));
+      }
+      runs.forEach(CompletableFuture::join);
+    }
+  }
+
+  private Subscriber embed(List<Reading> readings) {
+    SubscriberBuilder builder =
+        builder().tables(readings.stream().map(reading -> reading.held.nameAndSlice()).toList());
+    readings.forEach(reading -> builder.listener(reading.name(), reading.probe));
+    return builder.start();
   }
 
   private SubscriberBuilder builder() {
@@ -164,55 +204,94 @@ public final class SubscriberCommand implements Callable<Integer> {
     return memoryCap == null ? builder : builder.memoryCapBytes(memoryCap);
   }
 
-  private void run(Subscriber table, Probe probe, Recorder recorder) throws IOException {
-    var meter = new UsageMeter(ProcessHandle.current().pid(), dir, recorder);
-    var random = new SplittableRandom();
-    Instant leave = Instant.now().plus(leaveAfter);
-    long usageDue = Event.now();
-    long scanDue = Event.now();
-    boolean ready = false;
-    for (boolean over = false; !over && !terminated && Instant.now().isBefore(leave); ) {
-      try {
-        if (ready) {
-          Waits.sleep(Duration.ofNanos(random.nextLong(2 * readEvery.toNanos())));
-          over = probe.read(table);
-        } else {
-          table.awaitReady(Duration.ofSeconds(1));
-          probe.watch(table);
-          if (attach) {
-            Thread.ofPlatform().daemon().start(probe::poll);
-          }
-          ready = true;
-        }
-        if (over) {
-          recordUsage(table, meter);
-          probe.scanAtRest(table);
-        } else if (scanEvery != null && Event.now() >= scanDue) {
-          scanDue = Event.now() + scanEvery.toNanos() / 1000;
-          probe.scan(table);
-        }
-      } catch (TimeoutException | ViewExpiredException e) {
-        // Neither breaks a promise: it is still loading, or it was frozen with a view open.
-        LOG.debug("no read: {}", e.getMessage());
-        over = false;
-      } catch (DivergedException | NotReadyException e) {
-        recorder.add(new Refused(Event.now(), String.valueOf(e.getMessage())));
-        over = false;
-      } catch (InterruptedException e) {
-        throw new InterruptedIOException();
-      }
-      if (!over && Event.now() >= usageDue) {
-        usageDue = Event.now() + trace.usageEvery.toNanos() / 1000;
-        recordUsage(table, meter);
-      }
-    }
-  }
+  /** The reads of one table, and their trace. */
+  private final class Reading {
+    final HeldTable held;
+    final Recorder recorder;
+    final Probe probe;
+    final boolean endsRun;
 
-  private void recordUsage(Subscriber table, UsageMeter meter) throws IOException {
-    if (attach) {
-      return; // The host's usage is its agent's.
+    Reading(HeldTable held, Recorder recorder, boolean endsRun) {
+      this.held = held;
+      this.recorder = recorder;
+      this.endsRun = endsRun;
+      probe =
+          new Probe(
+              held.workload(), recorder, new VisibleLog(recorder::add, held.stride(), held.rate()));
+      recorder.add(new Event.Holds(Event.now(), held.slice().index(), held.slice().count()));
     }
-    Status status = table.status();
-    meter.record(status.bulkBytesSent(), status.bulkBytesReceived(), status.snapshotLoads());
+
+    String name() {
+      return held.name().value();
+    }
+
+    /** Begins once all the host's tables are ready, as a bid server would. */
+    void run(Subscriber table, List<Subscriber> all) {
+      try {
+        keepReading(table, all);
+        probe.unwatch();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private void keepReading(Subscriber table, List<Subscriber> all) throws IOException {
+      var meter = new UsageMeter(ProcessHandle.current().pid(), dir, recorder);
+      var random = new SplittableRandom();
+      Instant leave = Instant.now().plus(leaveAfter);
+      long usageDue = Event.now();
+      long scanDue = Event.now();
+      boolean ready = false;
+      for (boolean over = false; !over && !terminated && Instant.now().isBefore(leave); ) {
+        try {
+          if (ready) {
+            Waits.sleep(Duration.ofNanos(random.nextLong(2 * readEvery.toNanos())));
+            if (probe.read(table) && endsRun) {
+              ended = true;
+            }
+            over = ended;
+          } else {
+            for (Subscriber each : all) {
+              each.awaitReady(Duration.ofSeconds(1));
+            }
+            probe.watch(table);
+            if (attach) {
+              Thread.ofPlatform()
+                  .daemon()
+                  .start(() -> probe.poll(Duration.ofMillis(endsRun ? 2 : 20)));
+            }
+            ready = true;
+          }
+          if (over) {
+            recordUsage(table, meter);
+            probe.scanAtRest(table);
+          } else if (scanEvery != null && Event.now() >= scanDue) {
+            scanDue = Event.now() + scanEvery.toNanos() / 1000;
+            probe.scan(table);
+          }
+        } catch (TimeoutException | ViewExpiredException e) {
+          // Neither breaks a promise: it is still loading, or it was frozen with a view open.
+          LOG.debug("no read: {}", e.getMessage());
+          over = false;
+        } catch (DivergedException | NotReadyException e) {
+          recorder.add(new Refused(Event.now(), String.valueOf(e.getMessage())));
+          over = false;
+        } catch (InterruptedException e) {
+          throw new InterruptedIOException();
+        }
+        if (!over && Event.now() >= usageDue) {
+          usageDue = Event.now() + trace.usageEvery.toNanos() / 1000;
+          recordUsage(table, meter);
+        }
+      }
+    }
+
+    private void recordUsage(Subscriber table, UsageMeter meter) throws IOException {
+      if (attach || !held.name().isDefault()) {
+        return; // The host's usage is its agent's, or is with its default table.
+      }
+      Status status = table.status();
+      meter.record(status.bulkBytesSent(), status.bulkBytesReceived(), status.snapshotLoads());
+    }
   }
 }

@@ -1,10 +1,13 @@
 package io.tidemark.rig.roles;
 
+import io.tidemark.core.TableName;
 import io.tidemark.net.Address;
 import io.tidemark.rig.history.Recorder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,10 +29,16 @@ final class TraceOptions {
   Duration usageEvery = Duration.ofSeconds(1);
 
   Recorder open(String role) throws IOException {
-    var recorder = new Recorder(out, role, name);
-    if (clock != null) {
-      ClockClient.follow(clock, recorder);
+    return open(role, List.of(TableName.DEFAULT)).getFirst();
+  }
+
+  /** One for each table. A named table's trace is in a folder of that name. */
+  List<Recorder> open(String role, List<TableName> tables) throws IOException {
+    var recorders = new ArrayList<Recorder>();
+    for (TableName table : tables) {
+      recorders.add(new Recorder(Recorder.folderOf(table, out), role, name));
     }
-    return recorder;
+    ClockClient.follow(clock, sample -> recorders.forEach(recorder -> recorder.add(sample)));
+    return recorders;
   }
 }

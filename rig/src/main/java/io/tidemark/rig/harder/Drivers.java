@@ -1,0 +1,192 @@
+package io.tidemark.rig.harder;
+
+import io.tidemark.api.status.TableList;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.TableName;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.rig.fleet.Layout;
+import io.tidemark.rig.fleet.Member.Place;
+import io.tidemark.rig.history.Recorder;
+import io.tidemark.rig.roles.Driver;
+import io.tidemark.rig.roles.NodeApi;
+import io.tidemark.rig.roles.Stall;
+import io.tidemark.rig.roles.Target;
+import io.tidemark.rig.roles.Waits;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+
+/** A driver for each table, and the script that they follow together. */
+final class Drivers implements AutoCloseable {
+  /** Time for every machine to read the timetable. */
+  private static final Duration NOTICE = Duration.ofSeconds(3);
+
+  /** A fault also delays the changes that were under way, and phases are whole seconds. */
+  private static final Duration UNDER_WAY = Duration.ofSeconds(1);
+
+  private static final Duration LAST_NOTICE = Duration.ofSeconds(10);
+
+  private final Plan plan;
+  private final Layout layout;
+  private final List<Place> origins;
+  private final Timetable timetable;
+  private final Map<TableName, Driver> byTable = new LinkedHashMap<>();
+  private final List<Recorder> recorders = new ArrayList<>();
+
+  Drivers(Plan plan, Layout layout, List<Place> origins, Timetable timetable) {
+    this.plan = plan;
+    this.layout = layout;
+    this.origins = origins;
+    this.timetable = timetable;
+  }
+
+  /** Returns false if a {@link Stall} ended the script early. */
+  boolean run() throws IOException {
+    try {
+      create();
+      load();
+      refresh();
+      lose(Stage.NO_RELAYS, "relays-back");
+      awaitLeaderAtHome();
+      lose(Stage.NO_LEADERS_REGION, "region-back");
+      finish();
+      return true;
+    } catch (Stall stall) {
+      System.err.println("gave up: " + stall.getMessage());
+      return false;
+    } finally {
+      timetable.set(Stage.END, Instant.now().plus(LAST_NOTICE));
+    }
+  }
+
+  private void create() throws IOException {
+    Target target = layout.target(origins);
+    try (var cluster = new Origins(target.urls(), target.credentials())) {
+      cluster.call(creation(Timetable.TABLE).query("builds", false));
+      for (Tables.Table table : plan.tables.all()) {
+        TableName name = table.name();
+        if (!name.isDefault()) {
+          cluster.call(creation(name));
+        }
+        var settings =
+            new Driver.Settings(
+                table.workload(),
+                table.rate(),
+                plan.hosts,
+                plan.mayLose,
+                0,
+                layout.work().resolve("build-" + name),
+                plan.patience);
+        recorders.add(new Recorder(Recorder.folderOf(name, layout.traces()), "driver", "driver"));
+        byTable.put(name, new Driver(settings, target.of(name), recorders.getLast()));
+      }
+    }
+  }
+
+  private Call creation(TableName name) {
+    return Call.post(TableList.PATH + "/" + name)
+        .query("id", UUID.randomUUID())
+        .retryFor(plan.patience);
+  }
+
+  /** A table's traffic begins only once it is built, as each host must replay all of that. */
+  private void load() throws IOException {
+    phase("load");
+    awaitLeaderAtHome();
+    of(Tables.QUIET).atRandom(true);
+    for (Driver driver : List.copyOf(byTable.values()).reversed()) {
+      driver.pipeline().build(0, false);
+      driver.start();
+      driver.pipeline().publish(false);
+    }
+    level();
+    phase("warm-up");
+    Waits.sleep(plan.steady);
+    awaitLeaderAtHome();
+    phase("steady");
+    Waits.sleep(plan.steady);
+  }
+
+  /** Building has a phase of its own, as it takes the writers' processor. */
+  private void refresh() throws IOException {
+    Driver small = of(Tables.IDS);
+    Driver large = of(TableName.DEFAULT);
+    phase("build");
+    small.pipeline().build(0.01, false, true);
+    large.pipeline().build(1, true);
+    Waits.sleep(UNDER_WAY);
+    phase(Stage.REWRITE.word());
+    small.pipeline().publish(false);
+    large.pipeline().publish(false);
+    timetable.set(Stage.REWRITE, Instant.now().plus(NOTICE));
+    Waits.sleep(NOTICE.multipliedBy(3));
+    level();
+    phase("steady");
+    Waits.sleep(plan.steady);
+  }
+
+  private void lose(Stage stage, String afterwards) {
+    Instant due = Instant.now().plus(NOTICE);
+    timetable.set(stage, due);
+    Waits.sleep(Duration.between(Instant.now(), due.minus(UNDER_WAY)));
+    phase(stage.word());
+    Waits.sleep(Plan.OUTAGE.plus(UNDER_WAY));
+    phase(afterwards);
+    Waits.sleep(plan.steady);
+    level();
+  }
+
+  private void awaitLeaderAtHome() throws IOException {
+    Target home =
+        layout.target(origins.stream().filter(it -> Plan.isIn(Plan.HOME, it.name())).toList());
+    Credentials credentials = home.credentials();
+    List<NodeApi> apis = home.urls().stream().map(url -> new NodeApi(url, credentials)).toList();
+    try {
+      if (!Waits.until(plan.patience, () -> apis.stream().anyMatch(NodeApi::leads))) {
+        throw of(TableName.DEFAULT).ledger().stall("no preferred origin took the lead");
+      }
+    } finally {
+      apis.forEach(NodeApi::close);
+    }
+  }
+
+  /** A slice may lack the row that marks its table's end, so the quiet table's stands for all. */
+  private void finish() {
+    Driver quiet = of(Tables.QUIET);
+    phase("ending");
+    for (Driver driver : byTable.values()) {
+      driver.finish();
+      if (!driver.equals(quiet)) {
+        driver.awaitLevel();
+      }
+    }
+  }
+
+  private void phase(String name) {
+    System.err.printf("%4d s  %s%n", of(TableName.DEFAULT).elapsed().toSeconds(), name);
+    byTable.values().forEach(driver -> driver.phase(name));
+  }
+
+  private void level() {
+    byTable.values().forEach(Driver::awaitLevel);
+  }
+
+  private Driver of(TableName table) {
+    return Objects.requireNonNull(byTable.get(table));
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Recorder recorder : recorders) {
+      recorder.close();
+    }
+    byTable.values().forEach(Driver::close);
+  }
+}

@@ -2,6 +2,8 @@
 
 import os
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 SUBSCRIBER_MBIT = 200
@@ -33,8 +35,7 @@ def address(number: int) -> str:
     return f"10.0.1.{number + 1}"
 
 
-def add_host(name: str, number: int, mbit: int) -> None:
-    cap = f"root tbf rate {mbit}mbit burst {mbit * 625} latency 50ms"
+def add_host(name: str, number: int) -> None:
     run(
         f"ip netns add {name}",
         f"ip link add {name} type veth peer name eth0 netns {name}",
@@ -42,6 +43,18 @@ def add_host(name: str, number: int, mbit: int) -> None:
         f"ip -netns {name} link set lo up",
         f"ip -netns {name} address add {address(number)}/16 dev eth0",
         f"ip -netns {name} link set eth0 addrgenmode none up",
-        f"tc qdisc add dev {name} {cap}",
-        f"tc -netns {name} qdisc add dev eth0 {cap}",
     )
+
+
+def shape(name: str, verb: str, queue: str = "") -> None:
+    run(f"tc qdisc {verb} dev {name} root {queue}", f"tc -netns {name} qdisc {verb} dev eth0 root {queue}")
+
+
+@contextmanager
+def capped(mbits: dict[str, int]) -> Iterator[None]:
+    """Caps these hosts' links, each way, for a while."""
+    for name, mbit in mbits.items():
+        shape(name, "add", f"tbf rate {mbit}mbit burst {mbit * 625} latency 50ms")
+    yield
+    for name in mbits:
+        shape(name, "delete")

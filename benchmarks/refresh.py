@@ -59,6 +59,7 @@ class Fleet:
         self.work, self.rows, self.shape = work, rows, shape
         self.reference, self.others = reference, others or work
         self.names = list(ORIGINS)
+        self.mbits: dict[str, int] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.urls = ",".join(self.url(origin) for origin in ORIGINS)
 
@@ -73,8 +74,8 @@ class Fleet:
         if name not in self.names:
             self.names.append(name)
         if self.reference and name not in self.processes:
-            mbit = network.SUBSCRIBER_MBIT if role == "subscriber" else network.SERVER_MBIT
-            network.add_host(name, self.names.index(name), mbit)
+            self.mbits[name] = network.SUBSCRIBER_MBIT if role == "subscriber" else network.SERVER_MBIT
+            network.add_host(name, self.names.index(name))
         peers = ",".join(f"{origin}={self.address(origin)}" for origin in ORIGINS)
         folder = (self.work if role == "origin" else self.others) / name
         words = f"ip netns exec {name} " if self.reference else ""
@@ -166,14 +167,16 @@ class Refreshes(Fleet):
 
     def timed(self, words: str) -> str:
         os.sync()
-        time.sleep(1)
-        sent, spent, start = self.sent_bytes(), self.processor_seconds(), time.monotonic()
-        self.run(words + " --one-wave --wait")
-        end = time.monotonic()
+        with network.capped(self.mbits):
+            time.sleep(1)
+            sent, spent, start = self.sent_bytes(), self.processor_seconds(), time.monotonic()
+            self.run(words + " --one-wave --wait")
+            end = time.monotonic()
+            oldest = self.oldest(start, end)
         costs = "/".join(f"{now - before:.0f}" for now, before in zip(self.processor_seconds(), spent, strict=True))
         sent = self.sent_bytes() - sent
         stages = "" if words == "rollback" else f" ({self.stages()})"
-        return f"{end - start:.1f} s{stages}, CPU {costs} s, sent {sent / 1e6:.1f} MB, {self.oldest(start, end)}"
+        return f"{end - start:.1f} s{stages}, CPU {costs} s, sent {sent / 1e6:.1f} MB, {oldest}"
 
     def generate(self, flags: str) -> Path:
         folder = self.work / "table"
@@ -267,7 +270,7 @@ def main() -> None:
     parser.add_argument("rows", type=int)
     parser.add_argument("shape", nargs="?", default="SEGMENTS")
     parser.add_argument("steps", nargs="*", default=STEPS)
-    parser.add_argument("--reference", action="store_true", help="cap each node's link; needs root")
+    parser.add_argument("--reference", action="store_true", help="cap each node's link during refreshes; needs root")
     parser.add_argument("--rate", type=int, default=2000, help="changes a second, once the first table is served")
     parser.add_argument("--subscribers", type=int, default=4)
     parser.add_argument("--fleet-work", help="a folder for all but the origins' data, such as /dev/shm")

@@ -54,7 +54,7 @@ public final class Workers implements AutoCloseable {
 
   /** Leaves a core to saving and streaming changes, which also come first on the others. */
   public static Workers forThisMachine() {
-    return new Workers(Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 12));
+    return new Workers(Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 24));
   }
 
   /** Work, and the memory that it needs until its result is taken. */

@@ -46,7 +46,7 @@ public final class PreparedChunk {
 
   /** The entries of one shard, and what their rows amount to. */
   static final class Part {
-    final List<Entry> entries = new ArrayList<>();
+    final List<Entry> entries = new EntryList();
     Totals totals = Totals.NONE;
     int smallRows;
   }

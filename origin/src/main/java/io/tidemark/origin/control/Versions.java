@@ -81,7 +81,10 @@ public interface Versions {
   /** The digests of a version that has yet to commit, and of its base, at one position. */
   record Staged(StateDigest next, Digest base) {}
 
-  /** Completes once a majority has reached the same state by a replicated delta from this base. */
+  /**
+   * Completes once a majority has reached the same state by a replicated delta from this base. It
+   * renews the delta's hold until then, so a caller that gives up cancels it.
+   */
   CompletableFuture<Staged> staged(long number, Transfer delta);
 
   /**

@@ -215,7 +215,8 @@ public record OriginVersions(
     var confirmation = new Confirmation<Staged>(peers, Peers.Quorum.MAJORITY, env, _ -> {});
     long start = nanos();
     var renewAt = new AtomicLong(start + FIRST_TURN.toNanos());
-    return poll(
+    CompletableFuture<Staged> result =
+        poll(
             "a majority of the origins to stage version " + number,
             () -> {
               if (history().next() != number) {
@@ -234,8 +235,9 @@ public record OriginVersions(
               requireWhole(delta.base());
               return confirmation.attempt(
                   () -> tables.staged(number, delta), staged -> Optional.of(staged.next()));
-            })
-        .whenComplete((_, _) -> confirmation.close());
+            });
+    result.whenComplete((_, _) -> confirmation.close());
+    return result;
   }
 
   private static boolean carries(Hold hold, Transfer delta) {
@@ -371,7 +373,7 @@ public record OriginVersions(
             result.complete(value.get());
           } else if (nanos() > deadline) {
             result.completeExceptionally(new TimeoutException("gave up waiting for " + what));
-          } else {
+          } else if (!result.isCancelled()) {
             env.loop().schedule(POLL, () -> poll(what, attempt, deadline, result));
           }
         });

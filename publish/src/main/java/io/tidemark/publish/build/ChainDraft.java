@@ -131,7 +131,7 @@ final class ChainDraft implements Draft {
               plan.number(), transfers.getFirst(), transfers, totals.rows(), totals.bytes(), terms);
       committer.replicate(version);
       job.report("staging it at a majority", 0);
-      Versions.Staged staged = job.await(site.versions().staged(version.number(), version.link()));
+      Versions.Staged staged = awaitStaged(version);
       Digest expected = expected(staged);
       if (!expected.equals(staged.next().digest())) {
         LOG.error("the origins have staged {}, but its rows add up to {}", staged.next(), expected);
@@ -139,6 +139,15 @@ final class ChainDraft implements Draft {
         throw new IOException("nothing was published: the delta does not lead to the build's rows");
       }
       return committer.commit(version.witnessed(staged.next()), premises);
+    }
+  }
+
+  private Versions.Staged awaitStaged(NewVersion version) {
+    var staged = site.versions().staged(version.number(), version.link());
+    try {
+      return job.await(staged);
+    } finally {
+      staged.cancel(false);
     }
   }
 

@@ -65,8 +65,8 @@ final class Committer implements AutoCloseable {
   /** Returns once a majority has the version's whole chain, and its deltas. */
   void replicate(NewVersion version) {
     job.report("copying it to a majority", 0);
-    stranded = true;
     job.await(told.thenCompose(_ -> versions.replicate(shipment, version)));
+    stranded = true;
   }
 
   /** Has the origins drop a replicated version that must not be committed. */

@@ -124,10 +124,10 @@ def probe(origin: str, subscriber: str, out: Path) -> None:
                 time.sleep(0.02)
             time.sleep(0.001)
 
-    start = time.monotonic()
+    due = 0.0
     with out.open("w", buffering=1) as times:
         for seq in range(1, sys.maxsize):
-            due = start + seq / 20
+            due = max(due + 0.05, time.monotonic())
             time.sleep(max(0, due - time.monotonic()))
             change = {"op": "increment", "key": "timed", "name": "n", "by": 1}
             last = post(origin, "/v1/changes", {"writer": "timed", "seq": seq, "changes": [change]}, "last", 1)

@@ -6,6 +6,7 @@ import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.KeyFilter;
+import io.tidemark.publish.build.Keys;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Logged;
 import io.tidemark.publish.build.Rows;
@@ -138,6 +139,17 @@ final class Witnesses {
     }
   }
 
+  /** Past the partitions that are a sample of the whole build, it reads only the traced keys. */
+  private Rows read(int partition, List<Trace> wanted) {
+    return audit
+        .build()
+        .read(
+            partition,
+            partition < audit.partitions()
+                ? null
+                : Keys.of(wanted.stream().map(trace -> trace.spot.key()).toList()));
+  }
+
   private void lookUp() {
     var wanted = new TreeMap<Integer, List<Trace>>();
     for (Trace trace : traces.values()) {
@@ -159,7 +171,7 @@ final class Witnesses {
                 () ->
                     new Found(
                         partitions.get(i).getValue(),
-                        audit.build().read(partitions.get(i).getKey())),
+                        read(partitions.get(i).getKey(), partitions.get(i).getValue())),
             found -> {
               odds.addReferences(found.rows());
               for (Trace trace : found.traces()) {

@@ -11,6 +11,19 @@ public final class Keys {
   private final RowSet keys = new RowSet();
   private final KeyFilter filter = new KeyFilter(USUAL_KEYS);
 
+  public static Keys of(Collection<EncodedRow> all) {
+    var keys = new Keys();
+    all.forEach(keys::add);
+    return keys;
+  }
+
+  /** Whether any is in this range of shards. */
+  boolean anyIn(long firstShard, long endShard) {
+    return keys.stream()
+        .map(key -> Shards.of(key.hash()))
+        .anyMatch(shard -> firstShard <= shard && shard < endShard);
+  }
+
   void add(EncodedRow key) {
     keys.add(key);
     filter.add(key.hash());

@@ -64,7 +64,8 @@ public final class StoredChain implements RowSource, Closeable {
     if (keys != null && keys.isEmpty()) {
       return new Rows(keys);
     }
-    var replay = new Replay(partition, Rows.of(partition, snapshot.read(partition), false, keys));
+    var replay =
+        new Replay(partition, Rows.of(partition, snapshot.read(partition, keys), false, keys));
     log.stretch(partition, keys).forEachPiece(replay::take);
     replay.applyDeltasBefore(Long.MAX_VALUE);
     replay.sweepThrough(Long.MAX_VALUE);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a snapshot or a delta from the chunk store by partition, and keeps it from being deleted
@@ -60,6 +61,11 @@ final class StoredChunks<T> implements AutoCloseable {
 
   /** The chunks that overlap a partition, in order. */
   List<T> read(int partition) {
+    return read(partition, null);
+  }
+
+  /** Those of them that may hold any of these keys, or with null all. */
+  List<T> read(int partition, @Nullable Keys keys) {
     int first = partition * Partitions.SHARDS;
     int end = first + Partitions.SHARDS;
     List<Manifest.Chunk> overlapping =
@@ -73,6 +79,7 @@ final class StoredChunks<T> implements AutoCloseable {
     }
     Decoder.require(reached >= end, "a table's chunks end early");
     return overlapping.stream()
+        .filter(chunk -> keys == null || keys.anyIn(chunk.from(), chunk.to()))
         .map(chunk -> chunk.from() < first || chunk.to() > end ? cached(chunk) : fetch(chunk))
         .toList();
   }

@@ -38,9 +38,13 @@ final class CoreShare {
   synchronized void note(long nowNanos, long ran, long waited) {
     ranNanos += ran;
     waitedNanos += waited;
-    if (nowNanos - sinceNanos >= PERIOD_NANOS) {
+    if (nowNanos - sinceNanos >= PERIOD_NANOS || ranNanos >= cores * PERIOD_NANOS) {
       boolean crowded = streamLate || waitedNanos > ranNanos / 2;
-      double next = nowNanos - sinceNanos > REST_NANOS ? least : cores * (crowded ? 0.6 : 1.5);
+      double from = nowNanos - sinceNanos > REST_NANOS ? 0 : cores;
+      // A burst counts as the periods that it would have filled. Cold code comes in bursts, and at
+      // the least share each would be paid for with seconds of sleep.
+      double next =
+          crowded ? 0.6 * from : from + Math.max(from, (double) ranNanos / PERIOD_NANOS) / 2;
       cores = Math.clamp(next, least, most);
       sinceNanos = nowNanos;
       ranNanos = 0;

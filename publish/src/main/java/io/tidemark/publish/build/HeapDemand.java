@@ -3,7 +3,7 @@ package io.tidemark.publish.build;
 /** What an origin's work calls for as its {@link HeapTarget}. */
 final class HeapDemand {
   private static final long USUAL_BYTES = 512L << 20;
-  private static final long BUSY_BYTES = 2L << 30;
+  static final long BUSY_BYTES = 2L << 30;
 
   /** About 50,000 changes. */
   private static final long FLOOD_BYTES_PER_SECOND = 2 << 20;

@@ -54,7 +54,7 @@ public final class Workers implements AutoCloseable {
 
   /** Leaves a core to saving and streaming changes, which also come first on the others. */
   public static Workers forThisMachine() {
-    return new Workers(Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 24));
+    return new Workers(Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 12));
   }
 
   /** Work, and the memory that it needs until its result is taken. */
@@ -99,7 +99,16 @@ public final class Workers implements AutoCloseable {
     boolean fits =
         held.rows() <= ROWS_AT_ONCE
             && held.bytes() + held.rows() * ROW_BYTES <= Runtime.getRuntime().maxMemory() / 4;
-    return running.size() == 2 * threads || (!running.isEmpty() && !fits);
+    return running.size() == 2 * threads || (!running.isEmpty() && (!fits || isHeapFilling()));
+  }
+
+  /**
+   * Garbage that came faster than it is collected would stall the threads that save changes too.
+   */
+  private static boolean isHeapFilling() {
+    Runtime jvm = Runtime.getRuntime();
+    return jvm.totalMemory() - jvm.freeMemory()
+        > Math.max(HeapDemand.BUSY_BYTES, jvm.maxMemory() / 5 * 3);
   }
 
   private static <T> void takeFirst(Job job, Deque<Running<T>> running, Consumer<T> results) {

@@ -1,0 +1,27 @@
+package io.tidemark.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CoreShareTest {
+  private static final long MS = 1_000_000;
+
+  private final CoreShare share = new CoreShare(CoreShare.LEAST, 4);
+
+  @Test
+  void aBurstThatFoundFreeCoresIsNotPaidForAtTheLeastShare() {
+    for (int task = 0; task < 10; task++) {
+      share.note(60_000 * MS, 40 * MS, 0);
+    }
+    assertThat(share.cores()).isGreaterThan(3);
+  }
+
+  @Test
+  void oneThatWaitedForThemIs() {
+    for (int task = 0; task < 10; task++) {
+      share.note(60_000 * MS, 40 * MS, 40 * MS);
+    }
+    assertThat(share.cores()).isEqualTo(CoreShare.LEAST);
+  }
+}

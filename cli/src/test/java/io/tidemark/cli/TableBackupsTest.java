@@ -122,6 +122,11 @@ class TableBackupsTest extends SharedTableStory {
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       done(restored.run("restore", "--from", backup));
       assertThat(restored.run("table", "list").out()).containsPattern("spend +no +0 +500/s");
+
+      done(restored.run("table", "create", "made", "--await-restore"));
+      assertThat(done(restored.run("restore", "--from", backup, "--as", "made")).err())
+          .contains("not the backup's (--no-builds --max-rate 500");
+      assertThat(restored.run("status").out()).contains("none, of the table default");
     }
   }
 

@@ -35,6 +35,11 @@ public record TableSpec(String name, boolean builds, long maxRate, long maxWrite
     return new TableSpec(other.value(), builds, maxRate, maxWriterRate);
   }
 
+  public String describe() {
+    return "%s--max-rate %d --max-writer-rate %d"
+        .formatted(builds ? "" : "--no-builds ", maxRate, maxWriterRate);
+  }
+
   /** Refused with {@code table_exists} if the name is taken, but not by a retry of this call. */
   public JsonNode create(Origins cluster, boolean awaitRestore) {
     Call call =

@@ -172,7 +172,16 @@ public final class RestoreCommand extends TablesAction {
 
   private void createIfMissing(TableSpec table, boolean awaitRestore) throws IOException {
     TableName name = target(table);
-    if (!name.isDefault() && !super.everyTable().contains(name)) {
+    TableSpec found =
+        cluster.tableSpecs().stream()
+            .filter(each -> each.name().equals(name.value()))
+            .findAny()
+            .orElse(null);
+    if (found != null && !found.equals(table.named(name))) {
+      progress(
+          "the table %s keeps its own settings (%s), and not the backup's (%s)"
+              .formatted(name, found.describe(), table.describe()));
+    } else if (found == null && !name.isDefault()) {
       try (Origins origins = cluster.connectToCluster()) {
         table.named(name).create(origins, awaitRestore);
       }

@@ -91,7 +91,12 @@ final class FleetText {
             + tally(fleet.origins().stream().map(FleetStatus.Origin::state))
             + leader(fleet));
     lines.add("relays       " + tally(fleet.relays().stream().map(Member::state)));
-    lines.add("subscribers  " + counts(fleet.totals().states()));
+    lines.add(
+        "subscribers  "
+            + counts(fleet.totals().states())
+            + (fleet.tables().size() > 1
+                ? ", of the table " + fleet.tables().getFirst().name()
+                : ""));
     Long memory = fleet.totals().leastMemoryLeftBytes();
     if (memory != null) {
       lines.add("memory       " + Words.bytes(memory) + " left on the fullest subscriber");

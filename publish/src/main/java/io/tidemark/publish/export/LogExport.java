@@ -116,15 +116,15 @@ public record LogExport(long after, long through, boolean places, boolean writes
 
   private void writeFields(JsonGenerator json, Logged logged) {
     ChangeJson.writeFields(json, logged.change());
+    if (places) {
+      json.writeNumberProperty("position", logged.position());
+    }
     if (logged.change().time() > 0 && (places || logged.change().tags().hasDeadlines())) {
       json.writeNumberProperty("time", logged.change().time());
     }
-    if (places) {
-      json.writeNumberProperty("position", logged.position());
-      if (!logged.source().isEmpty()) {
-        json.writeStringProperty("source", logged.source())
-            .writeNumberProperty("offset", logged.offset());
-      }
+    if (places && !logged.source().isEmpty()) {
+      json.writeStringProperty("source", logged.source())
+          .writeNumberProperty("offset", logged.offset());
     }
   }
 }

@@ -135,7 +135,10 @@ class RollingUpgradeNightsTest {
           assertThat(answer.statusCode()).as(answer.body()).isEqualTo(409);
           return answer.body().contains(reason + "\"");
         });
-    assertThat(cluster.attempt("status").out()).contains(LaterBuild.FEATURE + " is not enabled");
+    var status = cluster.attempt("status");
+    assertThat(status.out())
+        .as("%s", status.err())
+        .contains(LaterBuild.FEATURE + " is not enabled");
   }
 
   private void assertServesButIsCutOff(NodeProcess subscriber) throws Exception {

@@ -39,8 +39,19 @@ class WorkloadTest {
     assertThat(ratio).isBetween(2.4, 2.9);
   }
 
+  @Test
+  void smallRowsHaveOneTagAndAboutFortyBytes() {
+    var small = new Workload(7, 5000, Shape.SMALL);
+    for (int key = 0; key < small.rows(); key++) {
+      Map<String, String> row = small.initialRow(key);
+      assertThat(row).hasSize(1);
+      String text = small.key(key) + String.join("", row.keySet()) + String.join("", row.values());
+      assertThat(text).hasSizeBetween(30, 50);
+    }
+  }
+
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SMALL")
   void everyShapeAveragesAKilobyteAndItsChangesMostlyTouchTagsThatItsRowsHave(Shape shape) {
     var shaped = new Workload(7, 5000, shape);
     long raw = 0;

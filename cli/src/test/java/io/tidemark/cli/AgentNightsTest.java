@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Timeout;
  * <p>Write number w adds one to a counter, and gives row w mod {@link #ROWS} the tag w.
  */
 class AgentNightsTest extends AgentStory {
-  private static final int ROWS = Integer.getInteger("rows", 30_000);
+  private static final int ROWS = Integer.getInteger("rows", 50_000);
   private static final int KILLS = Integer.getInteger("kills", 10);
   private static final int AGENTS = Integer.getInteger("agents", 1);
   private static final int KILLS_PER_VERSION = 3 * AGENTS;
@@ -180,7 +180,7 @@ class AgentNightsTest extends AgentStory {
                 Change.increment("count", "n", 1),
                 Change.setTags("row-" + number % ROWS, Map.of("w", "" + number)));
         savedNanos.put(writer.write(changes).join().last(), System.nanoTime());
-        LockSupport.parkNanos(5_000_000);
+        LockSupport.parkNanos(2_000_000);
       }
     }
     return null;
@@ -190,6 +190,7 @@ class AgentNightsTest extends AgentStory {
     try (Subscriber reader = Subscriber.attach(agent.shared)) {
       return check(
           "Java",
+          50_000,
           row -> {
             try (View view = reader.view()) {
               List<String> rows =
@@ -211,6 +212,7 @@ class AgentNightsTest extends AgentStory {
       reader.ask("attach", "default").ok();
       return check(
           "C",
+          2_000_000,
           row -> {
             var state = reader.ask("open");
             var rows = reader.ask("batch", "count", "row-" + row);
@@ -223,9 +225,9 @@ class AgentNightsTest extends AgentStory {
   }
 
   /** The reader gives null for a view that expired. */
-  private Void check(String language, IntFunction<Seen> reader) {
+  private Void check(String language, long pauseNanos, IntFunction<Seen> reader) {
     var last = new Seen(0, 0, 0, List.of());
-    for (int turn = 0; !over; turn++, LockSupport.parkNanos(2_000_000)) {
+    for (int turn = 0; !over; turn++, LockSupport.parkNanos(pauseNanos)) {
       // Every other read is of the row that is about to change.
       int row = (int) ((turn % 2 == 0 ? turn / 2 : last.position / 2 + 1) % ROWS);
       long openedNanos = System.nanoTime();

@@ -28,6 +28,7 @@ final class KilledAgent implements AutoCloseable {
   private final List<String> arguments;
   private final int port = Ports.three();
   private Process process;
+  private boolean successor;
 
   KilledAgent(String name, OneOrigin origin, Path dir, Path sharedParent) throws IOException {
     shared = sharedParent.resolve(name);
@@ -63,6 +64,7 @@ final class KilledAgent implements AutoCloseable {
     if (said.lastIndexOf("fetching") > said.lastIndexOf("switched to")) {
       return Moment.SWITCHING;
     } else if (said.contains("took over") || said.contains("switched to")) {
+      assertThat(said.contains("took over")).as(said).isEqualTo(successor);
       return isReady() ? Moment.FOLLOWING : Moment.CATCHING_UP;
     }
     String maps = Files.readString(Path.of("/proc/" + process.pid() + "/maps"));
@@ -81,7 +83,7 @@ final class KilledAgent implements AutoCloseable {
   void reach(Moment wanted) throws IOException {
     try {
       await()
-          .atMost(Duration.ofMinutes(2))
+          .atMost(TableStory.LIMIT)
           .pollInSameThread()
           .pollInterval(Duration.ofMillis(25))
           .until(() -> moment().compareTo(wanted) >= 0);
@@ -94,6 +96,7 @@ final class KilledAgent implements AutoCloseable {
   Moment replace() throws IOException {
     Moment moment = moment();
     close();
+    successor = true;
     start();
     return moment;
   }

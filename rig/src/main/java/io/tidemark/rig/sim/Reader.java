@@ -84,7 +84,7 @@ final class Reader {
   /** Called after every event. */
   void check() {
     long now = fleet.sim().nanos();
-    if (!table.loaded() || (logId == null && replica.health().logId() == null)) {
+    if (!table.loaded() || (logId == null && replica.health().logId() == null && !replica.ready())) {
       return;
     }
     try (TableView open = view.open()) {

@@ -84,7 +84,8 @@ final class Reader {
   /** Called after every event. */
   void check() {
     long now = fleet.sim().nanos();
-    if (!table.loaded() || (logId == null && replica.health().logId() == null && !replica.ready())) {
+    if (!table.loaded()
+        || (logId == null && replica.health().logId() == null && !replica.ready())) {
       return;
     }
     try (TableView open = view.open()) {

@@ -18,4 +18,5 @@ The price is packing those rows, and that the snapshot is not whole on the disk.
 
 In `AdoptionNightsTest`, a restore loses writes to two rows of 15,000, and the host fetches 2 chunks of 26.
 At first it still fetched all 15 MB. We suspected the comparison, but hosts also fetch a build before it commits. One that is on a former log no longer does.
+After a takeover it fetches the same 1.25 of 15.5 MB. A host with half of the table fetches 1.9 of its 8.0 MB.
 Not measured: the time at 10 GB. Not tested: a chunk whose rows have rotted, which is fetched after all.

@@ -56,6 +56,8 @@ The audit delays packets in a TUN device. The machine had a load average of 100 
 | `regions-mixed` | Passed, with 11 faults |
 | 2,000 changes/s under Reno, from a `Writer` 200 ms from the leader | The worst age elsewhere was 1.74 s when the leader's region was killed, and **2.45 s** when it was cut off. All 268,690 increments counted once. While healthy, that writer's changes were up to 2.2 s late, though staleness stayed under 0.9 s: it has one connection |
 | The runbook's steps, in that run | `origins add` ran out of time. An origin answered after twenty commits, which took longer than the command waits. It now answers after a second |
+| The steps for lost relays and a lost region again, at a load average of 300 | They ran to their end, with two origins added in a new region, and `check` said OK. All 335,446 increments counted once, and nobody reloaded. The far writer's changes were once 4.9 s late, with staleness under 0.9 s |
+| `regions` 2 on 0a5510da, at a load average of about 100 | **Failed.** Hosts were current after 1.30 to 1.88 s in seven cases, and **2.44 s** in one. All knew that election's winner at 0.91 s, so the time went afterwards. 1.05 and 1.04 copies entered the far regions |
 
 ## Ticks got a link of their own
 

@@ -46,6 +46,9 @@ and its primary was a relay that had restarted in the round before. It never cha
 a guess is that `nothingFresherInReach` stayed false. In that run a host with an empty disk also vetoed its wave's version, and took the live one only once the origins were back.
 `members` 900 passed on that commit, and `power` 1 and `no-origins` 800 with the first cure alone.
 
+On 07fe4837 we could not bring that wait back, and changed nothing. Seed 910 ran for twice as long with the origins frozen in every round, and passed a check that [now allows 25 s](../changed-tests/start-without-origins.md).
+Its logs show a host on an old disk dropping the delta for the whole version. `StartWithoutOriginsTest` passed 120 seeds of such starts, half of them after a relay's restart. It was not run on the old commit.
+
 ## Not checked
 
 - Clusters of one, six or seven origins, and two changes of members asked for at once.

@@ -14,7 +14,7 @@ No write was lost or doubled, and no staleness was understated.
 | Hosts hid tags up to 0.5 s early, with every clock right | Each hop dates a tick as early as it can have been. That is right for staleness, and puts the log's time ahead by the ping's delay | Mended in 7fb304d7 |
 | A running attached reader went from version 3 at position 3,026 to version 1 at 614 | An agent that was cut off restarted on an old disk with a narrower slice, and replaced the newer file after 30 s | Mended: readers stay until the new file has caught up |
 | A running attached reader got a dropped table back, at an earlier position | The same, with every origin down | Mended with it |
-| Since the second fix, hosts in three regions show tags late: by about 0.5 s as a rule, by 1.7 s at worst, and by 2.4 s just after a cut heals | Probably that a host goes by its newest tick, however loose a bound that is | In known issues. The manual gives no bound, and the audit allows 1 s |
+| Since the second fix, hosts in three regions show tags late: by about 0.5 s as a rule, by 1.7 s at worst, and by 2.4 s just after a cut heals | A host went by its newest tick, however loose a bound that was | Mended: it takes the highest of its last 3 to 6 s of ticks. The highest of all would stay ahead while the log's time runs up to 10% slow; now that is by 0.6 s at most. Seed 8 then passed, with 0.84 s at worst. The audit allows 1 s |
 | Hosts that staged a delta late failed its digest, and loaded the whole chain | Taken to be the known guess at whether a row is empty or absent. The row was not found | They no longer guess, and still load the chain. In known issues |
 | Every origin warns that it `could not rehearse leading` | The rehearsal sends sweeps as if they were writes | It now leaves them out. Not run again |
 | An origin may warn that a table's log `cannot be written to disk` as the table is dropped | Not traced | In known issues |

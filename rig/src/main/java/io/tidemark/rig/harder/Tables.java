@@ -25,7 +25,12 @@ final class Tables {
   private static final int STRIDES_A_SECOND = 4;
 
   /** One table, of which each host holds one of so many slices. */
-  record Table(TableName name, Workload workload, int rate, int slices) {}
+  record Table(TableName name, Workload workload, int rate, int slices) {
+    /** Thinning needs a steady rate, and sweeps go on after the writes have ended. */
+    int stride() {
+      return rate > QUIET_RATE && !workload.expiring() ? rate / STRIDES_A_SECOND : 1;
+    }
+  }
 
   @Option(names = "--seed", description = "Chooses the rows and the changes.")
   private long seed = 1;
@@ -72,7 +77,7 @@ final class Tables {
                 table.name(),
                 new Slice(host % table.slices(), table.slices()),
                 table.workload(),
-                table.rate() > QUIET_RATE ? table.rate() / STRIDES_A_SECOND : 1,
+                table.stride(),
                 table.rate()))
         .toList();
   }

@@ -105,6 +105,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Staging at any rate](staging-at-rate.md) | Workers do the work, the budget follows the host, and a replay keeps twice the log's pace |
 | [Applying on several cores](parallel-apply.md) | Workers prepare rows for one writer, which never waits. Checkpoints go by measured cost |
 | [A subscriber's CPU](subscriber-cpu.md) | The cost is by the wake-up. A delta's edits are staged as changes, and checkpoints stay packed. The target of 3% of a core is missed |
+| [A growing subscriber](subscriber-growth.md) | No leak was found under churn. One report of 192 MB more is not explained |
 
 ## Every process
 

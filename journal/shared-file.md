@@ -71,3 +71,4 @@ A new table is different: it may pass through any version before the agent is re
 | A tmpfs of 16 MiB that another file had filled | 20 steps refused whole, and every read right |
 | A reader in Python, written from the manual | Agreed with Java on 1,800 rows of every kind |
 | An agent with 2 million rows of 1 KB and 2,000 changes a second, on a very busy machine | 0.29 of the text, all on huge pages. The same size after three kills. Current 3.6 to 5.3 s after each start, against a target of 3 |
+| Over 1,200 kills of six real agents, under readers in Java and C, at a load of 100 to 300 on 32 cores | 6.2 million views, none wrong, failed or understated. The run then stopped short of 2,000, and of its check of memory, as an agent was not ready in two minutes. A shorter run had ended on the same limit, and kept no log |

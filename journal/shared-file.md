@@ -72,3 +72,5 @@ A new table is different: it may pass through any version before the agent is re
 | A reader in Python, written from the manual | Agreed with Java on 1,800 rows of every kind |
 | An agent with 2 million rows of 1 KB and 2,000 changes a second, on a very busy machine | 0.29 of the text, all on huge pages. The same size after three kills. Current 3.6 to 5.3 s after each start, against a target of 3 |
 | Over 1,200 kills of six real agents, under readers in Java and C, at a load of 100 to 300 on 32 cores | 6.2 million views, none wrong, failed or understated. The run then stopped short of 2,000, and of its check of memory, as an agent was not ready in two minutes. A shorter run had ended on the same limit, and kept no log |
+| 800 more such kills, on a smaller table | 3 million views, none wrong, failed or understated, and no stall. One file ended at 1.3 times that of an agent that was never killed |
+| An agent with 10 million rows, on a quiet machine | Current 1.7 to 2.3 s after each start |

@@ -30,7 +30,7 @@ Their reader wrote none of them. Renames, new arguments and added assertions are
 | The simulator's `NO_CASCADE` | Is not checked with `--erasure` | As strict for every older run |
 | The simulator's builds | An edit also states the row's earliest deadline | As strict: the rows and checks are the same |
 | The simulator's `ERASED` | Does not look for keys that the model has live | Right: origins that went back may have lost the erasure |
-| `rig faults` | Every second round builds with `--changed-only`, once the last version is live | The workload changed, to cover that feature, so a campaign has half as many whole builds. Faults, draws and limits are the same |
+| `rig faults` | Every second round builds with `--changed-only`, once the last version is live | The workload changed, to cover that feature, so a campaign has half as many whole builds. Faults, draws and limits are the same. Since restored: that needs the flag `--changed-only` |
 | The rig's `whole-states` and `saved-once` | Pass over positions past the log that was read | As strict for answers: `recovers` fails the run for any that cannot be judged. A run that cannot read its log to the end stalls |
 | The rig's `whole-states` | Expects "not held" outside a slice | As strict: a whole table that says so fails |
 | The rig's reader of the log | Waits 30 s for a call, not 5 s | As strict: it always tried again, and the run's limit is the same |

@@ -61,6 +61,7 @@ final class Campaign {
       int rounds,
       int rate,
       boolean slices,
+      boolean changedOnly,
       List<FaultKind> kinds,
       Duration patience,
       boolean expiry,
@@ -197,7 +198,7 @@ final class Campaign {
         Disks.backUp(member);
       }
     }
-    Future<?> publishing = begin(moment, struck.pipeline(), round % 2 == 1);
+    Future<?> publishing = begin(moment, struck.pipeline(), plan.changedOnly() && round % 2 == 1);
     Future<?> changing = background.submit(tableChange);
     tally.injected(new Round(cluster, plan.kinds(), random.split(), this::log).play());
     long healed = System.nanoTime();

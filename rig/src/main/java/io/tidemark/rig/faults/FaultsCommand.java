@@ -76,6 +76,11 @@ public final class FaultsCommand implements Callable<Integer> {
   private boolean slices;
 
   @Option(
+      names = "--changed-only",
+      description = "In every second round, build from the changed rows alone.")
+  private boolean changedOnly;
+
+  @Option(
       names = "--attached",
       description = "Make the sidecars agents, and read them from processes that attach.")
   private boolean attached;
@@ -107,6 +112,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 Math.min(roundsPerCluster, rounds - done),
                 rate,
                 slices,
+                changedOnly,
                 possible,
                 patience,
                 expiry,
@@ -150,6 +156,7 @@ public final class FaultsCommand implements Callable<Integer> {
         plan.kinds().stream().map(FaultKind::name).collect(Collectors.joining(",")),
         (plan.expiry() ? " --expiry" : "")
             + (slices ? " --slices" : "")
+            + (changedOnly ? " --changed-only" : "")
             + (attached ? " --attached" : "")
             + (tables ? " --tables" : ""));
   }

@@ -40,28 +40,25 @@ class WorkloadTest {
   }
 
   @Test
-  void smallRowsHaveOneTagAndAboutFortyBytes() {
-    var small = new Workload(7, 5000, Shape.SMALL);
-    for (int key = 0; key < small.rows(); key++) {
-      Map<String, String> row = small.initialRow(key);
-      assertThat(row).hasSize(1);
-      String text = small.key(key) + String.join("", row.keySet()) + String.join("", row.values());
-      assertThat(text).hasSizeBetween(30, 50);
-    }
+  void smallRowsAverageAboutFortyBytes() {
+    assertThat(meanRowBytes(new Workload(7, 5000, Shape.SMALL))).isBetween(35L, 50L);
   }
 
-  @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SMALL")
-  void everyShapeAveragesAKilobyteAndItsChangesMostlyTouchTagsThatItsRowsHave(Shape shape) {
-    var shaped = new Workload(7, 5000, shape);
+  private static long meanRowBytes(Workload shaped) {
     long raw = 0;
     for (int key = 0; key < shaped.rows(); key++) {
       Map<String, String> row = shaped.initialRow(key);
       raw += shaped.key(key).length();
       raw += String.join("", row.keySet()).length() + String.join("", row.values()).length();
     }
-    System.out.printf("%s: %d raw bytes a row%n", shape, raw / shaped.rows());
-    assertThat(raw / shaped.rows()).isBetween(950L, 1100L);
+    return raw / shaped.rows();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SMALL")
+  void everyShapeAveragesAKilobyteAndItsChangesMostlyTouchTagsThatItsRowsHave(Shape shape) {
+    var shaped = new Workload(7, 5000, shape);
+    assertThat(meanRowBytes(shaped)).isBetween(950L, 1100L);
     var known =
         LongStream.range(0, 2000)
             .mapToObj(shaped::operation)

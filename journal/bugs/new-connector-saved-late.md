@@ -12,6 +12,8 @@
 
 **Gain:** The median time from getting partitions to the first saved record fell from 1.51 to 1.18 s with the last two, in one run each at load averages of 94 and 73. That is weak evidence, and the first change was not timed alone.
 
+It then failed four more times at such loads, always in its first night. The empty writes are now also left out for a source that has no epoch yet, and the topic is not described twice in a row. Neither was timed.
+
 **Left:** The test's connectors spend three quarters of their lives starting, and it produces 2,000 records a second whatever happens. A machine that gives a cold JVM and three origins under 8,000 records a second still fails it.
 
 **Tried and dropped:** Running the test with no other beside it. That eases a fault test.

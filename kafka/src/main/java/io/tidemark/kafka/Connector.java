@@ -170,11 +170,12 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
     if (paused.isEmpty() || !locateDue.now()) {
       return;
     }
-    paused.retainAll(Set.copyOf(feed.topic().confirm().online()));
+    Topic.Layout layout = feed.topic().confirm();
+    paused.retainAll(Set.copyOf(layout.online()));
     if (!paused.isEmpty()) {
       Map<String, SourceStanding> standings = feed.standings();
       feed.topic()
-          .leadersOf(paused)
+          .leadersOf(paused, layout)
           .forEach((id, leader) ->
               locating.put(id, aside(() -> locator.locate(Topic.await(leader), standings))));
     }
@@ -239,7 +240,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
       LOG.warn("Partitions of {} with no broker: {} -> {}", feed.topic().name(), offline, without);
       offline = without;
     }
-    var leaders = new HashMap<>(feed.topic().leadersOf(consumer.assignment()));
+    var leaders = new HashMap<>(feed.topic().leadersOf(consumer.assignment(), layout));
     leaders.forEach((id, leader) -> {
       if (active.containsKey(id)) {
         var _ = leader.thenAccept(present -> alive.put(id, present));

@@ -103,7 +103,9 @@ final class Partition {
       feed.topic().confirm();
       rewind(end.leaderEpoch(), end.endOffset());
     }
-    return offset < leader.end() || offset < leader.sure().end();
+    long end = leader.end();
+    behind = end > offset + 1;
+    return offset < end || offset < leader.sure().end();
   }
 
   /**

@@ -117,7 +117,13 @@ public final class Topic {
 
   /** Asks afresh who leads each partition; see {@link Leaders#find}. */
   Map<TopicPartition, CompletableFuture<Leader>> leadersOf(Collection<TopicPartition> ids) {
-    return leaders.find(ids, confirm().replicas());
+    return leadersOf(ids, confirm());
+  }
+
+  /** The same, for a caller that has just confirmed the layout. */
+  Map<TopicPartition, CompletableFuture<Leader>> leadersOf(
+      Collection<TopicPartition> ids, Layout confirmed) {
+    return leaders.find(ids, confirmed.replicas());
   }
 
   /** Every partition's leader, asked afresh. Throws unless all are known. */

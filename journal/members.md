@@ -71,7 +71,7 @@ Ten changes replaced all three origins that the writer was told of, through five
 
 Another run went from one origin to five and back to another one. It included a publish, a dead origin's removal and return, a move, an emptied disk, and a restart of all with one emptied. It lost and doubled nothing in 169,240 increments.
 
-`bin/rig sim --members` passed seeds 1 to 1,000, and `consensus/model/check all` ran to its end, in 50 minutes on a busy machine. `MembersScriptsTest` now has the wait for the last to leave, which only the model showed.
+`bin/rig sim --members` passed seeds 1 to 1,000, also on 07fe4837, and `consensus/model/check all` ran to its end, in 50 minutes on a busy machine. `MembersScriptsTest` now has the wait for the last to leave, which only the model showed.
 
 A third run had TLS. `write --follow` and a subscriber knew only the first origin, which was removed, as were the other two. All 184,200 increments counted once, also after the subscriber restarted.
 All origins then went back to copies from an earlier set, whose voters had since been removed. They came up as that set. The subscriber kept its rows until `adopt`, and then matched them.

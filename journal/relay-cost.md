@@ -80,12 +80,12 @@ Three loops that would feed such an overload were found by reading, and mended t
 - Standbys were polled once a second whatever their load, and five times a second once ticks were late. Both now follow the primary's interval.
 - A frame of 100 ms was already too long to code.
 
-## Why full relays never recovered
+## Full relays that do not recover
 
 The same trial, with a warm-up of 15 s, again ended with over 1% of the children unserved. The relay took its whole core to send 27,000 messages a second, but only 209 Mbit/s of the 1,440 that were due.
 So it was busy with small messages. With all 6,000 arriving at once, 99% were within 250 ms only after 47 s.
 
-The interval assumed that a frame costs under 50 µs. In a cold JVM it costs more, and the optimising compiler, at nice 10, gets almost nothing of a full core.
+Our guess was this. The interval assumed that a frame costs under 50 µs. In a cold JVM it costs more, and the optimising compiler, at nice 10, gets almost nothing of a full core.
 Rounds then come later than the interval that they state. Children ask, poll and move, and each of those costs more than the frame that it replaces.
 
 `SlowRelayTest` shows this in the simulator, by stopping a relay for each message that it sends. A round takes 108 ms there, against an interval of 100.
@@ -96,5 +96,8 @@ Rounds then come later than the interval that they state. Children ask, poll and
 | **At least one and a half times the measured round, up to 200 ms** | 65% | 0 | 206 |
 
 An overload of 8% was enough for the collapse. We also restored the relay's lower limits on inlining, which halved a subscriber's compiling. Their effect here is not measured alone.
+
+**On real sockets this did not help.** With both changes, the trial still left over 1% unserved, at 24,000 messages a second and 175 Mbit/s. With all arriving at once, it had not settled when it ended after 35 s.
+So the simulator's collapse is not the only one, or a cold round needs more than the 200 ms allow. We have no profile of a relay in that state. Count its messages by kind first.
 
 Writing to sockets past Netty's pipeline would save about a fifth of a cold write, by a profile, and [next to nothing of a warm one](transport.md). It is not built.

@@ -278,7 +278,7 @@ Then two fleets ran side by side, measured from 9 to 16 minutes of age. The mach
 | Before these changes | 4.1 | 5.6 |
 | After | 4.0, 3.9 | 5.0, 4.9 |
 
-So a subscriber costs about what it did in 0.3.0, and **3% is still missed.** A warm profile before the last changes, of 6.2 in all:
+So an old subscriber costs about what it did in 0.3.0, though [a young one costs more](batching.md#saved-slots), and **3% is still missed.** A warm profile before the last changes, of 6.2 in all:
 
 | Part | Now | Floor |
 |---|---|---|

@@ -66,3 +66,10 @@ A build that lacks one of a row's changes and holds a later one takes them out o
 | Always as in the live table | Changes tables without deadlines: there a row may be absent because an earlier build dropped it |
 | As live if a deadline is in sight, or the row was made after the live version's build | A copying job that lagged behind that build still brought back an expired row |
 | **As live if the table has ever had a deadline** | Chosen. The ledger notes the first write or build with one, and the cursors carry that through backups and to standbys |
+
+## Measured
+
+[Ten million tags in one second](../docs/benchmarks.md#expiry) added 100 to 145 B/s to the stream. The slowest change rose from about 20 ms to about 50 in the first 20 s, and fell back while sweeps went on.
+Our guess is code that runs for the first time. It was not profiled.
+
+In `ExpiryWeekNightsTest` a table's memory rose by 4 to 7% from the second day to the seventh. We did not find why, or whether it levels off.

@@ -61,3 +61,8 @@ A story expected a widened host to wait once the origins were lost. It rightly t
 
 In the third run every row was right, and on one host. **The quiet table missed its 100 ms.** These runs cannot say how much of that is the crowded host's.
 The probe also has one change under way at a time, so any round over 50 ms delays those after it, and its figures are upper bounds.
+
+## With an open-loop probe
+
+Each change is now sent when it is due. In two runs at 20 million rows, the quiet table's worst change in the publish took 78 and 120 ms. The host was also less crowded, so the runs do not separate the two causes.
+At 200 million, at caa8a3a7, it took 203 ms: [a miss](../docs/benchmarks.md#slices). The cores waited 1,432 s for their host in that run of 390 s, so part of it may be the machine's. That was not shown.

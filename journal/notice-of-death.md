@@ -60,7 +60,9 @@ Three fleets at once on 32 cores, in turn with 0.3.0, before retries waited asid
 | Killed, behind Kafka, where a healthy second has 64 to 75 | 246, 207, 306 | 130, 128, 368 |
 | Killed with a relay, at 100,000 changes/s | | 77, 83 |
 
-A frozen leader cost **no less** in those runs.
+A frozen leader cost **no less** in those runs. Nor did it once retries waited aside and writers stayed with the new leader: with the machine to itself, 11dd042f took
+147, 144 and 144 ms against 145, 126 and 137. The longer gap between batches takes back part of the shorter patience. In one trace on a busy machine, the new leader's first checks
+and commit took 35 ms, against 3 in calm. We suspect code that was compiled for a follower, but have not shown it.
 
 ## The regression since 0.3.0
 

@@ -63,4 +63,5 @@ An idle origin is now charged 0.13 MB/s. A busy one was charged 1.6 in a window 
 ## Large writes
 
 A large write was encoded on a follower's Raft loop, decoded on the leader's, and encoded there again, while every table's commits waited.
-Its caller's thread now encodes it, and its table's own loop decodes it.
+Its caller's thread now encodes it, and its table's own loop decodes it. In one run of `bin/rig tables neighbours --rows 100000 --duration 8s` on 11dd042f, the quiet table's worst was 84 ms
+beside a flood of large writes and 71 beside imports. Both are inside the earlier ranges, so no gain is shown. A cold cluster still took 170, against an aim of 100.

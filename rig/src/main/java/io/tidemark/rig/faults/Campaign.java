@@ -1,5 +1,6 @@
 package io.tidemark.rig.faults;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Cores;
@@ -66,7 +67,21 @@ final class Campaign {
       Duration patience,
       boolean expiry,
       boolean attached,
-      boolean tables) {}
+      boolean tables,
+      @Nullable Duration soak) {
+    /** A soak's disks can be flat only once the log is being dropped. */
+    String retention() {
+      if (soak != null) {
+        return "3m";
+      }
+      return seed % 3 == 0 && !expiry ? "3s" : "48h";
+    }
+
+    /** How many times rarer reads and HTTP writes are, so that a long history can be checked. */
+    int thinning() {
+      return soak == null ? 1 : 5;
+    }
+  }
 
   /** When a round's faults strike. */
   private enum Moment {
@@ -99,9 +114,8 @@ final class Campaign {
   /** Runs it, leaving traces and logs in {@code out}. */
   static void run(Plan plan, Network network, Path out, Path work, Tally tally) throws IOException {
     var workload = new Workload(plan.seed(), ROWS, Shape.SEGMENTS, plan.expiry());
-    String retention = plan.seed() % 3 == 0 && !plan.expiry() ? "3s" : "48h";
     var originFlags =
-        List.of("--wave-interval=300ms", "--disk-reserve=16MB", "--log-retention=" + retention);
+        List.of("--wave-interval=300ms", "--disk-reserve=16MB", "--log-retention=" + plan.retention());
     var layout =
         new Layout(
             Map.of(Kind.ORIGIN, 3, Kind.RELAY, 2, Kind.SIDECAR, 2, Kind.EMBEDDED, 2),
@@ -120,7 +134,7 @@ final class Campaign {
                     ? List.of("--table=default," + TableChurn.LASTING + "," + TableChurn.PASSING)
                     : List.of(),
                 Kind.EMBEDDED,
-                List.of("--read-every=10ms", "--scan-every=1s", "--slices=" + plan.slices())),
+                List.of("--read-every=" + 10 * plan.thinning() + "ms", "--scan-every=" + plan.thinning() + "s", "--slices=" + plan.slices())),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)),
             Cores.SHARED);
     var settings =
@@ -128,6 +142,7 @@ final class Campaign {
     var volumes = new ArrayList<Closeable>();
     try (var recorder = new Recorder(layout.traces(), "driver", "driver");
         var cluster = new Cluster(layout, network, recorder);
+        var soak = plan.soak() == null ? null : new Soak(cluster, plan.soak(), out);
         var log = new PrintWriter(Files.newBufferedWriter(out.resolve("logs/rounds.log")), true)) {
       if (plan.kinds().contains(FaultKind.FULL)) {
         for (Kind kind : Kind.values()) {
@@ -138,7 +153,7 @@ final class Campaign {
       cluster.startSubscribers(Duration.ZERO);
       try (var driver = new Driver(settings, cluster.target(), recorder);
           var tables = new TableChurn(plan, cluster, out, work)) {
-        new Campaign(plan, cluster, driver, tables, log, tally).run();
+        new Campaign(plan, cluster, driver, tables, log, tally).run(soak);
       }
     } finally {
       for (Closeable volume : volumes) {
@@ -147,11 +162,11 @@ final class Campaign {
     }
   }
 
-  private void run() throws IOException {
+  private void run(@Nullable Soak soak) throws IOException {
     List<NodeApi> origins = cluster.members(Kind.ORIGIN).stream().map(cluster::api).toList();
     List<HttpWriter> writers =
         IntStream.range(0, HTTP_WRITERS)
-            .mapToObj(i -> new HttpWriter("rig-" + i, origins, driver.ledger(), random.split()))
+            .mapToObj(i -> new HttpWriter("rig-" + i, origins, driver.ledger(), random.split(), 40 * plan.thinning()))
             .toList();
     try {
       driver.start();
@@ -162,7 +177,7 @@ final class Campaign {
         tables.create(TableChurn.LASTING);
       }
       drivers().forEach(Driver::awaitLevel);
-      for (int round = 0; round < plan.rounds(); round++) {
+      for (int round = 0; soak == null ? round < plan.rounds() : soak.goesOn(); round++) {
         play(round);
       }
       writers.forEach(HttpWriter::stop);

@@ -34,6 +34,10 @@ enum FaultKind {
     return Set.of(WIPE, RESTORE, TRUNCATE, CORRUPT).contains(this);
   }
 
+  boolean mayEndVictim() {
+    return damagesDisk() || Set.of(KILL, STOP, FULL).contains(this);
+  }
+
   boolean needsNamespaces() {
     return this == FULL || partitions();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.rig.faults;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.net.FileTrees;
@@ -91,6 +92,13 @@ public final class FaultsCommand implements Callable<Integer> {
           "The sidecars hold two more tables. One is dropped and created amid the faults.")
   private boolean tables;
 
+  @Option(
+      names = "--soak",
+      description =
+          "Play rounds against one cluster for this long. One process of each role is never"
+              + " ended, and its memory, disk, threads and descriptors must stay flat.")
+  private @Nullable Duration soak;
+
   private final Tally tally = new Tally();
 
   @Override
@@ -105,7 +113,7 @@ public final class FaultsCommand implements Callable<Integer> {
             .filter(kind -> network != Network.Kind.LOOPBACK || !kind.needsNamespaces())
             .toList();
     try (var pool = Executors.newFixedThreadPool(parallel)) {
-      for (int done = 0; done < rounds; done += roundsPerCluster) {
+      for (int done = 0; done < (soak == null ? rounds : 1); done += roundsPerCluster) {
         var plan =
             new Campaign.Plan(
                 seed + done / roundsPerCluster,
@@ -117,7 +125,8 @@ public final class FaultsCommand implements Callable<Integer> {
                 patience,
                 expiry,
                 attached,
-                tables);
+                tables,
+ soak);
         pool.execute(() -> runAndCheck(plan, hosts, out.resolve("seed-" + plan.seed())));
       }
     }
@@ -135,9 +144,11 @@ public final class FaultsCommand implements Callable<Integer> {
       } finally {
         FileTrees.delete(work);
       }
-      if (check(out, details)) {
-        System.out.println(
-            "seed " + plan.seed() + ": " + plan.rounds() + " rounds kept every promise");
+      boolean flat =
+          soak == null || Flatness.check(Files.readAllLines(Soak.samplesIn(out)), System.out);
+      if (check(out, details) && flat) {
+        String played = soak == null ? plan.rounds() + " rounds" : "the soak";
+        System.out.println("seed " + plan.seed() + ": " + played + " kept every promise");
         return;
       }
     } catch (IOException | RuntimeException e) {
@@ -145,20 +156,22 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     tally.failed();
     System.out.printf(
-        "seed %d FAILED; see %s%s  The same faults again: bin/rig faults --seed %d --rounds %d --rounds-per-cluster %d --network %s --kinds %s%s%n%n",
+        "seed %d FAILED; see %s%s  The same faults again: bin/rig faults --seed %d --rounds %d --rounds-per-cluster %d --rate %d --patience %ds --network %s --kinds %s%s%n%n",
         plan.seed(),
         out.resolve("logs"),
         text.toString(UTF_8),
         plan.seed(),
         plan.rounds(),
         plan.rounds(),
+        rate,
+ patience.toSeconds(),
         network,
         plan.kinds().stream().map(FaultKind::name).collect(Collectors.joining(",")),
         (plan.expiry() ? " --expiry" : "")
             + (slices ? " --slices" : "")
             + (changedOnly ? " --changed-only" : "")
             + (attached ? " --attached" : "")
-            + (tables ? " --tables" : ""));
+            + (tables ? " --tables" : "") + (soak == null ? "" : " --soak " + soak.toSeconds() + "s"));
   }
 
   private boolean check(Path out, PrintStream details) throws IOException {

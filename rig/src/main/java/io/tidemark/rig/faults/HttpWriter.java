@@ -28,14 +28,16 @@ final class HttpWriter implements Runnable {
   private final List<NodeApi> origins;
   private final Ledger ledger;
   private final RandomGenerator random;
+  private final int mostPauseMillis;
   private volatile boolean stopping;
   private long seq;
 
-  HttpWriter(String name, List<NodeApi> origins, Ledger ledger, RandomGenerator random) {
+  HttpWriter(String name, List<NodeApi> origins, Ledger ledger, RandomGenerator random, int mostPauseMillis) {
     this.name = name;
     this.origins = origins;
     this.ledger = ledger;
     this.random = random;
+    this.mostPauseMillis = mostPauseMillis;
   }
 
   /** Has it end once the write in hand is answered. */
@@ -67,7 +69,7 @@ final class HttpWriter implements Runnable {
                 due,
                 due));
       }
-      Waits.sleep(Duration.ofMillis(random.nextInt(40)));
+      Waits.sleep(Duration.ofMillis(random.nextInt(mostPauseMillis)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.rig.fleet;
 
+import java.util.Objects;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Crashed;
 import io.tidemark.rig.history.Recorder;
@@ -41,6 +42,10 @@ final class AttachedReaders {
       how.accept(reader);
       reader.onExit().join();
     }
+  }
+
+  long pid(String agent) {
+    return Objects.requireNonNull(byAgent.get(agent)).pid();
   }
 
   boolean haveEnded() {

@@ -193,12 +193,16 @@ public final class Cluster implements AutoCloseable {
     recorder.add(event);
   }
 
-  Process launch(Place place, boolean recovering) throws IOException {
+  Process launch(Place place, boolean recovering, boolean spared) throws IOException {
     if (abandoned) {
       throw new IOException("the run was interrupted");
     }
     var launcher = new Launcher(layout, part.origins());
-    Process process = logged(launcher.command(place, cores.prefix(recovering)), place).start();
+    List<String> jvm =
+        spared
+            ? Jvms.flags(place.kind().role())
+            : layout.jvmFlags().getOrDefault(place.kind(), List.of());
+    Process process = logged(launcher.command(place, jvm, cores.prefix(recovering)), place).start();
     process.getOutputStream().close();
     attachReader(place);
     return process;
@@ -220,6 +224,10 @@ public final class Cluster implements AutoCloseable {
   /** The members that share their tables. */
   public List<Member> agents() {
     return layout.shared() == null ? List.of() : members(Kind.SIDECAR);
+  }
+
+  public long readerPid(Member agent) {
+    return readers.pid(agent.name());
   }
 
   /** Replaces an agent's reader, as a deploy of a bidder does. */

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Spells the command that starts a member on its host. */
 record Launcher(Layout layout, List<Place> origins) {
-  List<String> command(Place place, List<String> subscriberPrefix) {
+  List<String> command(Place place, List<String> jvm, List<String> subscriberPrefix) {
     Host host = place.host();
     var arguments = new ArrayList<>(List.of("--name", place.name(), "--zone", place.zone()));
     arguments.addAll(
@@ -32,7 +32,6 @@ record Launcher(Layout layout, List<Place> origins) {
             ? peers()
             : List.of("--origin", String.join(",", origins.stream().map(layout::url).toList())));
     arguments.addAll(layout.flags().getOrDefault(place.kind(), List.of()));
-    List<String> jvm = layout.jvmFlags().getOrDefault(place.kind(), List.of());
     List<String> command;
     if (place.kind() == Kind.EMBEDDED) {
       arguments.addAll(recording(place));

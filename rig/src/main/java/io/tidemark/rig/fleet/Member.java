@@ -68,6 +68,7 @@ public final class Member {
   private volatile @Nullable Incarnation life;
   private volatile boolean frozen;
   private volatile boolean recovering;
+  private volatile boolean spared;
 
   Member(Place place, Cluster cluster) {
     this.place = place;
@@ -80,6 +81,15 @@ public final class Member {
 
   public String name() {
     return place.name();
+  }
+
+  /** Has it run with the product's own JVM flags, and declares that no fault is to end it. */
+  public void spare() {
+    spared = true;
+  }
+
+  public boolean isSpared() {
+    return spared;
   }
 
   public boolean alive() {
@@ -163,7 +173,7 @@ public final class Member {
 
   /** Excludes {@link #end}, so that an interrupted run cannot miss a process that is starting. */
   synchronized void start() throws IOException {
-    var started = new Incarnation(cluster.launch(place, recovering), new AtomicBoolean());
+    var started = new Incarnation(cluster.launch(place, recovering, spared), new AtomicBoolean());
     life = started;
     started
         .process()

@@ -29,6 +29,11 @@ public record ProcStat(String name, long cpuMillis, int nice, int threads) {
         .orElseThrow(() -> new IOException("the process has exited"));
   }
 
+  public static int descriptors(Path folder) {
+    String[] open = folder.resolve("fd").toFile().list();
+    return open == null ? 0 : open.length;
+  }
+
   public static long residentKib(Path folder) throws IOException {
     return Long.parseLong(status(folder, "VmRSS").replace(" kB", ""));
   }

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** Records what one process uses and lacks, from {@code /proc}. */
-final class UsageMeter {
+public final class UsageMeter {
   /**
    * Walking a folder costs more than the rest together, and a subscriber pays for its own meter.
    */
@@ -34,7 +34,6 @@ final class UsageMeter {
     long now = Event.now();
     ProcStat stat = ProcStat.read(proc);
     long memoryKib = ProcStat.residentKib(proc);
-    String[] descriptors = proc.resolve("fd").toFile().list();
     if (now >= diskDueMicros) {
       diskKib = bytes(dir.toFile()) / 1024;
       diskDueMicros = now + DISK_EVERY_MICROS;
@@ -45,7 +44,7 @@ final class UsageMeter {
             stat.cpuMillis(),
             memoryKib,
             stat.threads(),
-            descriptors == null ? 0 : descriptors.length,
+            ProcStat.descriptors(proc),
             diskKib,
             bulkSent,
             bulkReceived,
@@ -54,7 +53,7 @@ final class UsageMeter {
   }
 
   /** Unlike {@code Files.walk}, this takes no offence at files that vanish meanwhile. */
-  private static long bytes(File file) {
+  public static long bytes(File file) {
     File[] children = file.listFiles();
     return children == null
         ? file.length()

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Starts one machine's part of a fleet run with TLS, and returns: see docs/testing.md.
+# Starts one machine's part of a fleet run with TLS, and returns: see docs/internals/testing.md.
 #
 #   machine.sh origin NAME | relay NAME... | subscriber NAME... | driver FLAG...
 #

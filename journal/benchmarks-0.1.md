@@ -2,7 +2,7 @@
 
 As they stood at a24d765, against the targets of that time. [The manual](../docs/benchmarks.md) has the current figures.
 
-Every figure comes from `bin/rig`, which [checks every answer](../docs/testing.md#what-is-checked) as it measures.
+Every figure comes from `bin/rig`, which [checks every answer](../docs/internals/testing.md#what-is-checked) as it measures.
 The workload is 2,000 changes/s of about 100 bytes on Zipf keys, against rows of about 1 KB. **Freshness** is
 the time from when a change was due to be sent until 99%, or 100%, of subscribers show it, in the worst
 second. Where several runs were made, all are given or their range is.
@@ -11,7 +11,7 @@ second. Where several runs were made, all are given or their range is.
 |---|---|
 | **Idle** | One 32-core AMD EPYC virtual machine with 128 GB and nothing else on it. Its host has other tenants |
 | **Busy** | The same kind of machine with other work on it |
-| **Separate** | Virtual machines in three zones at least 2 ms apart, with TLS, running the roles of [a fleet on separate machines](../docs/testing.md#a-fleet-on-separate-machines). Origins have 8 cores and relays 4, each capped at 1 Gbit/s. Subscribers share 8-core machines, each capped at 200 Mbit/s times its subscribers, which is not quite a cap on each. Traffic crosses tunnels that use the cores, and processors differ by up to a factor of two. After memory is freed, [a machine's network stalls every 2 s](separate-machines.md#freeing-memory-stalls-these-machines). Wall clocks differed by up to 109 ms, and were corrected to within 3 ms |
+| **Separate** | Virtual machines in three zones at least 2 ms apart, with TLS, running the roles of [a fleet on separate machines](../docs/internals/testing.md#a-fleet-on-separate-machines). Origins have 8 cores and relays 4, each capped at 1 Gbit/s. Subscribers share 8-core machines, each capped at 200 Mbit/s times its subscribers, which is not quite a cap on each. Traffic crosses tunnels that use the cores, and processors differ by up to a factor of two. After memory is freed, [a machine's network stalls every 2 s](separate-machines.md#freeing-memory-stalls-these-machines). Wall clocks differed by up to 109 ms, and were corrected to within 3 ms |
 
 ## Targets
 
@@ -132,7 +132,7 @@ bin/rig fleet --network reference --subscribers 20 --rows 1000000 --script build
 
 [The peers' second table](#peers) has these faults on separate machines, where all stay within 150 ms. The runs below are at commits before 870733f.
 Busy, one run each: 300 subscribers with 10,000 rows on 23 to 27 cores, and three relays and the origins on five others. The
-steps are those of [the scenarios](../docs/testing.md#scripts), and [the journal](catch-up.md) has the commands of the runs with
+steps are those of [the scenarios](../docs/internals/testing.md#scripts), and [the journal](catch-up.md) has the commands of the runs with
 separate cores, which are the newer ones. No read was wrong.
 
 | | Freshness of those on healthy paths, 99% and 100% | Reloads |

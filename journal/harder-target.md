@@ -1,7 +1,7 @@
 # The harder target
 
 A change to a quiet table must reach 99% of the running hosts within 250 ms plus the distance, while a large one is rewritten, a relay dies and a fifth of the fleet starts cold.
-The rig could run one table over many machines, or script faults on one. [`rig harder`](../docs/testing.md#many-tables-in-three-regions) does both, for many tables.
+The rig could run one table over many machines, or script faults on one. [`rig harder`](../docs/internals/testing.md#many-tables-in-three-regions) does both, for many tables.
 
 ## Options
 

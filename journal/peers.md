@@ -39,7 +39,7 @@ Wall clocks differed by up to 133 ms, and were corrected to within 3 ms.
 | 9, with 33 or 34 readers each | 8 | A JVM for each, under `conf/jvm/crowded` | A thread for each, in one JVM | A leaf replica for each, and a thread that listens |
 | 1, in zone 1 | 6 | The driver | The producer, and snapshots | The writer |
 
-Each machine ran this, 38 s before `--start`, with [its own `--here`](../docs/testing.md#other-systems). The driver and Kafka's readers had
+Each machine ran this, 38 s before `--start`, with [its own `--here`](../docs/internals/testing.md#other-systems). The driver and Kafka's readers had
 `RIG_JAVA_OPTS='-Xms3g -Xmx3g -XX:+AlwaysPreTouch'`.
 
 ```sh

@@ -43,7 +43,7 @@ public final class Peers implements Callable<Integer> {
 
   @Mixin private Setup setup;
 
-  @Option(names = "--script", description = "The steps; docs/testing.md lists them.")
+  @Option(names = "--script", description = "The steps; docs/internals/testing.md lists them.")
   private String script =
       "warm-up:10s,steady:10s,build:10+wait:3s,publish+kill-relay+freeze-relay+wait:10s";
 

@@ -1,6 +1,5 @@
 package io.tidemark.rig.faults;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Cores;
@@ -39,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One small cluster under load, through a series of rounds. It must be level again after each. */
 final class Campaign {
@@ -115,7 +115,8 @@ final class Campaign {
   static void run(Plan plan, Network network, Path out, Path work, Tally tally) throws IOException {
     var workload = new Workload(plan.seed(), ROWS, Shape.SEGMENTS, plan.expiry());
     var originFlags =
-        List.of("--wave-interval=300ms", "--disk-reserve=16MB", "--log-retention=" + plan.retention());
+        List.of(
+            "--wave-interval=300ms", "--disk-reserve=16MB", "--log-retention=" + plan.retention());
     var layout =
         new Layout(
             Map.of(Kind.ORIGIN, 3, Kind.RELAY, 2, Kind.SIDECAR, 2, Kind.EMBEDDED, 2),
@@ -134,7 +135,10 @@ final class Campaign {
                     ? List.of("--table=default," + TableChurn.LASTING + "," + TableChurn.PASSING)
                     : List.of(),
                 Kind.EMBEDDED,
-                List.of("--read-every=" + 10 * plan.thinning() + "ms", "--scan-every=" + plan.thinning() + "s", "--slices=" + plan.slices())),
+                List.of(
+                    "--read-every=" + 10 * plan.thinning() + "ms",
+                    "--scan-every=" + plan.thinning() + "s",
+                    "--slices=" + plan.slices())),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)),
             Cores.SHARED);
     var settings =
@@ -166,7 +170,9 @@ final class Campaign {
     List<NodeApi> origins = cluster.members(Kind.ORIGIN).stream().map(cluster::api).toList();
     List<HttpWriter> writers =
         IntStream.range(0, HTTP_WRITERS)
-            .mapToObj(i -> new HttpWriter("rig-" + i, origins, driver.ledger(), random.split(), 40 * plan.thinning()))
+            .mapToObj(i ->
+                new HttpWriter(
+                    "rig-" + i, origins, driver.ledger(), random.split(), 40 * plan.thinning()))
             .toList();
     try {
       driver.start();

@@ -1,6 +1,5 @@
 package io.tidemark.rig.faults;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.net.FileTrees;
@@ -21,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -126,7 +126,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 expiry,
                 attached,
                 tables,
- soak);
+                soak);
         pool.execute(() -> runAndCheck(plan, hosts, out.resolve("seed-" + plan.seed())));
       }
     }
@@ -164,14 +164,15 @@ public final class FaultsCommand implements Callable<Integer> {
         plan.rounds(),
         plan.rounds(),
         rate,
- patience.toSeconds(),
+        patience.toSeconds(),
         network,
         plan.kinds().stream().map(FaultKind::name).collect(Collectors.joining(",")),
         (plan.expiry() ? " --expiry" : "")
             + (slices ? " --slices" : "")
             + (changedOnly ? " --changed-only" : "")
             + (attached ? " --attached" : "")
-            + (tables ? " --tables" : "") + (soak == null ? "" : " --soak " + soak.toSeconds() + "s"));
+            + (tables ? " --tables" : "")
+            + (soak == null ? "" : " --soak " + soak.toSeconds() + "s"));
   }
 
   private boolean check(Path out, PrintStream details) throws IOException {

@@ -32,7 +32,12 @@ final class HttpWriter implements Runnable {
   private volatile boolean stopping;
   private long seq;
 
-  HttpWriter(String name, List<NodeApi> origins, Ledger ledger, RandomGenerator random, int mostPauseMillis) {
+  HttpWriter(
+      String name,
+      List<NodeApi> origins,
+      Ledger ledger,
+      RandomGenerator random,
+      int mostPauseMillis) {
     this.name = name;
     this.origins = origins;
     this.ledger = ledger;

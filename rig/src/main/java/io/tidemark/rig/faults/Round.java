@@ -55,7 +55,9 @@ final class Round {
       }
       Member drawn = victim();
       Member victim =
-          kind == FaultKind.FULL || (drawn.isSpared() && kind.mayEndVictim()) ? cluster.members(drawn.place().kind()).getFirst() : drawn;
+          kind == FaultKind.FULL || (drawn.isSpared() && kind.mayEndVictim())
+              ? cluster.members(drawn.place().kind()).getFirst()
+              : drawn;
       var details = new SplittableRandom(random.nextLong());
       if (possible(kind, victim)) {
         injected.add(kind);
@@ -119,7 +121,11 @@ final class Round {
       return partition(kind, victim, details);
     }
     List<Member> struck =
-        kind == FaultKind.KILL_ALL ? cluster.members(victim.place().kind()).stream().filter(each -> !each.isSpared()).toList() : List.of(victim);
+        kind == FaultKind.KILL_ALL
+            ? cluster.members(victim.place().kind()).stream()
+                .filter(each -> !each.isSpared())
+                .toList()
+            : List.of(victim);
     struck.stream().filter(member -> !victims.contains(member)).forEach(victims::add);
     switch (kind) {
       case STOP -> victim.stop();

@@ -1,12 +1,12 @@
 package io.tidemark.rig.fleet;
 
-import java.util.Objects;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Crashed;
 import io.tidemark.rig.history.Recorder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 

@@ -96,7 +96,7 @@ public final class FleetCommand implements Callable<Integer> {
 
   @Option(
       names = "--script",
-      description = "In place of all the steps; docs/testing.md lists them.")
+      description = "In place of all the steps; docs/internals/testing.md lists them.")
   private @Nullable String script;
 
   @Option(names = "--stagger", description = "The pause between subscribers' starts.")

@@ -23,7 +23,7 @@ public final class DriverCommand implements Callable<Integer> {
   @Option(names = "--work", required = true, description = "A folder with room for one table.")
   private Path work;
 
-  @Option(names = "--script", description = "The steps; docs/testing.md lists them.")
+  @Option(names = "--script", description = "The steps; docs/internals/testing.md lists them.")
   private String script =
       "build,publish,steady:30s,build:10,publish,steady:30s,rewrite:100,publish,steady:30s";
 

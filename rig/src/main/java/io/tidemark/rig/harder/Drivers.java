@@ -101,11 +101,13 @@ final class Drivers implements AutoCloseable {
     phase("load");
     awaitLeaderAtHome();
     of(Tables.QUIET).atRandom(true);
-    for (Driver driver : List.copyOf(byTable.values()).reversed()) {
-      driver.pipeline().build(0, false);
-      driver.start();
-      driver.pipeline().publish(false);
-    }
+    Together.each(
+        byTable.values().stream(),
+        driver -> {
+          driver.pipeline().build(0, false);
+          driver.start();
+          driver.pipeline().publish(false);
+        });
     level();
     phase("warm-up");
     Waits.sleep(plan.steady);
@@ -161,12 +163,13 @@ final class Drivers implements AutoCloseable {
   private void finish() {
     Driver quiet = of(Tables.QUIET);
     phase("ending");
-    for (Driver driver : byTable.values()) {
-      driver.finish();
-      if (!driver.equals(quiet)) {
-        driver.awaitLevel();
-      }
-    }
+    Together.each(
+        byTable.values().stream().filter(driver -> !driver.equals(quiet)),
+        driver -> {
+          driver.finish();
+          driver.awaitLevel();
+        });
+    quiet.finish();
   }
 
   private void phase(String name) {

@@ -5,20 +5,14 @@ import io.tidemark.rig.fleet.Member;
 import io.tidemark.rig.fleet.Member.Kind;
 import io.tidemark.rig.roles.Waits;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Runs one machine's nodes, and strikes them by the timetable. */
 record Machine(Plan plan, Cluster cluster, Timetable timetable) {
   /** The driver takes at most so many steps between two stages. */
   private static final int STEPS = 6;
-
-  private interface Action {
-    void on(Member member) throws IOException;
-  }
 
   void run() throws IOException {
     Duration limit = plan.patience.plus(plan.steady).multipliedBy(STEPS);
@@ -54,20 +48,7 @@ record Machine(Plan plan, Cluster cluster, Timetable timetable) {
     together(victims, Member::heal);
   }
 
-  private void together(Predicate<Member> chosen, Action action) {
-    cluster.members(Kind.values()).stream()
-        .filter(chosen)
-        .map(member ->
-            CompletableFuture.runAsync(
-                () -> {
-                  try {
-                    action.on(member);
-                  } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                  }
-                },
-                Thread.ofPlatform()::start))
-        .toList()
-        .forEach(CompletableFuture::join);
+  private void together(Predicate<Member> chosen, Together.Action<Member> action) {
+    Together.each(cluster.members(Kind.values()).stream().filter(chosen), action);
   }
 }

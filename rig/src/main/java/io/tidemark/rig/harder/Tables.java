@@ -26,9 +26,13 @@ final class Tables {
 
   /** One table, of which each host holds one of so many slices. */
   record Table(TableName name, Workload workload, int rate, int slices) {
-    /** Thinning needs a steady rate, and sweeps go on after the writes have ended. */
     int stride() {
-      return rate > QUIET_RATE && !workload.expiring() ? rate / STRIDES_A_SECOND : 1;
+      return rate > QUIET_RATE ? rate / STRIDES_A_SECOND : 1;
+    }
+
+    /** Sweeps take positions too, and go on after the writes have ended. */
+    int steadyRate() {
+      return workload.expiring() ? HeldTable.UNSTEADY : rate;
     }
   }
 
@@ -78,7 +82,7 @@ final class Tables {
                 new Slice(host % table.slices(), table.slices()),
                 table.workload(),
                 table.stride(),
-                table.rate()))
+                table.steadyRate()))
         .toList();
   }
 }

@@ -10,9 +10,11 @@ import picocli.CommandLine.ITypeConverter;
  * A table that a subscriber holds and records.
  *
  * @param stride the changes to each that is recorded, as in {@link VisibleLog}
- * @param rate its changes a second
+ * @param rate its changes a second, or {@link #UNSTEADY}
  */
 public record HeldTable(TableName name, Slice slice, Workload workload, int stride, int rate) {
+  public static final int UNSTEADY = 0;
+
   /** As the product's flags spell it. */
   public String nameAndSlice() {
     return name + ":" + slice;

@@ -10,18 +10,24 @@ import java.util.function.Consumer;
  * <p>Thinned, each stride of positions leaves one event, dated as if the stride's first change had
  * waited as long as the one in it that waited longest. Worst-second freshness can then come out too
  * high, never too low, provided that the rate is steady.
+ *
+ * <p>With {@link HeldTable#UNSTEADY} for a rate, it keeps the last event of each 100 ms instead. A
+ * wait then comes out too long by at most that.
  */
 final class VisibleLog {
+  private static final long GRAIN_MICROS = 100_000;
+
   private final Consumer<Event> trace;
   private final int stride;
-  private final double gapMicros;
+  private final int rate;
   private long shown = -1;
+  private long grainEndMicros = Long.MIN_VALUE;
   private long worstMicros = Long.MIN_VALUE;
 
   VisibleLog(Consumer<Event> trace, int stride, int rate) {
     this.trace = trace;
     this.stride = stride;
-    gapMicros = 1e6 / rate;
+    this.rate = rate;
   }
 
   synchronized void add(long micros, long position) {
@@ -30,9 +36,16 @@ final class VisibleLog {
     if (stride == 1 && position > shown) {
       trace.accept(new Visible(micros, position));
       shown = position;
+    } else if (rate == HeldTable.UNSTEADY && position > shown) {
+      if (micros > grainEndMicros) {
+        flush();
+        grainEndMicros = micros + GRAIN_MICROS;
+      }
+      worstMicros = micros;
+      shown = position;
     }
     while (shown < position) {
-      worstMicros = Math.max(worstMicros, micros - (long) (shown % stride * gapMicros));
+      worstMicros = Math.max(worstMicros, micros - (long) (shown % stride * (1e6 / rate)));
       shown = Math.min(position, (shown / stride + 1) * stride);
       if (shown % stride == 0) {
         flush();

@@ -36,4 +36,18 @@ class VisibleLogTest {
             new Visible(201_000 + 59_000, 300),
             new Visible(301_000 + 2000, 400));
   }
+
+  @Test
+  void atAnUnsteadyRateNoChangeIsDatedOverATenthOfASecondLate() {
+    var log = new VisibleLog(trace::add, 100, HeldTable.UNSTEADY);
+    log.add(0, 1);
+    log.add(100_000, 2);
+    log.add(100_001, 3);
+    log.add(5_000_000, 3);
+    log.add(20_000_000, 4);
+    log.flush();
+    assertThat(trace)
+        .containsExactly(
+            new Visible(100_000, 2), new Visible(100_001, 3), new Visible(20_000_000, 4));
+  }
 }

@@ -31,6 +31,32 @@ No answer was wrong, and nobody reloaded the large table. In both, two hosts had
 - A first try met an origin's crash as a link became a tripwire, which c1827a8c had just mended.
 - Another starved, with every node in one session and so one share of the cores. Each now has its own.
 
+## On 32 cores
+
+Fifteen hosts, ten tables, 100,000 rows, 20,000 changes/s and 70 ms, once. No answer was wrong and nobody reloaded. The quiet table took 394 to 515 ms in the rewrite, a miss.
+The cores were 93% busy in that second, and later their host took up to a quarter of them.
+
+**Saving fell 39 s behind for the large table,** and for no other. The leader shrinks its window of uncommitted bytes when a commit takes 20 ms longer than the quickest.
+Busy cores do that as a full link does, so the window sat at its floor of 128 KiB. Over 70 ms that is under 1.8 MB/s, and the load is 2.
+
+| Option | Judgement |
+|---|---|
+| A higher floor for all | On a slow link in one region, every table would wait behind it |
+| A floor that follows the quickest commit | On a slow link that includes the queue, so the floor would raise itself |
+| **A floor that follows the distance, which Raft's pulses measure** | Chosen. Between regions it assumes about 50 Mbit/s to each follower |
+
+In the simulator, with up to 30 ms of jitter each way, saving 15 MB took 16.8 s before and 6.3 s after.
+
+## Questions for more machines
+
+A host takes 0.37 of a core and 500 MB at this rate, so 32 cores hold a few dozen. A host of 10 GB takes 6 GB, so 125 GB hold under twenty.
+
+1. **Does the target hold with 1,000 real hosts on a small table?** Then, with every relay lost, are 99% current in 5 s, and with the leader's region lost, in 2 s?
+   Only that many fill the origins' links and turnstiles, and need stand-ins. The least that gives each host a core is 120 machines of 8,
+   with five origins of 8, a driver of 8, and 15 relays of 4 to keep their gigabit links under 60%.
+2. **Do the swarm and the origins keep their times with 10 GB on 100 hosts,** on the reference network? Each host needs its own capped link, so its own machine,
+   with room for two versions. Three origins have 8 cores each.
+
 ## Not shown
 
-Separate machines, capped links, hundreds of hosts or gigabytes. The region is killed and not cut off, its writers live on, and each region is one zone. Only Java readers attach.
+The region is killed and not cut off, its writers live on, and each region is one zone. Only Java readers attach.

@@ -155,6 +155,11 @@ public final class RaftDriver {
     return running == null ? null : running.propose(entry);
   }
 
+  /** See {@link Raft#distance}. */
+  public long distanceNanos(String peer) {
+    return running == null ? 0 : running.distanceNanos(peer);
+  }
+
   /** See {@link Raft#holds}. */
   public boolean holds(EntryId id) {
     return running != null && running.holds(id);

@@ -177,6 +177,10 @@ final class Running implements Output, Links.Inbox {
     return id;
   }
 
+  long distanceNanos(String peer) {
+    return raft.distance(peer);
+  }
+
   boolean holds(EntryId id) {
     return raft.holds(id);
   }

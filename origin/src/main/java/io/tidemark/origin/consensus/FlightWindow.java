@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Shares the links between origins among tables. An entry waits behind all that is uncommitted, so
@@ -26,6 +27,7 @@ final class FlightWindow {
   private record Sent(long index, long table, int bytes, long aheadBytes, long atNanos) {}
 
   private final Clock clock;
+  private final LongSupplier distanceNanos;
   private final Deque<Sent> uncommitted = new ArrayDeque<>();
   private final Map<Long, Long> bytesByTable = new HashMap<>();
   private long bytes;
@@ -34,8 +36,9 @@ final class FlightWindow {
   private long formerQuickestNanos = Long.MAX_VALUE;
   private long sinceNanos;
 
-  FlightWindow(Clock clock) {
+  FlightWindow(Clock clock, LongSupplier distanceNanos) {
     this.clock = clock;
+    this.distanceNanos = distanceNanos;
     sinceNanos = clock.nanos();
   }
 
@@ -77,8 +80,17 @@ final class FlightWindow {
       boolean queued = took - Math.min(quickestNanos, formerQuickestNanos) > QUEUE_NANOS;
       windowBytes =
           Math.clamp(
-              windowBytes + (queued ? -sent.bytes / 2 : sent.bytes), LEAST_BYTES, MOST_BYTES);
+              windowBytes + (queued ? -sent.bytes / 2 : sent.bytes), leastBytes(), MOST_BYTES);
     }
+  }
+
+  /**
+   * A busy core or disk delays commits as a queue does, so the window may stay at its floor on free
+   * links. That grows with the distance, to carry about 6 MB/s over any round trip.
+   */
+  private long leastBytes() {
+    return Math.min(
+        MOST_BYTES, LEAST_BYTES + LEAST_BYTES * distanceNanos.getAsLong() / QUEUE_NANOS);
   }
 
   /** This member no longer leads. */

@@ -85,7 +85,7 @@ final class Replication implements Machine {
     this.clock = clock;
     this.listener = listener;
     self = options.self().name();
-    window = new FlightWindow(env.clock());
+    window = new FlightWindow(env.clock(), this::farthestVoterNanos);
     slots.put(TableDefinition.DEFAULT, defaultSlot);
     directoryProposer = newProposer(TableDefinition.DIRECTORY);
     raft = new RaftDriver(env, journal, options.raft(), this);
@@ -108,6 +108,10 @@ final class Replication implements Machine {
       defaultApplier = table.applier();
     }
     Optional.ofNullable(slots.get(number)).ifPresent(slot -> slot.open(table));
+  }
+
+  private long farthestVoterNanos() {
+    return status.members().voters().stream().mapToLong(raft::distanceNanos).max().orElse(0);
   }
 
   private Applier defaultTable() {

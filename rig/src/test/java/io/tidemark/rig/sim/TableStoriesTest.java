@@ -113,6 +113,22 @@ class TableStoriesTest {
   }
 
   @Test
+  void unevenCommitsBetweenRegionsStillCarryTwoMegabytesASecond() {
+    sim.network().delay(ofMillis(35), Duration.ZERO);
+    for (OriginHost origin : cluster.origins()) {
+      origin.host.kill();
+      origin.start();
+    }
+    sim.runFor(ofSeconds(20));
+    sim.network().delay(ofMillis(35), ofMillis(30));
+    long start = sim.nanos();
+    List<Change> large = megabytes(15);
+    ads.writeOnce(large);
+    sim.runUntil(() -> ads.truth().head() == large.size(), ofSeconds(60));
+    assertThat(Duration.ofNanos(sim.nanos() - start)).isLessThan(ofMillis(7500));
+  }
+
+  @Test
   void aLargeWriteHoldsUpNoOtherTableOnASlowHostsOneConnection() {
     Fleet ids = live(new TableName("ids"));
     sim.runFor(ofSeconds(10));

@@ -155,7 +155,7 @@ final class Campaign {
       }
       cluster.startServers();
       cluster.startSubscribers(Duration.ZERO);
-      try (var driver = new Driver(settings, cluster.target(), recorder);
+      try (var driver = new Driver(settings, cluster.target().atNormalPriority(), recorder);
           var tables = new TableChurn(plan, cluster, out, work)) {
         new Campaign(plan, cluster, driver, tables, log, tally).run(soak);
       }

@@ -13,14 +13,25 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** How to reach a table of the cluster under test. */
-public record Target(List<String> urls, @Nullable Path credentialsFolder, TableName table) {
+/**
+ * How to reach a table of the cluster under test.
+ *
+ * @param niced whether commands yield the processor to the nodes, as they stand for a pipeline on
+ *     another machine
+ */
+public record Target(
+    List<String> urls, @Nullable Path credentialsFolder, TableName table, boolean niced) {
   public Target(List<String> urls, @Nullable Path credentialsFolder) {
-    this(urls, credentialsFolder, TableName.DEFAULT);
+    this(urls, credentialsFolder, TableName.DEFAULT, true);
   }
 
   public Target of(TableName other) {
-    return new Target(urls, credentialsFolder, other);
+    return new Target(urls, credentialsFolder, other, niced);
+  }
+
+  /** For a run that may fill its cores, where a niced JVM takes minutes to start. */
+  public Target atNormalPriority() {
+    return new Target(urls, credentialsFolder, table, false);
   }
 
   public @Nullable Credentials credentials() throws IOException {
@@ -50,8 +61,7 @@ public record Target(List<String> urls, @Nullable Path credentialsFolder, TableN
     all.addAll(flags());
     all.add("--json");
     String kind = arguments.getFirst().equals("publish") ? "transfer" : "command";
-    // It stands for a pipeline on another machine.
-    var command = new ArrayList<>(List.of("nice"));
+    var command = new ArrayList<String>(niced ? List.of("nice") : List.of());
     command.addAll(Jvms.tidemark(Jvms.flags(kind), all));
     return Json.mapper().readTree(Commands.run(command, ""));
   }

@@ -56,10 +56,21 @@ public final class OneOrigin implements AutoCloseable {
         false);
   }
 
+  /** As if started with --await-restore. */
+  static OneOrigin awaitingRestore(Path dir) throws IOException {
+    var usual = OriginOptions.of(Map.of());
+    return new OneOrigin(
+        NodeOptions.loopback(dir.resolve("origin"), "origin", List.of()),
+        new OriginOptions(usual.peers(), usual.startWithout(), usual.maxWriters(), usual.diskReserveBytes(),
+            usual.logRetention(), Duration.ZERO, usual.bulk(), /* awaitRestore= */ true, usual.preferredLeader()));
+  }
+
   private OneOrigin(NodeOptions options, Duration logRetention) throws IOException {
-    node =
-        OriginNode.start(
-            options, OriginOptions.of(Map.of()).withTimes(logRetention, Duration.ZERO));
+    this(options, OriginOptions.of(Map.of()).withTimes(logRetention, Duration.ZERO));
+  }
+
+  private OneOrigin(NodeOptions options, OriginOptions origin) throws IOException {
+    node = OriginNode.start(options, origin);
     http = new Origins(List.of(url()), null);
     http.call(Call.get("/readyz").retryFor(Duration.ofMinutes(1)));
   }

@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
       "",
       "After starting the origins on empty folders, with --await-restore:",
       "  tidemark restore --from /backups/2027-01-05",
-      "  tidemark adopt"
+      "  tidemark adopt --all-tables"
     })
 public final class RestoreCommand extends TablesAction {
   @Option(
@@ -111,11 +111,18 @@ public final class RestoreCommand extends TablesAction {
           } else if (lists.containsKey(table)) {
             return restoreErasures(set.get(table).table(), lists.get(table));
           } else if (!dryRun) {
-            createIfMissing(set.get(table).table(), /* awaitRestore= */ false);
+            restoreEmpty(set.get(table).table());
           }
           return new Result(
               Map.of("unused", true), "It had no version, so there are no rows to restore.");
         });
+  }
+
+  private void restoreEmpty(TableSpec table) throws IOException {
+    createIfMissing(table, /* awaitRestore= */ false);
+    try (Origins origins = cluster.connect(target(table))) {
+      Seeding.runEmpty(origins);
+    }
   }
 
   /** The newer of its own list and the given one. */
@@ -157,13 +164,21 @@ public final class RestoreCommand extends TablesAction {
           "%s is a backup of the table %s, not of %s. To restore it under that name, give --as %s in place of --table"
               .formatted(dir, table, wanted, wanted));
     }
-    ErasureList given = null;
-    if (erasures != null) {
-      given =
-          BackupFolder.readErasures(
-              BackupSet.in(erasures).isPresent() ? erasures.resolve(table) : erasures, table);
-    }
+    ErasureList given = erasures == null ? null : listIn(erasures, checked.backup());
     return new Source(checked, Restoration.of(checked, given, forgetErasures));
+  }
+
+  /** Null if the other backup shows that no key of this one's table had been erased. */
+  private static @Nullable ErasureList listIn(Path other, Backup backup) throws IOException {
+    String table = backup.spec().name();
+    BackupSet set = BackupSet.in(other).orElse(null);
+    if (set != null && !set.get(new TableName(table)).hasFolder()) {
+      return null;
+    }
+    Path dir = set == null ? other : other.resolve(table);
+    return BackupFolder.hadErasedNothing(dir, backup.logId())
+        ? null
+        : BackupFolder.readErasures(dir, table);
   }
 
   private TableName target(TableSpec table) {

@@ -148,8 +148,9 @@ public record StatusAssembler(
     var verdict = new Findings();
     verdict.origins(self, watch.current(), origins);
     boolean unused = age == null && subscribers.isEmpty() && table.optional.getAsBoolean();
+    // Even an unused table that waits stops every backup and erasure of all tables.
+    verdict.closed(awaited.get());
     if (!unused) {
-      verdict.closed(awaited.get());
       verdict.slices(control.roster(), subscribers);
       verdict.table(
           age,

@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import java.util.UUID;
 import static io.tidemark.transfer.DurableFiles.sync;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -177,6 +178,15 @@ public final class BackupFolder {
       requireSum(dir.resolve(ERASURES), String.valueOf(sums.group(3)));
     }
     return new Checked(backup, dir.resolve(ROWS), erasures, sumOf(dir.resolve(SUMS)));
+  }
+
+  /** Whether the folder describes a state of this log in which no key had ever been erased. */
+  public static boolean hadErasedNothing(Path dir, UUID logId) throws IOException {
+    if (!Files.isRegularFile(dir.resolve(SUMS))) {
+      return false;
+    }
+    Backup backup = describe(dir.resolve(DESCRIPTION));
+    return backup.logId().equals(logId) && backup.erasures() == null && !backup.lacksList();
   }
 
   /** Refuses the list of another table, which would delete this one's rows of the same keys. */

@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.client.RefusedException;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.seed.LogCursors;
@@ -70,9 +71,34 @@ public final class Seeding {
     Cursors none = Cursors.none(0).withSourceless(false);
     if (startRestore(origins, id, list.logId(), 0, none)) {
       ErasureTransfer.startRestore(origins, id, Restoration.carriedToStart(list, none));
-      origins.call(
-          Call.post("/v1/seed/finish").query("id", id).query("table_later", true).retryFor(RETRY));
+      finishWithoutRows(origins, id);
     }
+  }
+
+  /** For a table that had neither a version nor erased keys. It only ends a wait for a restore. */
+  public static void runEmpty(Origins origins) {
+    String id = ErasureList.SEED_PREFIX + "none";
+    if (isAwaited(origins)
+        && startRestore(origins, id, new UUID(0, 0), 0, Cursors.none(0).withSourceless(false))) {
+      finishWithoutRows(origins, id);
+    }
+  }
+
+  private static boolean isAwaited(Origins origins) {
+    try {
+      origins.call(Call.get("/v1/cursors").retryFor(RETRY));
+      return false;
+    } catch (RefusedException e) {
+      if (!e.code().equals("seeding")) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
+  private static void finishWithoutRows(Origins origins, String id) {
+    origins.call(
+        Call.post("/v1/seed/finish").query("id", id).query("table_later", true).retryFor(RETRY));
   }
 
   /** The first step alone, for one part of the cursors. False if the seed is finished already. */

@@ -1,5 +1,6 @@
 package io.tidemark.kafka.records;
 
+import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Limits;
@@ -53,7 +54,7 @@ final class AvroDecoder implements ValueDecoder {
       switch (schema.getType()) {
         case NULL -> out.writeNull();
         case BOOLEAN -> out.writeBoolean(in.readBoolean());
-        case INT -> out.writeNumber(in.readInt());
+        case INT -> integer(schema, in.readInt());
         case LONG -> out.writeNumber(in.readLong());
         case FLOAT -> FloatingPoint.write(out, in.readFloat());
         case DOUBLE -> FloatingPoint.write(out, in.readDouble());
@@ -87,6 +88,14 @@ final class AvroDecoder implements ValueDecoder {
           }
           out.writeEndObject();
         }
+      }
+    }
+
+    private void integer(Schema schema, int value) {
+      if (schema.getLogicalType() instanceof LogicalTypes.Date) {
+        out.writeString(LocalDate.ofEpochDay(value).toString());
+      } else {
+        out.writeNumber(value);
       }
     }
 

@@ -61,7 +61,17 @@ public final class RecordReader {
 
   /** Throws {@link IllegalArgumentException} unless the record could be one write. */
   public Parsed read(byte @Nullable [] key, byte @Nullable [] value) {
-    return value == null ? new Parsed(tombstone(key), List.of()) : readJson(key, toJson(value));
+    if (value == null) {
+      return new Parsed(tombstone(key), List.of());
+    }
+    try {
+      return readJson(key, toJson(value));
+    } catch (FormatException e) {
+      throw decoder == null && SchemaRegistry.isFramed(value)
+          ? new FormatException(
+              "the record is not JSON, and may begin with a schema's id: give --schema-registry", e)
+          : e;
+    }
   }
 
   /** The same for a value that has been decoded. */

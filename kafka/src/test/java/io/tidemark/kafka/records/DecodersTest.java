@@ -111,6 +111,22 @@ class DecodersTest {
   }
 
   @Test
+  void anAvroDateIsSpelledAsFromParquet() throws IOException {
+    String dates = "{\"type\": \"array\", \"items\": {\"type\": \"int\", \"logicalType\": \"date\"}}";
+    byte[] bytes = avro(new Schema.Parser().parse(dates), List.of(20_826, -1));
+    assertThat(new AvroDecoder(List.of(dates)).toJson(bytes))
+        .asString(UTF_8)
+        .isEqualTo("[\"2027-01-08\",\"1969-12-31\"]");
+  }
+
+  @Test
+  void aRecordWithASchemaIdAsksForTheRegistry() {
+    var reader = new RecordReader(null, null, null, null);
+    assertThatThrownBy(() -> reader.read(null, new byte[] {0, 0, 0, 0, 1, 34}))
+        .hasMessageContaining("--schema-registry");
+  }
+
+  @Test
   void anAvroDecimalIsANumber() {
     var decoder =
         new AvroDecoder(

@@ -1,5 +1,6 @@
 package io.tidemark.cli.fleet;
 
+import io.tidemark.client.RefusedException;
 import io.tidemark.api.status.Words;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
@@ -70,6 +71,10 @@ public final class GetCommand extends Action {
             ? cluster.connect()
             : cluster.connectToSubscriber(subscriber, cluster.table())) {
       return Replies.tree(node.call(subscriber == null ? call : call.retryFor(Duration.ZERO)));
+    } catch (RefusedException e) {
+      throw e.code().equals("no_version") && cluster.tables().isEmpty()
+          ? e.adding(". Without --table, this reads the table default")
+          : e;
     }
   }
 

@@ -1,4 +1,4 @@
-// Prints a row: ./example /dev/shm/tidemark user-17
+// Prints a row: ./example /dev/shm/tidemark users user-17
 #include <errno.h>
 #include <stdio.h>
 #include <string.h>
@@ -23,16 +23,16 @@ static tidemark_status print_row(tidemark_view *view, const char *key) {
 }
 
 int main(int argc, char **argv) {
-  if (argc != 3) {
-    fputs("usage: example FOLDER KEY\n", stderr);
+  if (argc != 4) {
+    fputs("usage: example FOLDER TABLE KEY\n", stderr);
     return 2;
   }
   tidemark_table *table;
   tidemark_view *view = NULL;
-  tidemark_status status = tidemark_attach(argv[1], "default", &table);
+  tidemark_status status = tidemark_attach(argv[1], argv[2], &table);
   if (!status) {
     view = tidemark_view_new(table);
-    status = view ? print_row(view, argv[2]) : TIDEMARK_SYSTEM;
+    status = view ? print_row(view, argv[3]) : TIDEMARK_SYSTEM;
   }
   if (status) fprintf(stderr, "%s\n", status == TIDEMARK_SYSTEM ? strerror(errno) : tidemark_message(status));
   tidemark_view_free(view);

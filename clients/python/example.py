@@ -1,11 +1,13 @@
-"""Prints a row: python3 example.py /dev/shm/tidemark user-17"""
+"""Prints a row: python3 example.py /dev/shm/tidemark users user-17"""
 
 import sys
 
 import tidemark
 
-folder, key = sys.argv[1:]
-with tidemark.attach(folder) as table, table.view() as view:
+if len(sys.argv) != 4:
+    sys.exit("usage: example.py FOLDER TABLE KEY")
+folder, table_name, key = sys.argv[1:]
+with tidemark.attach(folder, table=table_name) as table, table.view() as view:
     row = view.get(key)
     staleness = view.staleness_ms
 

@@ -1,4 +1,4 @@
-// Prints a row: go run ./example /dev/shm/tidemark user-17
+// Prints a row: go run ./example /dev/shm/tidemark users user-17
 package main
 
 import (
@@ -11,10 +11,10 @@ import (
 )
 
 func main() {
-	if len(os.Args) != 3 {
-		log.Fatal("usage: example FOLDER KEY")
+	if len(os.Args) != 4 {
+		log.Fatal("usage: example FOLDER TABLE KEY")
 	}
-	table, err := tidemark.Attach(os.Args[1], "default")
+	table, err := tidemark.Attach(os.Args[1], os.Args[2])
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -24,7 +24,7 @@ func main() {
 		log.Fatal(err)
 	}
 	defer view.Close()
-	row, err := view.Get(os.Args[2], nil)
+	row, err := view.Get(os.Args[3], nil)
 	if err != nil {
 		log.Fatal(err)
 	}

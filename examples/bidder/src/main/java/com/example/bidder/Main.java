@@ -31,7 +31,8 @@ public final class Main {
     }
     try (Subscriber host = attach ? Subscriber.attach(Path.of(args[1])) : reading.start();
         Writer writer = writing.connect()) {
-      host.awaitReady(Duration.ofMinutes(10));
+      host.table(Bidder.USERS).awaitReady(Duration.ofMinutes(10));
+      host.table(Bidder.SPEND).awaitReady(Duration.ofMinutes(10));
       var bidder = new Bidder(host);
       var users = new BufferedReader(new InputStreamReader(System.in, UTF_8));
       for (String user = users.readLine(); user != null; user = users.readLine()) {

@@ -100,7 +100,10 @@ class NamedTablesRecoveryTest extends SharedTableStory {
 
     run("table", "drop", "users", "--yes");
     create("users");
-    assertThat(origin.run("restore", "--from", backup, "--erasures", backup("other"), "--dry-run").err())
+    assertThat(
+            origin
+                .run("restore", "--from", backup, "--erasures", backup("other"), "--dry-run")
+                .err())
         .contains("users/erasures.bin is missing");
   }
 }

@@ -61,8 +61,16 @@ public final class OneOrigin implements AutoCloseable {
     var usual = OriginOptions.of(Map.of());
     return new OneOrigin(
         NodeOptions.loopback(dir.resolve("origin"), "origin", List.of()),
-        new OriginOptions(usual.peers(), usual.startWithout(), usual.maxWriters(), usual.diskReserveBytes(),
-            usual.logRetention(), Duration.ZERO, usual.bulk(), /* awaitRestore= */ true, usual.preferredLeader()));
+        new OriginOptions(
+            usual.peers(),
+            usual.startWithout(),
+            usual.maxWriters(),
+            usual.diskReserveBytes(),
+            usual.logRetention(),
+            Duration.ZERO,
+            usual.bulk(),
+            /* awaitRestore= */ true,
+            usual.preferredLeader()));
   }
 
   private OneOrigin(NodeOptions options, Duration logRetention) throws IOException {

@@ -1,10 +1,10 @@
 package io.tidemark.cli.fleet;
 
-import io.tidemark.client.RefusedException;
 import io.tidemark.api.status.Words;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Text;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.client.http.Call;

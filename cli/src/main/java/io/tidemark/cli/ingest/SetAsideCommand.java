@@ -65,7 +65,9 @@ public final class SetAsideCommand extends Action {
             .valueStream()
             .map(SetAsideCommand::line)
             .collect(Collectors.joining("\n"));
-    return result(answer, text.isEmpty() ? "Nothing is set aside in the table %s.".formatted(cluster.table()) : text);
+    return result(
+        answer,
+        text.isEmpty() ? "Nothing is set aside in the table %s.".formatted(cluster.table()) : text);
   }
 
   private static String line(JsonNode record) {

@@ -32,7 +32,8 @@ public final class SourcesCommand extends Action {
             .valueStream()
             .map(SourcesCommand::line)
             .collect(Collectors.joining("\n"));
-    return result(answer, text.isEmpty() ? "The table %s has no sources.".formatted(cluster.table()) : text);
+    return result(
+        answer, text.isEmpty() ? "The table %s has no sources.".formatted(cluster.table()) : text);
   }
 
   private static String line(JsonNode source) {

@@ -1,6 +1,5 @@
 package io.tidemark.kafka.records;
 
-import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Limits;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
 import org.apache.avro.AvroRuntimeException;

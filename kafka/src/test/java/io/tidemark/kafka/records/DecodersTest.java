@@ -112,7 +112,8 @@ class DecodersTest {
 
   @Test
   void anAvroDateIsSpelledAsFromParquet() throws IOException {
-    String dates = "{\"type\": \"array\", \"items\": {\"type\": \"int\", \"logicalType\": \"date\"}}";
+    String dates =
+        "{\"type\": \"array\", \"items\": {\"type\": \"int\", \"logicalType\": \"date\"}}";
     byte[] bytes = avro(new Schema.Parser().parse(dates), List.of(20_826, -1));
     assertThat(new AvroDecoder(List.of(dates)).toJson(bytes))
         .asString(UTF_8)

@@ -1,6 +1,5 @@
 package io.tidemark.transfer.backup;
 
-import java.util.UUID;
 import static io.tidemark.transfer.DurableFiles.sync;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;

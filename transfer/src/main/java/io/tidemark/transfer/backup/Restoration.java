@@ -40,7 +40,8 @@ public record Restoration(
     if (given == null) {
       if (backup.lacksList() && !withoutList) {
         throw new Failure(
-            "this backup is a subscriber's, and so lacks the list of erased keys. Add --erasures with the newest backup from the origins. If there is none since the first erasure in the table %s, add --forget-erasures".formatted(backup.spec().name()));
+            "this backup is a subscriber's, and so lacks the list of erased keys. Add --erasures with the newest backup from the origins. If there is none since the first erasure in the table %s, add --forget-erasures"
+                .formatted(backup.spec().name()));
       }
       return own == null
           ? new Restoration(id, backup.cursors(), null, backup.lacksList() ? lacking(0) : "")

@@ -1,9 +1,9 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.client.RefusedException;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.seed.LogCursors;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Cursors;

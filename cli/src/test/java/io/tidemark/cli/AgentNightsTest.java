@@ -1,4 +1,7 @@
 package io.tidemark.cli;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import java.util.function.Function;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -43,6 +46,7 @@ class AgentNightsTest extends AgentStory {
   private static final int KILLS = Integer.getInteger("kills", 10);
   private static final int AGENTS = Integer.getInteger("agents", 1);
   private static final int KILLS_PER_VERSION = 3 * AGENTS;
+  private static final Duration TEN_KILLS = Duration.ofMinutes(3);
 
   /** What a view showed. Unknown staleness is -1. */
   private record Seen(long version, long position, long stalenessMillis, List<String> rows) {}
@@ -55,64 +59,117 @@ class AgentNightsTest extends AgentStory {
 
   private final Map<String, Integer> tally = new ConcurrentHashMap<>();
   private final AtomicInteger kills = new AtomicInteger();
+  private final List<KilledAgent> killed = new ArrayList<>();
+  private volatile long published;
   private volatile boolean over;
 
+  /** Versions come while the agents die, so these may miss some. */
   @Test
-  @Timeout(value = 3, unit = TimeUnit.HOURS) // Each wait has a limit of its own.
-  void noReadFailsIsWrongOrUnderstatesItsAge() throws Exception {
+  @Timeout(value = 1, unit = TimeUnit.DAYS) // Its own limit grows with the number of kills.
+  void noReadFailsIsWrongOrUnderstatesItsAge() {
+    assertTimeoutPreemptively(
+        TEN_KILLS.multipliedBy(Math.ceilDiv(KILLS, 10 * AGENTS)),
+        () ->
+            underReaders(
+                AGENTS,
+                agents -> {
+                  var story = new ArrayList<Callable<Void>>(List.of(this::changeVersions));
+                  for (KilledAgent agent : agents) {
+                    SplittableRandom own = random.split();
+                    story.add(() -> kill(agent, own));
+                  }
+                  return story;
+                }));
+  }
+
+  @Test
+  void eachSuccessorCatchesUpAndEndsTheRollout() throws Exception {
+    underReaders(1, agents -> List.of(() -> killInTurn(agents.getFirst())));
+  }
+
+  private void underReaders(int count, Function<List<KilledAgent>, List<Callable<Void>>> story)
+      throws Exception {
     publish();
-    var agents = new ArrayList<KilledAgent>();
     var threads = Executors.newCachedThreadPool();
     try (var spared = new KilledAgent("spared", origin, dir, shared)) {
       var tasks = new ExecutorCompletionService<Void>(threads);
-      for (int number = 0; number < AGENTS; number++) {
+      for (int number = 0; number < count; number++) {
         var agent = new KilledAgent("agent-" + number, origin, dir, shared);
-        agents.add(agent);
+        killed.add(agent);
         Path built = Files.createDirectories(dir.resolve("built"));
         var inC = new ReaderProcess(ReaderProcess.Language.C, built, agent.shared);
         agent.reach(Moment.FOLLOWING);
-        SplittableRandom own = random.split();
         tasks.submit(() -> readInJava(agent));
         tasks.submit(() -> readInC(inC));
-        tasks.submit(() -> kill(agent, own));
       }
       tasks.submit(this::write);
-      tasks.submit(this::changeVersions);
-      for (int ended = 0; ended < AGENTS + 1; ended++) {
+      List<Callable<Void>> parts = story.apply(killed);
+      parts.forEach(tasks::submit);
+      for (int ended = 0; ended < parts.size(); ended++) {
         tasks.take().get();
       }
-      for (KilledAgent agent : agents) {
+      for (KilledAgent agent : killed) {
         awaitCurrent(agent);
       }
       awaitCurrent(spared);
       over = true;
-      for (int ended = 0; ended < 2 * AGENTS + 1; ended++) {
+      for (int ended = 0; ended < 2 * count + 1; ended++) {
         tasks.take().get();
       }
-      System.out.printf("%d versions; %s%n", builds.size(), new TreeMap<>(tally));
-      for (KilledAgent agent : agents) {
-        System.out.printf("%d bytes, and %d unharmed%n", agent.fileBytes(), spared.fileBytes());
-        // So much garbage is left to a successor in a table of any size.
-        assertThat(agent.fileBytes())
-            .isLessThanOrEqualTo(spared.fileBytes() + Math.max(10 << 20, spared.fileBytes() / 5));
+      System.out.printf("%s, and %d unharmed%n", progress(), spared.fileBytes());
+      for (KilledAgent agent : killed) {
+        assertThat(agent.fileBytes()).isLessThanOrEqualTo(spared.fileBytes() * 6 / 5);
       }
     } finally {
       over = true;
       threads.close();
-      agents.forEach(KilledAgent::close);
+      killed.forEach(KilledAgent::close);
     }
+  }
+
+  private String progress() throws IOException {
+    var sizes = new ArrayList<Long>();
+    for (KilledAgent agent : killed) {
+      sizes.add(agent.fileBytes());
+    }
+    return "%d versions; %s; files of %s bytes".formatted(published, new TreeMap<>(tally), sizes);
   }
 
   private Void kill(KilledAgent agent, SplittableRandom own) throws Exception {
     for (int kill; !over && (kill = kills.getAndIncrement()) < KILLS; ) {
-      agent.reach(Moment.values()[kill % Moment.values().length]);
-      Thread.sleep(own.nextInt(1 << own.nextInt(11)));
-      count("killed while " + agent.replace());
+      if (agent.reach(Moment.values()[kill % Moment.values().length]) == Moment.FOLLOWING) {
+        awaitCurrent(agent);
+        count("caught up");
+      }
+      replace(agent, own);
       if (kill % 100 == 99) {
-        System.out.println(new TreeMap<>(tally));
+        System.out.println(progress());
       }
     }
     return null;
+  }
+
+  private Void killInTurn(KilledAgent agent) throws Exception {
+    for (int kill = 0; kill < 8 && !over; kill++) {
+      if (kill % 4 == 1) {
+        publish();
+      } else if (kill % 4 == 2) {
+        rollBack();
+      }
+      replace(agent, random);
+      if (kill % 4 == 3) {
+        agent.reach(Moment.TAKING_OVER);
+      } else {
+        awaitCurrent(agent);
+        awaitLive();
+      }
+    }
+    return null;
+  }
+
+  private void replace(KilledAgent agent, SplittableRandom own) throws Exception {
+    Thread.sleep(own.nextInt(1 << own.nextInt(11)));
+    count("killed while " + agent.replace());
   }
 
   private void count(String what) {
@@ -120,10 +177,18 @@ class AgentNightsTest extends AgentStory {
   }
 
   private void awaitCurrent(KilledAgent agent) throws Exception {
+    long version = published;
     try (Subscriber reader = Subscriber.attach(agent.shared)) {
       reader.awaitPosition(origin.head(), LIMIT);
-      await().atMost(LIMIT).until(() -> reader.status().health().version() == builds.size());
+      await().atMost(LIMIT).until(() -> reader.status().health().version() >= version);
     }
+  }
+
+  private void awaitLive() {
+    await()
+        .atMost(LIMIT)
+        .until(() ->
+            over || origin.run("status", "--json").json().path("version").asInt() == published);
   }
 
   private Void changeVersions() throws Exception {
@@ -132,17 +197,19 @@ class AgentNightsTest extends AgentStory {
       if (builds.size() % 2 == 1) {
         publish();
       } else {
-        long version = builds.size() + 1L;
-        builds.put(version, builds.get(version - 2));
-        run("rollback", "--one-wave");
+        rollBack();
       }
-      Callable<Boolean> live =
-          () -> origin.run("status", "--json").json().path("version").asInt() == builds.size();
-      await()
-          .atMost(LIMIT.multipliedBy(5))
-          .until(() -> over || (kills.get() >= next && live.call()));
+      awaitLive();
+      await().atMost(LIMIT.multipliedBy(3)).until(() -> over || kills.get() >= next);
     }
     return null;
+  }
+
+  private void rollBack() {
+    long version = builds.size() + 1L;
+    builds.put(version, builds.get(version - 2));
+    run("rollback");
+    published = version;
   }
 
   /** A tenth of the rows name the build, and every other one is too large for a bucket. */
@@ -169,7 +236,8 @@ class AgentNightsTest extends AgentStory {
           .forEach((name, value) -> tags.add("'" + name + "': '" + value + "'"));
       lines.add("{'key': 'row-" + row + "', 'tags': {" + String.join(", ", tags) + "}}");
     }
-    run("publish", lines(String.join("\n", lines)), "--at", cut, "--one-wave");
+    run("publish", lines(String.join("\n", lines)), "--at", cut);
+    published = version;
   }
 
   private Void write() {

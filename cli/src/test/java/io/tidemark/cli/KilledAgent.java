@@ -79,14 +79,14 @@ final class KilledAgent implements AutoCloseable {
     }
   }
 
-  /** Waits until it has come at least so far. */
-  void reach(Moment wanted) throws IOException {
+  /** Waits until it has come at least so far, and says how far. */
+  Moment reach(Moment wanted) throws IOException {
     try {
-      await()
+      return await()
           .atMost(TableStory.LIMIT)
           .pollInSameThread()
           .pollInterval(Duration.ofMillis(25))
-          .until(() -> moment().compareTo(wanted) >= 0);
+          .until(this::moment, moment -> moment.compareTo(wanted) >= 0);
     } catch (ConditionTimeoutException e) {
       throw new AssertionError("never " + wanted + ": " + Files.readString(log, ISO_8859_1), e);
     }

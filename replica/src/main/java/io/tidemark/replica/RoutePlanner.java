@@ -1,4 +1,6 @@
 package io.tidemark.replica;
+import java.util.stream.IntStream;
+import java.util.Comparator;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
@@ -63,7 +65,7 @@ record RoutePlanner(
   @Nullable Step from(
       long version, long kept, long position, long wanted, LongUnaryOperator reloadMargin) {
     Way byLog = throughDeltas(version, kept, position, wanted).get(wanted);
-    byLog = byLog != null ? byLog : restOfChain(version, position, wanted);
+    byLog = byLog != null ? byLog : inOneStep(version, position, wanted);
     Step snapshot = snapshot(wanted);
     if (snapshot == null || byLog == null || byLog.isSwitch()) {
       return byLog == null ? snapshot : byLog.first();
@@ -77,21 +79,25 @@ record RoutePlanner(
     return bySnapshotBytes + margin < byLogBytes ? snapshot : byLog.first();
   }
 
-  /** The deltas by which the wanted version's chain goes on from this one, as one step. */
-  private @Nullable Way restOfChain(long version, long position, long wanted) {
-    for (Version target : versions) {
-      if (target.number() == wanted && target.chain() != null) {
-        List<Transfer> rest =
-            target.chain().deltas().stream().dropWhile(delta -> delta.base() != version).toList();
-        if (!rest.isEmpty() && usable.test(rest)) {
-          return new Way(
-              Step.deltas(wanted, rest).committedIn(history.upTo(target.commit())),
-              rest.stream().mapToLong(bytes).sum()
-                  + logBytes.applyAsLong(rest.getFirst().position(), position));
-        }
-      }
-    }
-    return null;
+  /**
+   * Deltas that lead from one version to the wanted one, as one step. The versions on the way are
+   * never served, so no digest need vouch for them. A snapshot would take memory, and a replay, for
+   * every row that has changed since it was written.
+   */
+  private @Nullable Way inOneStep(long version, long position, long wanted) {
+    return versions.stream()
+        .filter(target -> target.number() == wanted)
+        .flatMap(target ->
+            DeltaPath.all(versions, version, wanted).stream()
+                .filter(path -> path.from() >= Math.min(position, logAfter))
+                .filter(path -> usable.test(path.deltas()))
+                .map(path ->
+                    new Way(
+                        Step.deltas(wanted, path.deltas()).committedIn(history.upTo(target.commit())),
+                        path.deltas().stream().mapToLong(bytes).sum()
+                            + logBytes.applyAsLong(Math.min(path.from(), position), position))))
+        .min(Comparator.comparingLong(Way::bytes))
+        .orElse(null);
   }
 
   private static List<Step> stepsTo(Version target) {

@@ -1,4 +1,6 @@
 package io.tidemark.replica;
+import io.tidemark.core.Footprint;
+import java.util.List;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
@@ -64,16 +66,32 @@ final class StageBuilder {
         error -> owner.end(Staging.Failed.by(error)));
   }
 
+  /** The link at whose position the stage starts. */
+  Manifest.Table startOf(List<Manifest> manifests) {
+    return Objects.requireNonNull(
+        manifests.stream().filter(each -> !fitsAnywhere(each)).findFirst().orElse(manifests.getLast()).table());
+  }
+
+  /**
+   * A rollback's link is empty, and has the old position of the chain that it extends. Only a stage
+   * that is checked against each link's digest needs to stand there.
+   */
+  private boolean fitsAnywhere(Manifest manifest) {
+    return step.kind() == Step.Kind.DELTA && Footprint.compactBytes(manifest) == 0;
+  }
+
   /** Does one piece of loading, and tells whether another can follow at once. */
   boolean load(Stage staged) {
-    Manifest.Table to = Objects.requireNonNull(download.manifests().resultNow().get(link).table());
+    List<Manifest> manifests = download.manifests().resultNow();
+    Manifest.Table to = Objects.requireNonNull(manifests.get(link).table());
+    boolean anywhere = fitsAnywhere(manifests.get(link));
     if (link == 0) {
-      replayer.startAt(to.chain());
-    } else if (staged.position() < to.position()) {
+      replayer.startAt(startOf(manifests).chain());
+    } else if (!anywhere && staged.position() < to.position()) {
       return replayToDelta(staged, to.position());
     }
     Decoder.require(
-        staged.position() == to.position() && chain() == to.chain(),
+        anywhere || (staged.position() == to.position() && chain() == to.chain()),
         "the log does not lead to its next delta");
     if (!blanked) {
       blanked = true;

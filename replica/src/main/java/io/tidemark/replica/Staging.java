@@ -71,6 +71,7 @@ final class Staging implements StageBuilder.Owner {
   private static final long SLICE_NANOS = 400_000;
 
   private static final int MAX_PIECES = 8;
+  private static final Duration VIEWS_POLL = Duration.ofMillis(50);
 
   private final ReplicaParts parts;
   private final Table table;
@@ -171,7 +172,7 @@ final class Staging implements StageBuilder.Owner {
       target = Objects.requireNonNull(manifests.getLast().table());
       cursors = manifests.getLast().cursors();
       table.timeIsAtLeast(cursors == null ? 0 : cursors.time());
-      loadedAt = Objects.requireNonNull(manifests.getFirst().table()).position();
+      loadedAt = builder.startOf(manifests).position();
       verifiedPosition =
           step.whole() && target.digestOf(table.groups()) != null ? target.position() : Health.NONE;
       wake();
@@ -330,7 +331,8 @@ final class Staging implements StageBuilder.Owner {
 
   /** Makes room for the stage and opens it. Tells whether more can be done at once. */
   private boolean open(Manifest.Table to) {
-    if (!step.whole() && table.position() < to.position()) {
+    long latest = step.links().stream().mapToLong(Catalog.Transfer::position).reduce(to.position(), Math::max);
+    if (!step.whole() && table.position() < latest) {
       return false;
     }
     if (step.kind() == Step.Kind.ROLLBACK && step.transfer().base() != table.version()) {
@@ -345,6 +347,10 @@ final class Staging implements StageBuilder.Owner {
     if (table.folding()) {
       table.work(StageBuilder.FILL_PIECE);
       return true; // What the last stage left behind still counts against the cap.
+    }
+    if (table.awaitsAttachedViews()) {
+      scheduled = parts.env().loop().schedule(VIEWS_POLL, this::slice);
+      return false;
     }
     if (parts.integrity().emptied()) {
       if (table.work(StageBuilder.FILL_PIECE)) {

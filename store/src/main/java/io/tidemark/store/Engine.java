@@ -24,7 +24,7 @@ final class Engine {
   private static final int SLACK_BYTES = 64 << 10;
 
   private static final int GARBAGE_SHARE = 16;
-  private static final int MIN_GARBAGE_BYTES = 8 << 20;
+  private static final int MIN_GARBAGE_BYTES = 4 << 20;
 
   final Allocator allocator;
   final Pins pins = new Pins();
@@ -52,6 +52,9 @@ final class Engine {
 
   /** Whether the stage brings back rows that were dropped, and which may have filled the cap. */
   boolean stageRestores;
+
+  /** The next stage waits for what was retired up to this step. Later garbage could never end. */
+  long awaitedStep;
 
   private final TableSettings settings;
   private final long viewLifetimeNanos;
@@ -124,8 +127,31 @@ final class Engine {
 
   /** Whether views hold more than a shared file should grow for. */
   boolean hasMuchGarbage() {
-    return allocator.retiredBytes()
-        > Math.max(MIN_GARBAGE_BYTES, allocator.usedBytes() / GARBAGE_SHARE);
+    return hasGarbageOver(MIN_GARBAGE_BYTES);
+  }
+
+  private boolean hasGarbageOver(long leastBytes) {
+    return allocator.retiredBytes() > Math.max(leastBytes, allocator.usedBytes() / GARBAGE_SHARE);
+  }
+
+  /** See {@link Table#awaitsAttachedViews}. */
+  boolean awaitsAttachedViews() {
+    if (sharing == null) {
+      return false;
+    }
+    if (awaitedStep == 0 && hasGarbageOver(Space.UNIT_BYTES)) {
+      awaitedStep = reclaimer.step() - 1;
+    }
+    if (sharing.floor.step() >= awaitedStep) {
+      return canFreeAwaited();
+    }
+    sharing.floor.press();
+    return true;
+  }
+
+  /** Whether some of the garbage that a stage has waited for can be freed at once. */
+  boolean canFreeAwaited() {
+    return awaitedStep > 0 && reclaimer.canFreeThrough(awaitedStep);
   }
 
   /** Safe on any thread, as is {@link #giveBack}. */

@@ -23,7 +23,7 @@ final class Reclaimer {
   private record Retired(long step, long atNanos, Longs blocks) {}
 
   /** For each shard, pairs of a block that waits for the scan and the step that retired it. */
-  private record Hold(Scan scan, NavigableMap<Integer, Longs> parked) {}
+  private record Hold(LocalScan scan, NavigableMap<Integer, Longs> parked) {}
 
   private final Allocator allocator;
   private final Pins pins;
@@ -85,6 +85,12 @@ final class Reclaimer {
     return !hasRetired() && (queue.isEmpty() || queue.element().step > retiredStep);
   }
 
+  /** Whether a block that was retired up to this step could be freed now. */
+  boolean canFreeThrough(long retiredStep) {
+    lookAtViews();
+    return !queue.isEmpty() && queue.element().step <= Math.min(retiredStep, horizon);
+  }
+
   /** Ends the step, once its state is published. */
   void endStep() {
     if (hasRetired()) {
@@ -94,7 +100,7 @@ final class Reclaimer {
     step++;
   }
 
-  void hold(Scan scan) {
+  void hold(LocalScan scan) {
     holds.add(new Hold(scan, new TreeMap<>()));
   }
 

@@ -160,7 +160,16 @@ public final class Table implements AutoCloseable {
 
   /** Whether {@link #work} has yet to free what a switch replaced, or a dropped stage made. */
   public boolean folding() {
-    return engine.upkeep.folding();
+    return engine.upkeep.folding() || engine.canFreeAwaited();
+  }
+
+  /**
+   * Whether the next stage should wait, for a second at most, until views in other processes have
+   * let go of what an earlier stage or writer left behind. A shared file that grew instead would
+   * never shrink. Asking cuts those views' lifetime to that second.
+   */
+  public boolean awaitsAttachedViews() {
+    return engine.awaitsAttachedViews();
   }
 
   /** How many tag names have an id. */
@@ -442,6 +451,7 @@ public final class Table implements AutoCloseable {
     }
     require(stage == null, "another version is being staged");
     engine.renewal.interrupt();
+    engine.awaitedStep = 0;
     engine.stageLeavesRoom = rows() > 0 && stagedVersion != version();
     engine.stageRestores =
         loaded && rows() == 0 && stagedVersion == version && stagedPosition <= position;
@@ -461,7 +471,7 @@ public final class Table implements AutoCloseable {
    * digests stay right as long as no change is applied.
    */
   public Stage stageInPlaceOf(BitSet damaged, long stagedPosition) {
-    require(!folding(), "an earlier stage has yet to be folded away");
+    require(!engine.upkeep.folding(), "an earlier stage has yet to be folded away");
     Stage started = stageCheckpoint(version, stagedPosition);
     taps.closeScans();
     damaged.stream().forEach(number -> engine.shards.clear(shards[number]));
@@ -474,16 +484,20 @@ public final class Table implements AutoCloseable {
 
   /** Captures the served state, to be read at leisure on other threads. */
   public Scan scan() {
+    return localScan();
+  }
+
+  LocalScan localScan() {
     return scan(published, totals);
   }
 
-  Scan scan(State.Source source, Totals sums) {
+  LocalScan scan(State.Source source, Totals sums) {
     requireWhole();
     State state = source.current;
     if (state == null) {
       throw new NotReadyException("no version is loaded");
     }
-    var scan = new Scan(engine, state, sums);
+    var scan = new LocalScan(engine, state, sums);
     engine.reclaimer.hold(scan);
     return scan;
   }

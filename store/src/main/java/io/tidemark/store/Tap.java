@@ -67,7 +67,7 @@ public final class Tap implements AutoCloseable {
   private final Executor writer;
   private final Runnable wake;
   private final Queue<Queued> queue = new ConcurrentLinkedQueue<>();
-  private final Queue<Scan> scans = new ConcurrentLinkedQueue<>();
+  private final Queue<LocalScan> scans = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicReference<@Nullable String> ended = new AtomicReference<>();
 
@@ -166,7 +166,7 @@ public final class Tap implements AutoCloseable {
   void end(String why) {
     ended.compareAndSet(null, why);
     queue.clear();
-    for (Scan scan; (scan = scans.poll()) != null; ) {
+    for (LocalScan scan; (scan = scans.poll()) != null; ) {
       scan.close();
     }
     wake.run();
@@ -187,17 +187,17 @@ public final class Tap implements AutoCloseable {
     wake.run();
   }
 
-  TapScan hold(Scan scan) {
+  TapScan hold(LocalScan scan) {
     scans.add(scan);
     return new TapScan(engine, scan, prefix);
   }
 
   boolean holdsScans() {
-    scans.removeIf(Scan::finished);
+    scans.removeIf(LocalScan::finished);
     return !scans.isEmpty();
   }
 
   void closeScans() {
-    scans.forEach(Scan::close);
+    scans.forEach(LocalScan::close);
   }
 }

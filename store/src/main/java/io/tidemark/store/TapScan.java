@@ -8,7 +8,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
- * A {@link Scan} of the rows that a {@link Tap} wants. Each shard can be read once.
+ * A {@link LocalScan} of the rows that a {@link Tap} wants. Each shard can be read once.
  *
  * <p>Reads throw {@link DivergedException} on damage, and {@link ViewExpiredException} once the
  * table has taken the memory back.
@@ -18,10 +18,10 @@ public final class TapScan implements AutoCloseable {
   public record Sides(List<RowCopy> before, List<RowCopy> after) {}
 
   private final Engine engine;
-  private final Scan scan;
+  private final LocalScan scan;
   private final byte[] prefix;
 
-  TapScan(Engine engine, Scan scan, byte[] prefix) {
+  TapScan(Engine engine, LocalScan scan, byte[] prefix) {
     this.engine = engine;
     this.scan = scan;
     this.prefix = prefix;

@@ -82,13 +82,13 @@ final class Taps {
   }
 
   private void endRuns(List<Tap> taps) {
-    List<Scan> scans = scans(taps.size());
+    List<LocalScan> scans = scans(taps.size());
     for (int i = 0; i < taps.size(); i++) {
       endRun(taps.get(i), scans.get(i));
     }
   }
 
-  private static void endRun(Tap tap, @Nullable Scan last) {
+  private static void endRun(Tap tap, @Nullable LocalScan last) {
     tap.reached = null;
     tap.add(new Tap.End(last == null ? null : tap.hold(last)), 0);
   }
@@ -101,7 +101,7 @@ final class Taps {
     if (due.isEmpty() || !table.isSound()) {
       return;
     }
-    List<Scan> scans = scans(due.size());
+    List<LocalScan> scans = scans(due.size());
     Tap.Mark mark = mark();
     for (int i = 0; i < due.size(); i++) {
       Tap tap = due.get(i);
@@ -114,10 +114,10 @@ final class Taps {
     return Math.min(2 * SCAN_BYTES, tap.limitBytes / 8);
   }
 
-  private List<Scan> scans(int count) {
-    var scans = new ArrayList<Scan>();
+  private List<LocalScan> scans(int count) {
+    var scans = new ArrayList<LocalScan>();
     while (scans.size() < count) {
-      scans.add(scans.isEmpty() ? table.scan() : scans.getFirst().duplicate());
+      scans.add(scans.isEmpty() ? table.localScan() : scans.getFirst().duplicate());
     }
     return scans;
   }
@@ -151,7 +151,7 @@ final class Taps {
     for (Tap tap : running()) {
       if (tap.wantsRescan) {
         tap.wantsRescan = false;
-        tap.add(new Tap.Rescan(tap.hold(table.scan()), mark()), 0);
+        tap.add(new Tap.Rescan(tap.hold(table.localScan()), mark()), 0);
       }
     }
   }

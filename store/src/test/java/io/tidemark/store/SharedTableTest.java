@@ -132,6 +132,26 @@ class SharedTableTest {
   }
 
   @Test
+  void aStageThatWaitsASecondReusesTheMemoryOfTheLast() throws IOException {
+    var large = new Model();
+    Timeline.KEYS.forEach(key -> large.rows.put(key, Map.of("v", "x".repeat(10_000))));
+    assertThat(table.awaitsAttachedViews()).isFalse();
+    Stage first = table.stage(9, 0);
+    first.replace(large.snapshot(0, Shards.COUNT));
+    first.abandon();
+    settle(table);
+    long size = Files.size(path);
+
+    assertThat(table.awaitsAttachedViews()).isTrue();
+    clock.advance(Duration.ofSeconds(1));
+    Timeline.applyNext(table);
+    settle(table);
+    assertThat(table.awaitsAttachedViews()).isFalse();
+    table.stage(9, 0).replace(large.snapshot(0, Shards.COUNT));
+    assertThat(Files.size(path)).isLessThanOrEqualTo(size + Space.UNIT_BYTES);
+  }
+
+  @Test
   void aViewLastsForALifetimeAfterItsStateWasReplacedAndThenExpires() {
     TableView view = attached.open(null);
     passALifetime();

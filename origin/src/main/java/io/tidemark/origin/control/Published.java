@@ -1,4 +1,5 @@
 package io.tidemark.origin.control;
+import java.util.stream.Stream;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
@@ -83,6 +84,15 @@ public record Published(
   /** Those of its chain. */
   public List<ChunkId> manifests() {
     return chain == null ? List.of() : chain.manifests();
+  }
+
+  /** Its deltas, and a rollback's empty one from the version that it restores, while that lasts. */
+  List<Transfer> deltasAndLink() {
+    long restored = terms.rollbackOf();
+    return restored == 0 || chain == null || chain.last().base() != restored
+            || deltas.stream().anyMatch(delta -> delta.base() == restored)
+        ? deltas
+        : Stream.concat(deltas.stream(), Stream.of(chain.last())).toList();
   }
 
   Published with(Status newStatus, long nowMillis, String newNote) {

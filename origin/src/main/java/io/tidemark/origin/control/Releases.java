@@ -225,7 +225,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
     }
     return new Releases(
         history
-            .replace(version.with(new VersionChain(snapshot), version.deltas()))
+            .replace(version.with(new VersionChain(snapshot), version.deltasAndLink()))
             .map(later ->
                 later.chain() == null
                     ? later
@@ -339,7 +339,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
       } else if (!status.stopped() && !version.deltas().isEmpty() && version.number() <= restored) {
         // A chain serves each step briefly, so it must not lead through a table rolled back from.
         offered.add(
-            new Catalog.Version(version.number(), null, version.deltas(), version.commit()));
+            new Catalog.Version(version.number(), null, version.deltasAndLink(), version.commit(), version.terms().rollbackOf()));
       }
       if (version.terms().rollbackOf() != 0) {
         restored = Math.min(restored, version.terms().rollbackOf());

@@ -1,4 +1,5 @@
 package io.tidemark.origin.control;
+import io.tidemark.core.VersionChain;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.origin.control.Published.Status;
@@ -12,7 +13,7 @@ final class Retention {
   /** Retired versions that keep their snapshot, for rollbacks. */
   private static final int RESTORABLE = 2;
 
-  /** Retired versions that keep their deltas, for subscribers that missed some nights. */
+  /** Retired versions that keep their deltas, for subscribers that missed some nights. Up to a chain's length do while all are smaller than the snapshot, which costs a host a second table's memory. */
   private static final int CHAINED = 3;
 
   private Retention() {}
@@ -72,18 +73,21 @@ final class Retention {
     var trimmed = new ArrayList<Published>();
     int retired = 0;
     int withdrawn = 0;
+    long spareBytes = history.live().map(Published::snapshot).map(Transfer::bytes).orElse(0L);
     for (Published version : history.all().reversed()) {
       boolean keepSnapshot = position(version.snapshot()) >= logAfter;
       boolean keepDeltas = !version.status().stopped();
       if (version.status() == Status.RETIRED) {
         keepSnapshot &= ++retired <= RESTORABLE;
-        keepDeltas = retired <= CHAINED;
+        spareBytes -= version.deltasAndLink().stream().mapToLong(Transfer::bytes).sum();
+        keepDeltas = retired <= CHAINED || (retired <= VersionChain.MAX_DELTAS && spareBytes > 0);
       } else if (version.status() == Status.WITHDRAWN) {
         keepSnapshot &= ++withdrawn == 1 && retired < RESTORABLE;
       }
+      List<Transfer> all = version.status() == Status.RETIRED ? version.deltasAndLink() : version.deltas();
       List<Transfer> deltas =
           keepDeltas
-              ? version.deltas().stream().filter(delta -> delta.position() >= logAfter).toList()
+              ? all.stream().filter(delta -> delta.position() >= logAfter).toList()
               : List.of();
       trimmed.add(version.with(keepSnapshot ? version.chain() : null, deltas));
     }

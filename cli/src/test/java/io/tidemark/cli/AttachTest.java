@@ -1,4 +1,20 @@
 package io.tidemark.cli;
+import io.tidemark.store.ViewExpiredException;
+import io.tidemark.store.Scan;
+import io.tidemark.core.Tags;
+import io.tidemark.core.Shards;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Digest;
+import io.tidemark.core.HeldRow;
+import io.tidemark.client.View;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Map;
+import java.util.Arrays;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -73,6 +89,104 @@ class AttachTest extends AgentStory {
       assertThat(next.status().snapshotLoads()).isZero();
       await().atMost(LIMIT).until(() -> reader.tables().equals(List.of("default")));
       assertThatThrownBy(reader.table("spend")::view).isInstanceOf(NotReadyException.class);
+    }
+  }
+
+  private static Map<String, String> values(Scan scan) {
+    var values = new TreeMap<String, String>();
+    for (RowChunk chunk; (chunk = scan.next()) != null; ) {
+      byte[] entries = chunk.entries();
+      for (RowChunk.Cursor row = chunk.cursor(); row.next(); ) {
+        byte[] tags =
+            Arrays.copyOfRange(entries, row.tagsOffset(), row.tagsOffset() + row.tagsLength());
+        values.put(
+            new String(entries, row.keyOffset(), row.keyLength(), UTF_8),
+            Tags.fromEncoded(tags).toMap().get("v"));
+      }
+    }
+    return values;
+  }
+
+  private long putAll(Set<String> keys, String value) {
+    return write("ids", keys.stream().map(key -> Change.put(key, Map.of("v", value))).toList());
+  }
+
+  @Test
+  void aScanShowsOneStateLongAfterItsViewsHaveExpired() throws Exception {
+    create("ids");
+    var old = new TreeMap<>(Map.of("k", "old"));
+    IntStream.range(0, 5000).forEach(number -> old.put("k" + number, "old"));
+    Subscriber ids = reader.table("ids");
+    try (Subscriber agent = ready(agent("ids").viewLifetime(Duration.ofSeconds(1)))) {
+      long position = putAll(old.keySet(), "old");
+      ids.awaitPosition(position, LIMIT);
+      try (View view = ids.view();
+          Scan scan = ids.scan();
+          Scan own = agent.table("ids").scan()) {
+        ids.awaitPosition(putAll(old.keySet(), "new"), LIMIT);
+        await().atMost(LIMIT).until(() -> catchThrowable(() -> view.get("k")) != null);
+
+        assertThat(scan.position()).isEqualTo(position);
+        assertThat(scan.rows()).isEqualTo(old.size());
+        assertThat(scan.digest()).isEqualTo(own.digest());
+        List<byte[]> keys = List.of("k".getBytes(UTF_8), "absent".getBytes(UTF_8));
+        assertThat(scan.find(keys))
+            .map(HeldRow::digest)
+            .containsExactly(own.find(keys).getFirst().digest());
+        assertThat(values(scan)).isEqualTo(old);
+        assertThatThrownBy(() -> scan.read(0, 1)).hasMessageContaining("scanned twice");
+      }
+      try (Scan scan = ids.scan()) {
+        assertThat(scan.hold(0, Shards.COUNT).rows().stream().map(HeldRow::digest).reduce(Digest::plus))
+            .contains(scan.digest());
+      }
+    }
+  }
+
+  @Test
+  void aScanEndsWithItsAgentWhichHoldsOnlySoMany() throws Exception {
+    create("ids");
+    Subscriber ids = reader.table("ids");
+    var scans = new ArrayList<Scan>();
+    try (Subscriber _ = ready(agent("ids"))) {
+      awaitValue("ids", "ids");
+      assertThatThrownBy(reader.table("other")::scan).isInstanceOf(NotReadyException.class);
+      IntStream.range(0, 64).forEach(_ -> scans.add(ids.scan()));
+      assertThatThrownBy(ids::scan).hasMessageContaining("64 scans open");
+      scans.removeLast().close();
+      await().atMost(LIMIT).ignoreException(NotReadyException.class).until(() -> scans.add(ids.scan()));
+    }
+    assertThatThrownBy(scans.getFirst()::next).isInstanceOf(ViewExpiredException.class);
+    assertThatThrownBy(ids::scan).isInstanceOf(NotReadyException.class).hasMessageContaining("needs the agent");
+    scans.forEach(Scan::close);
+
+    try (Subscriber _ = ready(agent("ids"));
+        Scan scan = ids.scan()) {
+      assertThat(values(scan)).isEqualTo(Map.of("k", "ids"));
+    }
+  }
+
+  @Test
+  void aSuccessorThatHasMissedSeveralVersionsTakesOnlyTheirDeltas() throws Exception {
+    var random = new SplittableRandom(1);
+    String others =
+        IntStream.range(0, 5000)
+            .mapToObj(key -> "{'key': 'k%d', 'tags': {'v': '%x'}}\n".formatted(key, random.nextLong()))
+            .collect(Collectors.joining());
+    String build = others + "{'key': 'k', 'tags': {'v': '%s'}}";
+    run("publish", lines(build.formatted("first")), "--at", 0);
+    try (Subscriber _ = ready(agent("default"))) {
+      run("publish", lines(build.formatted("bad")), "--at", 0, "--wait");
+      awaitValue("default", "bad");
+      reader.awaitPosition(write("default", List.of(Change.increment("count", "n", 1))), LIMIT);
+    }
+    run("rollback", "--wait");
+    run("publish", lines(build.formatted("second")), "--at", 0, "--wait");
+    run("publish", lines(build.formatted("third")), "--at", 0, "--wait");
+
+    try (Subscriber next = ready(agent("default"))) {
+      awaitValue("default", "third");
+      assertThat(next.status().snapshotLoads()).isZero();
     }
   }
 
@@ -155,6 +269,7 @@ class AttachTest extends AgentStory {
       var rows = new ArrayList<String>();
       reader.table("ids").forEachRow((key, row) -> rows.add(new String(key, UTF_8) + row.tag("v")));
       assertThat(rows).containsExactly("kafresh");
+      await().atMost(LIMIT).ignoreException(NotReadyException.class).untilAsserted(() -> reader.table("ids").scan().close());
     }
   }
 

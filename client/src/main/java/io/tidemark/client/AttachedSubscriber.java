@@ -1,4 +1,5 @@
 package io.tidemark.client;
+import io.tidemark.client.scan.AgentScan;
 
 import static io.tidemark.core.Health.NONE;
 
@@ -157,7 +158,14 @@ final class AttachedSubscriber extends TableSubscriber {
 
   @Override
   public Scan scan() {
-    return capture().scan();
+    try (View shown = view()) {
+      Scan scan = AgentScan.open(folder.path(), name.value());
+      if (scan.position() < shown.position()) {
+        scan.close();
+        throw new NotReadyException("the agent has yet to reach the state that views show");
+      }
+      return scan;
+    }
   }
 
   @Override
@@ -169,7 +177,7 @@ final class AttachedSubscriber extends TableSubscriber {
   @Override
   public Capture capture() {
     throw new UnsupportedOperationException(
-        "an attached reader keeps no state for longer than a view: use forEachRow, or the agent's GET /v1/dump");
+        "only the agent knows where the sources stand, so back up from its HTTP port");
   }
 
   @Override

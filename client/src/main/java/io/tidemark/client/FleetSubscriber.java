@@ -1,4 +1,5 @@
 package io.tidemark.client;
+import io.tidemark.client.scan.ScanServer;
 
 import io.tidemark.core.Failures;
 import io.tidemark.core.Health;
@@ -50,6 +51,7 @@ final class FleetSubscriber extends TableSet<HeldTable> {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final List<Supervisor> supervisors = new ArrayList<>();
   private final SharedTransport transports;
+  private final @Nullable ScanServer scans;
 
   /** Started beforehand, as a failure may leave no threads to be had. */
   private final Thread thread =
@@ -61,6 +63,8 @@ final class FleetSubscriber extends TableSet<HeldTable> {
   FleetSubscriber(Options options, List<HeldTable.Options> tables) throws IOException {
     this.options = options;
     transports = new SharedTransport(options, tables.size() > 1, () -> LockSupport.unpark(thread));
+    SharedFolder share = options.share();
+    scans = share == null ? null : new ScanServer(share.path(), name -> table(name).scan());
     // An interrupt would close the lock's file, which passes for a broken disk.
     boolean interrupted = Thread.interrupted();
     try {
@@ -73,6 +77,10 @@ final class FleetSubscriber extends TableSet<HeldTable> {
         }
       } finally {
         opened.push(this::leave);
+      }
+      if (scans != null) {
+        opened.push(scans);
+        scans.keepListening();
       }
       thread.start();
       tidy(TableFolders::deleteDropped);
@@ -98,6 +106,9 @@ final class FleetSubscriber extends TableSet<HeldTable> {
       }
       try {
         tidyOnceLive();
+        if (scans != null) {
+          scans.keepListening();
+        }
       } catch (Throwable _) {
         // It is tried on the next look.
       }

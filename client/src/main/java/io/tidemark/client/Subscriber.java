@@ -110,10 +110,11 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
    * has no lifetime, and holds only the rows that it has yet to pass. It expires only if changes
    * need that memory under the cap. It waits a moment for the table's writer, and must be closed.
    *
-   * @throws io.tidemark.store.NotReadyException as {@link #view} does
+   * <p>An attached reader's scan is held by the agent, and expires if that stops.
+   *
+   * @throws io.tidemark.store.NotReadyException as {@link #view} does, and if it is attached while
+   *     no agent is ready
    * @throws io.tidemark.store.DivergedException while any part of the table awaits repair
-   * @throws UnsupportedOperationException if it is attached, as no state then outlasts a view. Use
-   *     {@link #forEachRow}
    */
   Scan scan();
 
@@ -133,6 +134,7 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
    * As {@link #scan}, with where the sources and named writers stand in that state.
    *
    * @throws NotHeldException if it holds only a slice of the table
+   * @throws UnsupportedOperationException if it is attached
    */
   Capture capture();
 

@@ -7,6 +7,40 @@ package tidemark
 #cgo LDFLAGS: -L${SRCDIR}/../c -l:libtidemark.a
 #include <stdlib.h>
 #include "tidemark.h"
+
+// A call from Go costs as much as a lookup in the cache, and a pointer that it passes an allocation.
+// So these join several calls, and return by value.
+typedef struct {
+  tidemark_status status;
+  tidemark_view *view;
+  int64_t version, position;
+} opened;
+
+typedef struct {
+  tidemark_status status;
+  bool exists;
+  tidemark_tags tags;
+} answer;
+
+static opened open_view(tidemark_view *view) {
+  if (!view) return (opened){TIDEMARK_SYSTEM};
+  tidemark_status status = tidemark_view_open(view);
+  return (opened){status, view, tidemark_version(view), tidemark_position(view)};
+}
+
+static opened open_new_view(tidemark_table *table) { return open_view(tidemark_view_new(table)); }
+
+static answer read_row(tidemark_view *view, tidemark_row row, tidemark_matcher *matcher) {
+  answer out = {TIDEMARK_OK, row.exists};
+  if (row.exists) out.status = matcher ? tidemark_match(view, &row, matcher, &out.tags) : tidemark_read(view, &row, &out.tags);
+  return out;
+}
+
+static answer read_key(tidemark_view *view, _GoString_ key, tidemark_matcher *matcher) {
+  tidemark_row row;
+  tidemark_status status = tidemark_get(view, _GoStringPtr(key), _GoStringLen(key), &row);
+  return status ? (answer){status} : read_row(view, row, matcher);
+}
 */
 import "C"
 
@@ -94,7 +128,21 @@ type Entry struct {
 }
 
 // A Matcher has names to look for. It belongs to one goroutine at a time. Keep it for many rows.
-type Matcher struct{ handle *C.tidemark_matcher }
+type Matcher struct {
+	handle *C.tidemark_matcher
+	names  []string
+}
+
+// inC is nil for a nil matcher, which takes all tags.
+func (m *Matcher) inC() (*C.tidemark_matcher, error) {
+	if m == nil {
+		return nil, nil
+	}
+	if m.handle == nil {
+		return nil, errors.New("tidemark: the matcher is closed")
+	}
+	return m.handle, nil
+}
 
 // NewMatcher prepares to look for names, which must differ.
 func NewMatcher(names ...string) (*Matcher, error) {
@@ -105,7 +153,7 @@ func NewMatcher(names ...string) (*Matcher, error) {
 	if err := check(result, errno); err != nil {
 		return nil, err
 	}
-	return &Matcher{handle}, nil
+	return &Matcher{handle, append([]string(nil), names...)}, nil
 }
 
 // Close frees the matcher. The collector does not.
@@ -151,16 +199,12 @@ func (t *Table) View() (*View, error) {
 	if t.handle == nil {
 		return nil, ErrNotReady
 	}
-	handle, errno := C.tidemark_view_new(t.handle)
-	if handle == nil {
-		return nil, check(C.TIDEMARK_SYSTEM, errno)
-	}
-	result, errno := C.tidemark_view_open(handle)
-	if err := check(result, errno); err != nil {
-		C.tidemark_view_free(handle)
+	state, errno := C.open_new_view(t.handle)
+	if err := check(state.status, errno); err != nil {
+		C.tidemark_view_free(state.view)
 		return nil, err
 	}
-	return &View{int64(C.tidemark_version(handle)), int64(C.tidemark_position(handle)), handle}, nil
+	return &View{int64(state.version), int64(state.position), state.view}, nil
 }
 
 // Scan visits every row that this host holds, until visit fails. Each shard comes from a view of its own.
@@ -189,6 +233,16 @@ func (t *Table) Scan(matcher *Matcher, visit func(Entry) error) error {
 type View struct {
 	Version, Position int64
 	handle            *C.tidemark_view
+}
+
+// Reopen moves the view to the newest state. It takes no lock that other goroutines share, as Table.View does.
+func (v *View) Reopen() error {
+	if v.handle == nil {
+		return ErrExpired
+	}
+	state, errno := C.open_view(v.handle)
+	v.Version, v.Position = int64(state.version), int64(state.position)
+	return check(state.status, errno)
 }
 
 // Close frees the view. The collector does not.
@@ -220,13 +274,12 @@ func (v *View) Get(key string, matcher *Matcher) (Row, error) {
 	if v.handle == nil {
 		return nil, ErrExpired
 	}
-	var found C.tidemark_row
-	bytes := append([]byte(key), 0) // So that an empty key has an address.
-	result, errno := C.tidemark_get(v.handle, unsafe.Pointer(&bytes[0]), C.size_t(len(key)), &found)
-	if err := check(result, errno); err != nil {
+	names, err := matcher.inC()
+	if err != nil {
 		return nil, err
 	}
-	return v.read(&found, matcher)
+	found, errno := C.read_key(v.handle, key, names)
+	return copyRow(found, errno, matcher)
 }
 
 // GetAll is Get for many keys, with their cache misses overlapping. If one fails, all do.
@@ -275,25 +328,41 @@ func (v *View) Scan(shard int, matcher *Matcher) ([]Entry, error) {
 }
 
 func (v *View) read(found *C.tidemark_row, matcher *Matcher) (Row, error) {
-	var tags C.tidemark_tags
-	var result C.tidemark_status
-	var errno error
-	switch {
-	case !bool(found.exists):
-		return nil, nil
-	case matcher == nil:
-		result, errno = C.tidemark_read(v.handle, found, &tags)
-	case matcher.handle == nil:
-		return nil, errors.New("tidemark: the matcher is closed")
-	default:
-		result, errno = C.tidemark_match(v.handle, found, matcher.handle, &tags)
-	}
-	if err := check(result, errno); err != nil {
+	names, err := matcher.inC()
+	if err != nil {
 		return nil, err
 	}
-	row := make(Row, tags.count)
-	for i, tag := range unsafe.Slice(tags.items, tags.count) {
-		row[i] = Tag{copyToGo(tag.name), copyToGo(tag.value), int64(tag.deadline), int(tag.index)}
+	tags, errno := C.read_row(v.handle, *found, names)
+	return copyRow(tags, errno, matcher)
+}
+
+// copyRow cuts all of a row's strings from one allocation.
+func copyRow(found C.answer, errno error, matcher *Matcher) (Row, error) {
+	if err := check(found.status, errno); err != nil || !bool(found.exists) {
+		return nil, err
+	}
+	tags, size := unsafe.Slice(found.tags.items, found.tags.count), 0
+	for i := range tags {
+		size += int(tags[i].value.size)
+		if matcher == nil {
+			size += int(tags[i].name.size)
+		}
+	}
+	var text strings.Builder
+	text.Grow(size)
+	cut := func(bytes C.tidemark_bytes) string {
+		start := text.Len()
+		text.Write(unsafe.Slice((*byte)(unsafe.Pointer(bytes.data)), bytes.size))
+		return text.String()[start:]
+	}
+	row := make(Row, len(tags))
+	for i, tag := range tags {
+		row[i] = Tag{Value: cut(tag.value), Deadline: int64(tag.deadline), Index: int(tag.index)}
+		if matcher == nil {
+			row[i].Name = cut(tag.name)
+		} else {
+			row[i].Name = matcher.names[tag.index]
+		}
 	}
 	return row, nil
 }

@@ -115,6 +115,7 @@ static bool open_bucket(mapping *file, const array *buckets, uint64_t place, uin
   size_t size;
   uint64_t start = bucket_at(buckets, place, &size);
   if (size < 8 || !covers(file, start, size)) return false;
+  prefetch_row(file, start);
   *rows = (bytes){file->base + start + 8, size - 8};
   return u64(file->base + start) == mix(checksum(*rows), (buckets->count << HASH_BITS | place) << 16 | shard);
 }

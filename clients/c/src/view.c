@@ -177,13 +177,21 @@ void tidemark_view_free(tidemark_view *view) {
   free(view);
 }
 
+static bool must_look_at_path(const tidemark_table *table, const mapping *current) {
+  return !current || (may_be_superseded(current) && table->declined_nanos == INT64_MAX) ||
+         nanos(CLOCK_MONOTONIC_COARSE) > table->check_at_nanos;
+}
+
 static tidemark_status take_current_file(tidemark_view *view) {
   tidemark_table *table = view->table;
+  tidemark_status status = TIDEMARK_OK;
   pthread_mutex_lock(&table->lock);
-  int64_t now = nanos(CLOCK_MONOTONIC_COARSE);
-  table->check_at_nanos = now + CHECK_NANOS;
-  if (now > table->former_until_nanos) let_go(&table->former);
-  tidemark_status status = follow(table);
+  if (must_look_at_path(table, table->current)) {
+    int64_t now = nanos(CLOCK_MONOTONIC_COARSE);
+    table->check_at_nanos = now + CHECK_NANOS;
+    if (now > table->former_until_nanos) let_go(&table->former);
+    status = follow(table);
+  }
   if (!status) {
     table->current->holders++;
     tdm_release(view->file);
@@ -193,22 +201,16 @@ static tidemark_status take_current_file(tidemark_view *view) {
   return status;
 }
 
-static bool must_look_again(const tidemark_view *view) {
-  const tidemark_table *table = view->table;
-  return !view->file || view->file != table->current ||
-         (may_be_superseded(view->file) && table->declined_nanos == INT64_MAX) ||
-         nanos(CLOCK_MONOTONIC_COARSE) > table->check_at_nanos;
-}
-
 tidemark_status tidemark_view_open(tidemark_view *view) {
   view->opening++;
   view->time = -1;
   do {
-    if (must_look_again(view)) {
+    if (view->file != view->table->current || must_look_at_path(view->table, view->file)) {
       view->open = false;
       tidemark_status status = take_current_file(view);
       if (status) return status;
     }
+    if (view->open && view->state[STEP] == newest_step(view->file)) return TIDEMARK_OK;
     view->open = copy_newest_state(view->file, view->state);
   } while (view->file->closed && !view->open);
   return view->open ? TIDEMARK_OK : TIDEMARK_DIVERGED;

@@ -71,6 +71,9 @@ func answer(command string, words []string) (err error) {
 		if err != nil {
 			return err
 		}
+		if err := next.Reopen(); err != nil {
+			return err
+		}
 		view.Close()
 		view = next
 		fmt.Fprintf(out, "%d %d %d ", view.Version, view.Position, view.Time())

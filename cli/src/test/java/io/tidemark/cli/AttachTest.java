@@ -1,38 +1,38 @@
 package io.tidemark.cli;
-import io.tidemark.store.ViewExpiredException;
-import io.tidemark.store.Scan;
-import io.tidemark.core.Tags;
-import io.tidemark.core.Shards;
-import io.tidemark.core.RowChunk;
-import io.tidemark.core.Digest;
-import io.tidemark.core.HeldRow;
-import io.tidemark.client.View;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.Arrays;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
+import io.tidemark.client.View;
 import io.tidemark.core.Change;
+import io.tidemark.core.Digest;
 import io.tidemark.core.Health;
+import io.tidemark.core.HeldRow;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import io.tidemark.core.Tags;
 import io.tidemark.net.FileTrees;
 import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Scan;
+import io.tidemark.store.ViewExpiredException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,7 +137,10 @@ class AttachTest extends AgentStory {
         assertThatThrownBy(() -> scan.read(0, 1)).hasMessageContaining("scanned twice");
       }
       try (Scan scan = ids.scan()) {
-        assertThat(scan.hold(0, Shards.COUNT).rows().stream().map(HeldRow::digest).reduce(Digest::plus))
+        assertThat(
+                scan.hold(0, Shards.COUNT).rows().stream()
+                    .map(HeldRow::digest)
+                    .reduce(Digest::plus))
             .contains(scan.digest());
       }
     }
@@ -154,10 +157,15 @@ class AttachTest extends AgentStory {
       IntStream.range(0, 64).forEach(_ -> scans.add(ids.scan()));
       assertThatThrownBy(ids::scan).hasMessageContaining("64 scans open");
       scans.removeLast().close();
-      await().atMost(LIMIT).ignoreException(NotReadyException.class).until(() -> scans.add(ids.scan()));
+      await()
+          .atMost(LIMIT)
+          .ignoreException(NotReadyException.class)
+          .until(() -> scans.add(ids.scan()));
     }
     assertThatThrownBy(scans.getFirst()::next).isInstanceOf(ViewExpiredException.class);
-    assertThatThrownBy(ids::scan).isInstanceOf(NotReadyException.class).hasMessageContaining("needs the agent");
+    assertThatThrownBy(ids::scan)
+        .isInstanceOf(NotReadyException.class)
+        .hasMessageContaining("needs the agent");
     scans.forEach(Scan::close);
 
     try (Subscriber _ = ready(agent("ids"));
@@ -171,7 +179,8 @@ class AttachTest extends AgentStory {
     var random = new SplittableRandom(1);
     String others =
         IntStream.range(0, 5000)
-            .mapToObj(key -> "{'key': 'k%d', 'tags': {'v': '%x'}}\n".formatted(key, random.nextLong()))
+            .mapToObj(
+                key -> "{'key': 'k%d', 'tags': {'v': '%x'}}\n".formatted(key, random.nextLong()))
             .collect(Collectors.joining());
     String build = others + "{'key': 'k', 'tags': {'v': '%s'}}";
     run("publish", lines(build.formatted("first")), "--at", 0);
@@ -269,7 +278,10 @@ class AttachTest extends AgentStory {
       var rows = new ArrayList<String>();
       reader.table("ids").forEachRow((key, row) -> rows.add(new String(key, UTF_8) + row.tag("v")));
       assertThat(rows).containsExactly("kafresh");
-      await().atMost(LIMIT).ignoreException(NotReadyException.class).untilAsserted(() -> reader.table("ids").scan().close());
+      await()
+          .atMost(LIMIT)
+          .ignoreException(NotReadyException.class)
+          .untilAsserted(() -> reader.table("ids").scan().close());
     }
   }
 

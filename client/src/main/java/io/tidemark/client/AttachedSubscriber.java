@@ -1,8 +1,8 @@
 package io.tidemark.client;
-import io.tidemark.client.scan.AgentScan;
 
 import static io.tidemark.core.Health.NONE;
 
+import io.tidemark.client.scan.AgentScan;
 import io.tidemark.client.watch.Watch;
 import io.tidemark.client.watch.WatchOptions;
 import io.tidemark.core.Health;

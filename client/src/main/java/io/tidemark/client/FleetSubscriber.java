@@ -1,6 +1,6 @@
 package io.tidemark.client;
-import io.tidemark.client.scan.ScanServer;
 
+import io.tidemark.client.scan.ScanServer;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Health;
 import io.tidemark.net.Address;

@@ -18,6 +18,7 @@ public final class SystemClock implements Clock {
   public static final SystemClock INSTANCE = new SystemClock();
 
   private static final int CLOCK_THREAD_CPUTIME_ID = 3;
+  private static final int CLOCK_REALTIME_COARSE = 5;
   private static final int CLOCK_BOOTTIME = 7;
   private static final MethodHandle CLOCK_GETTIME =
       Linker.nativeLinker()
@@ -33,6 +34,12 @@ public final class SystemClock implements Clock {
   @Override
   public long nanos() {
     return read(CLOCK_BOOTTIME);
+  }
+
+  /** The coarse monotonic clock would not see a suspension. */
+  @Override
+  public long tick() {
+    return read(CLOCK_REALTIME_COARSE);
   }
 
   @Override

@@ -32,7 +32,8 @@ record DeltaPath(List<Transfer> deltas, List<Long> positions) {
       Stream<DeltaPath> longer =
           ways.getOrDefault(link.delta.base(), List.of()).stream()
               .filter(way -> way.deltas.size() < VersionChain.MAX_DELTAS)
-              .filter(way -> empty || way.positions.stream().allMatch(at -> at <= link.delta.position()))
+              .filter(way ->
+                  empty || way.positions.stream().allMatch(at -> at <= link.delta.position()))
               .map(way -> way.plus(link.delta, empty));
       ways.put(
           link.to,
@@ -50,7 +51,8 @@ record DeltaPath(List<Transfer> deltas, List<Long> positions) {
     for (Version version : versions) {
       version.deltas().forEach(delta -> links.add(new Link(delta, version.number())));
       long to = version.number();
-      for (Transfer delta : version.chain() == null ? List.<Transfer>of() : version.chain().deltas().reversed()) {
+      for (Transfer delta :
+          version.chain() == null ? List.<Transfer>of() : version.chain().deltas().reversed()) {
         links.add(new Link(delta, to));
         to = delta.base();
       }
@@ -61,7 +63,9 @@ record DeltaPath(List<Transfer> deltas, List<Long> positions) {
   private DeltaPath plus(Transfer delta, boolean empty) {
     return new DeltaPath(
         Stream.concat(deltas.stream(), Stream.of(delta)).toList(),
-        empty ? positions : Stream.concat(positions.stream(), Stream.of(delta.position())).toList());
+        empty
+            ? positions
+            : Stream.concat(positions.stream(), Stream.of(delta.position())).toList());
   }
 
   /** The position after which it needs the log. */

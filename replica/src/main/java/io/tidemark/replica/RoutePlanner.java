@@ -1,10 +1,9 @@
 package io.tidemark.replica;
-import java.util.stream.IntStream;
-import java.util.Comparator;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.EpochHistory;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +92,8 @@ record RoutePlanner(
                 .filter(path -> usable.test(path.deltas()))
                 .map(path ->
                     new Way(
-                        Step.deltas(wanted, path.deltas()).committedIn(history.upTo(target.commit())),
+                        Step.deltas(wanted, path.deltas())
+                            .committedIn(history.upTo(target.commit())),
                         path.deltas().stream().mapToLong(bytes).sum()
                             + logBytes.applyAsLong(Math.min(path.from(), position), position))))
         .min(Comparator.comparingLong(Way::bytes))

@@ -1,15 +1,15 @@
 package io.tidemark.replica;
-import io.tidemark.core.Footprint;
-import java.util.List;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
+import io.tidemark.core.Footprint;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -69,7 +69,11 @@ final class StageBuilder {
   /** The link at whose position the stage starts. */
   Manifest.Table startOf(List<Manifest> manifests) {
     return Objects.requireNonNull(
-        manifests.stream().filter(each -> !fitsAnywhere(each)).findFirst().orElse(manifests.getLast()).table());
+        manifests.stream()
+            .filter(each -> !fitsAnywhere(each))
+            .findFirst()
+            .orElse(manifests.getLast())
+            .table());
   }
 
   /**

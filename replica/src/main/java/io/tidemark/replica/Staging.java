@@ -331,7 +331,10 @@ final class Staging implements StageBuilder.Owner {
 
   /** Makes room for the stage and opens it. Tells whether more can be done at once. */
   private boolean open(Manifest.Table to) {
-    long latest = step.links().stream().mapToLong(Catalog.Transfer::position).reduce(to.position(), Math::max);
+    long latest =
+        step.links().stream()
+            .mapToLong(Catalog.Transfer::position)
+            .reduce(to.position(), Math::max);
     if (!step.whole() && table.position() < latest) {
       return false;
     }

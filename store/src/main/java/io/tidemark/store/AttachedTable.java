@@ -29,6 +29,7 @@ public final class AttachedTable implements AutoCloseable {
   private volatile @Nullable FileSource former;
   private long replacedNanos;
   private volatile long checkedNanos;
+  private volatile long lastTick;
 
   /** An earlier state must have been the head after this time, to be taken. */
   private volatile long declinedNanos = Long.MAX_VALUE;
@@ -67,8 +68,12 @@ public final class AttachedTable implements AutoCloseable {
     if (reused != null) {
       reused.close();
     }
-    if (clock.nanos() - checkedNanos > CHECK_NANOS) {
-      check();
+    long tick = clock.tick();
+    if (tick != lastTick) {
+      if (clock.nanos() - checkedNanos > CHECK_NANOS) {
+        check();
+      }
+      lastTick = tick;
     }
     FileSource current = source;
     if (current == null || (current.mayBeSuperseded() && declinedNanos == Long.MAX_VALUE)) {

@@ -137,6 +137,13 @@ final class Block {
         + near(block, 320);
   }
 
+  /** Java has no prefetch instruction. This keeps the loads that stand for one, with no store. */
+  static void keep(long loaded) {
+    if (loaded == 0x5DEECE66D1234567L) {
+      Thread.onSpinWait();
+    }
+  }
+
   static int u8(long address) {
     return (byte) BYTES.get(MEMORY, address) & 0xFF;
   }

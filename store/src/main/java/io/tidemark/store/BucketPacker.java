@@ -1,8 +1,5 @@
 package io.tidemark.store;
 
-import static io.tidemark.store.Space.MEMORY;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Footprint;
@@ -15,7 +12,7 @@ final class BucketPacker {
   private static final int BUCKET_BYTES = 320;
 
   /** A size of cell, of which every size of slab holds nearly a whole number. */
-  private static final int EXTENT_BYTES = (15 << 10) - Block.HEADER_BYTES;
+  static final int EXTENT_BYTES = (15 << 10) - Block.HEADER_BYTES;
 
   /**
    * What fills no extent goes into ones of this size, as each size in use wastes part of a huge
@@ -64,7 +61,7 @@ final class BucketPacker {
    * @throws io.tidemark.core.MalformedException if a key was added twice
    */
   boolean sort() {
-    heads = new int[Math.ceilDiv(rows.length(), BUCKET_BYTES)];
+    heads = new int[bucketsFor(rows.length())];
     links = new int[count];
     sizes = new int[heads.length];
     Arrays.fill(sizes, Long.BYTES);
@@ -96,28 +93,41 @@ final class BucketPacker {
     if (count == 0) {
       return Buckets.NONE;
     }
+    long buckets = layOut(blocks, shard, sizes);
+    var content = new byte[Arrays.stream(sizes).max().orElse(0)];
+    for (int number = 0; number < sizes.length; number++) {
+      long start = Buckets.address(buckets, Buckets.entry(buckets, number));
+      Block.write(start, content, 0, gather(number, content, Long.BYTES));
+      Buckets.seal(buckets, shard, number);
+    }
+    return buckets;
+  }
+
+  /** Allocates buckets of these sizes, for the caller to fill. */
+  static long layOut(ShardWriter blocks, int shard, int[] sizes) {
     long buckets =
-        Index.of(blocks.newBlock(shard, Block.BUCKETS, Long.BYTES * heads.length), heads.length);
-    var content = new byte[EXTENT_BYTES];
-    int left = rows.length() + Long.BYTES * heads.length;
-    for (int first = 0, end = 0; first < heads.length; first = end) {
+        Index.of(blocks.newBlock(shard, Block.BUCKETS, Long.BYTES * sizes.length), sizes.length);
+    long left = 0;
+    for (int size : sizes) {
+      left += size;
+    }
+    for (int first = 0, end = 0; first < sizes.length; first = end) {
       int limit = left >= EXTENT_BYTES ? EXTENT_BYTES : Math.max(LAST_EXTENT_BYTES, sizes[first]);
       int bytes = 0;
-      while (end < heads.length && bytes + sizes[end] <= limit) {
-        bytes = gather(end++, content, bytes + Long.BYTES);
+      while (end < sizes.length && bytes + sizes[end] <= limit) {
+        bytes += sizes[end++];
       }
       left -= bytes;
       long at = Block.body(blocks.newBlock(shard, Block.EXTENT, bytes));
-      Block.write(at, content, 0, bytes);
       for (int number = first; number < end; at += sizes[number++]) {
-        MEMORY.set(
-            JAVA_LONG_UNALIGNED,
-            at,
-            Buckets.checksum(buckets, shard, number, at, at + sizes[number]));
         Buckets.setEntry(buckets, number, at, sizes[number]);
       }
     }
     return buckets;
+  }
+
+  static int bucketsFor(long rowBytes) {
+    return (int) Math.ceilDiv(rowBytes, BUCKET_BYTES);
   }
 
   /** Copies a bucket's rows, and returns their end. */

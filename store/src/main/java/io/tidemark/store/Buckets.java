@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import static io.tidemark.store.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.tidemark.core.Shards;
 import java.lang.invoke.VarHandle;
@@ -64,14 +65,29 @@ final class Buckets {
     return (Slot.block(buckets) + entry) & (Space.BYTES - 1);
   }
 
+  /** Where the key's bucket starts, or 0 if there are none. */
+  static long startOf(long buckets, long keyHash) {
+    return buckets == NONE
+        ? 0
+        : address(buckets, entry(buckets, numberOf(keyHash, count(buckets))));
+  }
+
   static int bytes(long entry) {
     return (int) (entry >>> DISTANCE_BITS);
   }
 
   /** What the first word of the bucket in this range must be. No other bucket can pass for it. */
-  static long checksum(long buckets, int shard, int number, long start, long end) {
+  private static long checksum(long buckets, int shard, int number, long start, long end) {
     long place = ((long) count(buckets) << Slot.HASH_BITS | number) << 16 | shard;
     return Seal.mix(Seal.sum(start + Long.BYTES, end), place);
+  }
+
+  /** Gives a bucket that has been filled its checksum. */
+  static void seal(long buckets, int shard, int number) {
+    long entry = entry(buckets, number);
+    long start = address(buckets, entry);
+    MEMORY.set(
+        JAVA_LONG_UNALIGNED, start, checksum(buckets, shard, number, start, start + bytes(entry)));
   }
 
   /** Returns where a bucket's rows start, or throws {@link DivergedException}. */
@@ -92,14 +108,22 @@ final class Buckets {
       return 0;
     }
     int number = numberOf(keyHash, count(buckets));
+    long found = findIn(buckets, Shards.of(keyHash), number, key, offset, length);
+    return found == 0 ? 0 : Slot.ofInline(found);
+  }
+
+  /** Where in this bucket the length of the key's row is, or 0. Throws as {@link #find} does. */
+  static long findIn(long buckets, int shard, int number, byte[] key, int offset, int length) {
     long entry = entry(buckets, number);
     long start = address(buckets, entry);
     long end = start + bytes(entry);
-    long at = open(buckets, Shards.of(keyHash), number, start, end);
-    for (; at < end; at += 1 + Block.u8(at)) {
-      if (Block.u8(at + 1) == length && Block.equal(at + 2, key, offset, length)) {
-        return Slot.ofInline(at);
+    Block.keep(Block.readLines(start));
+    for (long at = open(buckets, shard, number, start, end); at < end; ) {
+      int lengths = (int) Block.near(at, 0);
+      if ((lengths >>> Byte.SIZE & 0xFF) == length && Block.equal(at + 2, key, offset, length)) {
+        return at;
       }
+      at += 1 + (lengths & 0xFF);
     }
     return 0;
   }

@@ -24,12 +24,20 @@ final class Extents {
     if (buckets == Buckets.NONE) {
       return;
     }
+    long retired = 0;
+    long retiredEnd = 0;
     for (int number = 0; number < Buckets.count(buckets); number++) {
-      long extent = allocator.blockAround(Buckets.address(buckets, Buckets.entry(buckets, number)));
+      long bucket = Buckets.address(buckets, Buckets.entry(buckets, number));
+      if (retired < bucket && bucket < retiredEnd) {
+        continue;
+      }
+      long extent = allocator.blockAround(bucket);
       if (allocator.inUse(extent)
           && Block.sound(extent, shard.number)
           && Block.kind(extent) == Block.EXTENT) {
         reclaimer.retire(extent);
+        retired = extent;
+        retiredEnd = Block.end(extent);
       }
     }
     reclaimer.retire(Slot.block(buckets));

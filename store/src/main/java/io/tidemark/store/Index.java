@@ -20,9 +20,6 @@ final class Index {
 
   private static final VarHandle SLOTS = JAVA_LONG.varHandle();
 
-  /** Java has no prefetch instruction. Comparing loads with this keeps them, and needs no store. */
-  private static final long UNLIKELY = 0x5DEECE66D1234567L;
-
   private Index() {}
 
   static long of(long block, int capacity) {
@@ -119,9 +116,7 @@ final class Index {
       }
       if (Slot.hash(slot ^ wanted) == 0) {
         long image = Slot.block(slot);
-        if (Block.readLines(image) == UNLIKELY) {
-          Thread.onSpinWait();
-        }
+        Block.keep(Block.readLines(image));
         if (!Block.soundImage(slot, Shards.of(keyHash)) || !Seal.holdsFor(slot)) {
           throw Block.damaged(Shards.of(keyHash));
         }

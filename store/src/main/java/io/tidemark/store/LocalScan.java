@@ -14,10 +14,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** A scan of a table of this process, for which the writer holds the rows. */
 final class LocalScan extends Scan {

@@ -18,6 +18,10 @@ final class Longs {
     return values[--size];
   }
 
+  long get(int index) {
+    return values[index];
+  }
+
   void clear() {
     size = 0;
   }

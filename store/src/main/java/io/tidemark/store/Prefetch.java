@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Change;
 import io.tidemark.core.NamesAhead;
 import io.tidemark.core.Shards;
 import java.util.List;
@@ -10,18 +11,9 @@ import java.util.List;
  * overlap.
  */
 final class Prefetch {
-  private static final int LINE_BYTES = 64;
-
-  /** Past this, the processor has seen that a row is read in order. */
-  private static final int ROW_BYTES = 384;
-
   private final Allocator allocator;
   private final Dictionary dictionary;
   private final NamesAhead names = new NamesAhead();
-
-  /** Keeps the compiler from dropping the reads. */
-  @SuppressWarnings("UnusedVariable")
-  private static long sum;
 
   Prefetch(Allocator allocator, Dictionary dictionary) {
     this.allocator = allocator;
@@ -34,7 +26,7 @@ final class Prefetch {
     for (long image : images(rows, shards)) {
       read += allocator.inUse(image) ? 1 : 0;
     }
-    sum = read + twins(rows, shards);
+    Block.keep(read + twins(rows, shards));
   }
 
   /** Returns where the images are likely to be. */
@@ -47,7 +39,7 @@ final class Prefetch {
         names.add(row.changes.get(i).tags());
       }
     }
-    sum = names.read(dictionary.names());
+    Block.keep(names.read(dictionary.names()));
     return keys(hashes, shards);
   }
 
@@ -65,47 +57,43 @@ final class Prefetch {
     return read;
   }
 
-  /** The same, by the hashes of their keys. */
+  /** Changes that another thread has unpacked are in that one's cache. */
+  static void changes(List<Change> changes) {
+    long read = 0;
+    for (Change change : changes) {
+      read += change.key().length + change.tags().encoded().length;
+    }
+    Block.keep(read);
+  }
+
+  /** As {@link #images(List, Shard[])}, by the hashes of their keys. */
   static long[] keys(long[] hashes, Shard[] shards) {
     int count = hashes.length;
     var found = new long[count];
+    var starts = new long[count];
     long read = 0;
     for (int i = 0; i < count; i++) {
       found[i] = shards[Shards.of(hashes[i])].index();
+      starts[i] = shards[Shards.of(hashes[i])].buckets();
     }
     for (int i = 0; i < count; i++) {
-      read += Index.first(found[i], hashes[i]);
+      read += Block.near(Index.homeAddress(found[i], hashes[i]), 0);
+      read += Block.near(Index.homeAddress(starts[i], hashes[i]), 0);
     }
     for (int i = 0; i < count; i++) {
-      found[i] = Slot.block(Index.likely(found[i], hashes[i]));
-    }
-    for (int at = 0; at < ROW_BYTES; at += LINE_BYTES) {
-      for (long image : found) {
-        read += Block.word(image + at);
+      long index = found[i];
+      found[i] = Slot.block(Index.likely(index, hashes[i]));
+      if (found[i] == 0) {
+        // A search that finds nothing checks the images that it has passed.
+        read += Block.near(Slot.block(Index.first(index, hashes[i])), Long.BYTES);
       }
+      starts[i] = found[i] == 0 ? Buckets.startOf(starts[i], hashes[i]) : found[i];
     }
-    sum = read + buckets(hashes, found, shards);
+    for (long start : starts) {
+      read += Block.readLines(start);
+    }
+    Block.keep(read);
     return found;
-  }
-
-  /** Reads the buckets of the keys that have no image. */
-  private static long buckets(long[] hashes, long[] images, Shard[] shards) {
-    var starts = new long[hashes.length];
-    int count = 0;
-    for (int i = 0; i < hashes.length; i++) {
-      long buckets = images[i] == 0 ? shards[Shards.of(hashes[i])].buckets() : Buckets.NONE;
-      if (buckets != Buckets.NONE) {
-        int number = Buckets.numberOf(hashes[i], Buckets.count(buckets));
-        starts[count++] = Buckets.address(buckets, Buckets.entry(buckets, number));
-      }
-    }
-    long read = 0;
-    for (int at = 0; at < ROW_BYTES; at += LINE_BYTES) {
-      for (int i = 0; i < count; i++) {
-        read += Block.word(starts[i] + at);
-      }
-    }
-    return read;
   }
 
   /** Reads the images in a range of an index's slots. */
@@ -113,10 +101,8 @@ final class Prefetch {
     long read = 0;
     for (int position = from; position < end; position++) {
       long image = Slot.block(Index.get(index, position));
-      for (int at = 0; at < ROW_BYTES; at += LINE_BYTES) {
-        read += Block.word(image + at);
-      }
+      read += image == 0 ? 0 : Block.readLines(image);
     }
-    sum = read;
+    Block.keep(read);
   }
 }

@@ -53,17 +53,12 @@ final class ReadAhead {
   private long readRows(int count) {
     for (int i = 0; i < count; i++) {
       long slot = Index.likely(indexes[i], hashes[i]);
-      next[i] = slot != 0 || buckets[i] == Buckets.NONE ? Slot.block(slot) : bucket(i);
+      next[i] = slot != 0 ? Slot.block(slot) : Buckets.startOf(buckets[i], hashes[i]);
     }
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += Block.readLines(next[i]);
     }
     return sum;
-  }
-
-  private long bucket(int key) {
-    int number = Buckets.numberOf(hashes[key], Buckets.count(buckets[key]));
-    return Buckets.address(buckets[key], Buckets.entry(buckets[key], number));
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Moves the small rows of one shard from its index into new {@link Buckets}, and with that drops
@@ -16,8 +17,7 @@ final class Repacking {
   private final Engine engine;
   private final Shard shard;
   private final List<Shard> owners;
-  private final BucketPacker packer;
-  private final byte[] row = new byte[1 << Byte.SIZE];
+  private final Longs settled = new Longs();
   private final Longs moved = new Longs();
   private final long horizon;
   private long buckets;
@@ -32,7 +32,6 @@ final class Repacking {
     Shard twin = shard.twin;
     owners =
         twin != null && twin.buckets() == shard.buckets() ? List.of(shard, twin) : List.of(shard);
-    packer = new BucketPacker(shard.rows);
   }
 
   /**
@@ -44,8 +43,8 @@ final class Repacking {
     var repacking = new Repacking(engine, shard);
     try {
       repacking.collect();
-      if (repacking.packer.sort()) {
-        repacking.replace();
+      if (!repacking.patch()) {
+        repacking.packAnew();
       }
     } catch (DivergedException | MalformedException e) {
       repacking.owners.forEach(Shard::markDamaged);
@@ -53,30 +52,59 @@ final class Repacking {
   }
 
   private void collect() {
-    Buckets.forEach(
-        shard.buckets(),
-        shard.number,
-        slot -> {
-          long keyHash = read(slot);
-          long newer = Index.find(shard.index(), keyHash, row, 1, row[0]);
-          if (newer == 0 || !settled(newer, shard)) {
-            packer.add(keyHash, row, 0, Block.length(Slot.address(slot)));
-          }
-        });
     new ShardRows(shard.number, shard.index(), Buckets.NONE)
         .forEach(slot -> {
           recent += Block.born(Slot.block(slot)) > horizon ? 1 : 0;
-          if (moves(slot, shard)) {
-            moved.push(slot);
-            if (Slot.live(slot)) {
-              packer.add(read(slot), row, 0, Block.length(Slot.address(slot)));
+          if (settled(slot, shard)) {
+            settled.push(slot);
+            if (Buckets.take(slot)) {
+              moved.push(slot);
             }
           }
         });
   }
 
+  /** Rewrites only the buckets that change, unless the shard needs another number of them. */
+  private boolean patch() {
+    if (shard.buckets() == Buckets.NONE) {
+      return false;
+    }
+    var patch = new BucketPatch(shard.buckets(), shard.number, settled.size());
+    for (int i = 0; i < settled.size(); i++) {
+      patch.replace(settled.get(i), Slot.live(settled.get(i)) && Buckets.take(settled.get(i)));
+    }
+    if (!patch.fits()) {
+      return false;
+    }
+    replace(() -> patch.write(engine.shards));
+    return true;
+  }
+
+  private void packAnew() {
+    var packer = new BucketPacker(shard.rows);
+    var row = new byte[1 << Byte.SIZE];
+    Buckets.forEach(
+        shard.buckets(),
+        shard.number,
+        slot -> {
+          long keyHash = read(slot, row);
+          long newer = Index.find(shard.index(), keyHash, row, 1, row[0]);
+          if (newer == 0 || !settled(newer, shard)) {
+            packer.add(keyHash, row, 0, Block.length(Slot.address(slot)));
+          }
+        });
+    for (int i = 0; i < moved.size(); i++) {
+      if (Slot.live(moved.get(i))) {
+        packer.add(read(moved.get(i), row), row, 0, Block.length(Slot.address(moved.get(i))));
+      }
+    }
+    if (packer.sort()) {
+      replace(() -> packer.write(engine.shards, shard.number));
+    }
+  }
+
   /** Copies a small row, and returns its key's hash. */
-  private long read(long slot) {
+  private static long read(long slot, byte[] row) {
     long image = Slot.address(slot);
     Block.read(Block.body(image), row, 0, Block.length(image));
     return Shards.hash(row, 1, row[0]);
@@ -91,14 +119,19 @@ final class Repacking {
     return settled(slot, owner) && Buckets.take(slot);
   }
 
-  private void replace() {
+  private void replace(LongSupplier newBuckets) {
+    // A shard that is changing would otherwise outgrow several indexes before it is due again.
+    int room =
+        moved.size() > shard.rows / ShardWriter.LOOSE_SHARE
+            ? shard.rows / ShardWriter.LOOSE_SHARE
+            : 0;
     var indexes = new LinkedHashMap<Shard, Long>();
     engine.drafting.allOrNone(
         engine::requireRoomToTidy,
         () -> {
-          buckets = packer.write(engine.shards, shard.number);
+          buckets = newBuckets.getAsLong();
           for (Shard owner : owners) {
-            indexes.put(owner, engine.shards.indexWithout(owner, slot -> moves(slot, owner), 0));
+            indexes.put(owner, engine.shards.indexWithout(owner, slot -> moves(slot, owner), room));
           }
         });
     if (buckets != Buckets.NONE) {

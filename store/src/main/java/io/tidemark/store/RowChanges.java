@@ -43,6 +43,7 @@ final class RowChanges implements Comparable<RowChanges> {
 
   /** Leaves out the rows that are not held. */
   static List<RowChanges> group(List<Change> changes, Groups held) {
+    Prefetch.changes(changes);
     var rows = new ArrayList<RowChanges>(changes.size());
     Map<RowChanges, RowChanges> known = HashMap.newHashMap(changes.size());
     for (Change change : changes) {

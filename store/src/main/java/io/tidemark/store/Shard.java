@@ -21,6 +21,9 @@ final class Shard {
   /** Slots in use in the index: rows and tombstones. */
   int slots;
 
+  /** The keys that a step adds to the index, while {@link ShardWriter#draftIndexes} runs. */
+  int draftedKeys;
+
   /** Slots that have been filled since it was last repacked, and that repacking would empty. */
   int looseSlots;
 

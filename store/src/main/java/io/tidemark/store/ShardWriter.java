@@ -13,7 +13,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
@@ -24,7 +23,10 @@ final class ShardWriter {
   private static final int REBUILT_PERCENT = 55;
 
   /** A shard is repacked once one row in this many has a slot that it could do without. */
-  private static final int LOOSE_SHARE = 32;
+  static final int LOOSE_SHARE = 32;
+
+  /** Repacking looks at each large row too, so one more slot may be loose for this many of them. */
+  private static final int LARGE_ROWS_PER_LOOSE = 8;
 
   final Extents extents;
 
@@ -178,7 +180,9 @@ final class ShardWriter {
 
   void repackIfDue(Shard shard) {
     if (shard.buckets() != Buckets.NONE
-        ? shard.looseSlots > shard.rows / LOOSE_SHARE
+        ? shard.looseSlots
+            > shard.rows / LOOSE_SHARE
+                + Math.max(0, shard.slots - shard.looseSlots) / LARGE_ROWS_PER_LOOSE
         : BucketPacker.worthwhile(shard.looseSlots, shard.rows)
             && shard.rowBytes <= 2L * Buckets.MAX_ROW_BYTES * shard.rows) {
       repackLater(shard);
@@ -307,25 +311,38 @@ final class ShardWriter {
    * them takes no more memory. Each is for {@link #replaceIndex}, before any draft is linked.
    */
   void draftIndexes(List<Draft> drafts, Map<Shard, Long> indexes) {
-    var newKeys = new LinkedHashMap<Shard, Integer>();
-    for (Draft draft : drafts) {
-      if (draft.slot() != 0) {
-        int added = Slot.indexed(draft.previous()) == 0 ? 1 : 0;
-        if (added > 0 || reclaimer.frozen(draft.shard())) {
-          newKeys.merge(draft.shard(), added, Integer::sum);
+    try {
+      for (Draft draft : drafts) {
+        if (draft.slot() != 0 && Slot.indexed(draft.previous()) == 0) {
+          draft.shard().draftedKeys++;
+          if (draft.sharer() != null) {
+            draft.sharer().draftedKeys++;
+          }
         }
-        if (draft.sharer() != null && (added > 0 || reclaimer.frozen(draft.sharer()))) {
-          newKeys.merge(draft.sharer(), added, Integer::sum);
+      }
+      for (Draft draft : drafts) {
+        if (draft.slot() != 0) {
+          draftIndex(draft.shard(), indexes);
+          if (draft.sharer() != null) {
+            draftIndex(draft.sharer(), indexes);
+          }
+        }
+      }
+    } finally {
+      for (Draft draft : drafts) {
+        draft.shard().draftedKeys = 0;
+        if (draft.sharer() != null) {
+          draft.sharer().draftedKeys = 0;
         }
       }
     }
-    newKeys.forEach((shard, more) -> {
-      if (more > 0 && lacksRoom(shard, more)) {
-        indexes.put(shard, grownIndex(shard, more));
-      } else if (reclaimer.frozen(shard)) {
-        indexes.put(shard, copyOfIndex(shard));
-      }
-    });
+  }
+
+  private void draftIndex(Shard shard, Map<Shard, Long> indexes) {
+    boolean grows = shard.draftedKeys > 0 && lacksRoom(shard, shard.draftedKeys);
+    if ((grows || reclaimer.frozen(shard)) && !indexes.containsKey(shard)) {
+      indexes.put(shard, grows ? grownIndex(shard, shard.draftedKeys) : copyOfIndex(shard));
+    }
   }
 
   /** It keeps the tombstones, which drafts may replace. */

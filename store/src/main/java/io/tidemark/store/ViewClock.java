@@ -10,6 +10,9 @@ final class ViewClock {
   /** A wall clock that proves to be further ahead than this is wrong, and not merely inexact. */
   private static final long MOST_SKEW_SECONDS = 60;
 
+  /** Ten times what a kernel's may last. */
+  private static final long LONGEST_TICK_MILLIS = 100;
+
   private final Clock clock;
   private final AtomicLong highestSeconds = new AtomicLong();
 
@@ -18,6 +21,9 @@ final class ViewClock {
 
   /** By how much Unix time leads the monotonic clock. */
   private volatile long leadMillis = UNSET;
+
+  /** A tick, mixed with a lead, throughout which the second stays as it is. */
+  private volatile long settled = UNSET;
 
   ViewClock(Clock clock) {
     this.clock = clock;
@@ -48,13 +54,23 @@ final class ViewClock {
       return Math.max(
           atLeast(0), guessedSeconds.accumulateAndGet(clock.wallMillis() / 1000, Math::max));
     }
-    long known = (clock.nanos() / 1_000_000 + lead) / 1000;
+    long moment = clock.tick() ^ (lead * Seal.MULTIPLIER);
+    return moment == settled ? highestSeconds.get() : readClock(lead, moment);
+  }
+
+  private long readClock(long lead, long moment) {
+    long millis = clock.nanos() / 1_000_000 + lead;
+    long known = millis / 1000;
     long guessed = guessedSeconds.get();
     if (guessed != 0) {
       atLeast(guessed - known <= MOST_SKEW_SECONDS ? guessed : 0);
       guessedSeconds.set(0);
     }
-    return atLeast(known);
+    long seconds = atLeast(known);
+    if (millis % 1000 < 1000 - LONGEST_TICK_MILLIS) {
+      settled = moment;
+    }
+    return seconds;
   }
 
   /** The time, as far as it comes from the log. */

@@ -5,6 +5,14 @@ public interface Clock {
   /** Monotonic time that keeps counting while the machine is suspended. Never negative. */
   long nanos();
 
+  /**
+   * A number that changes at least every few milliseconds. It is far cheaper than {@link #nanos},
+   * which waits for every cache miss that is under way.
+   */
+  default long tick() {
+    return nanos();
+  }
+
   /** The time for which the calling thread has run. By default it is taken never to wait. */
   default long threadNanos() {
     return nanos();

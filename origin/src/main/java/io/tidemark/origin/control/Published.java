@@ -1,5 +1,4 @@
 package io.tidemark.origin.control;
-import java.util.stream.Stream;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
@@ -12,6 +11,7 @@ import io.tidemark.core.VersionId;
 import io.tidemark.core.VersionState;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +89,9 @@ public record Published(
   /** Its deltas, and a rollback's empty one from the version that it restores, while that lasts. */
   List<Transfer> deltasAndLink() {
     long restored = terms.rollbackOf();
-    return restored == 0 || chain == null || chain.last().base() != restored
+    return restored == 0
+            || chain == null
+            || chain.last().base() != restored
             || deltas.stream().anyMatch(delta -> delta.base() == restored)
         ? deltas
         : Stream.concat(deltas.stream(), Stream.of(chain.last())).toList();

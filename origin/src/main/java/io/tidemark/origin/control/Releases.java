@@ -339,7 +339,12 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
       } else if (!status.stopped() && !version.deltas().isEmpty() && version.number() <= restored) {
         // A chain serves each step briefly, so it must not lead through a table rolled back from.
         offered.add(
-            new Catalog.Version(version.number(), null, version.deltasAndLink(), version.commit(), version.terms().rollbackOf()));
+            new Catalog.Version(
+                version.number(),
+                null,
+                version.deltasAndLink(),
+                version.commit(),
+                version.terms().rollbackOf()));
       }
       if (version.terms().rollbackOf() != 0) {
         restored = Math.min(restored, version.terms().rollbackOf());

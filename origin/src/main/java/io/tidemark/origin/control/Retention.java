@@ -1,7 +1,7 @@
 package io.tidemark.origin.control;
-import io.tidemark.core.VersionChain;
 
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.VersionChain;
 import io.tidemark.origin.control.Published.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +13,11 @@ final class Retention {
   /** Retired versions that keep their snapshot, for rollbacks. */
   private static final int RESTORABLE = 2;
 
-  /** Retired versions that keep their deltas, for subscribers that missed some nights. Up to a chain's length do while all are smaller than the snapshot, which costs a host a second table's memory. */
+  /**
+   * Retired versions that keep their deltas, for subscribers that missed some nights. Up to a
+   * chain's length do while all are smaller than the snapshot, which costs a host a second table's
+   * memory.
+   */
   private static final int CHAINED = 3;
 
   private Retention() {}
@@ -84,7 +88,8 @@ final class Retention {
       } else if (version.status() == Status.WITHDRAWN) {
         keepSnapshot &= ++withdrawn == 1 && retired < RESTORABLE;
       }
-      List<Transfer> all = version.status() == Status.RETIRED ? version.deltasAndLink() : version.deltas();
+      List<Transfer> all =
+          version.status() == Status.RETIRED ? version.deltasAndLink() : version.deltas();
       List<Transfer> deltas =
           keepDeltas
               ? all.stream().filter(delta -> delta.position() >= logAfter).toList()

@@ -177,8 +177,15 @@ final class Drivers implements AutoCloseable {
     byTable.values().forEach(driver -> driver.phase(name));
   }
 
+  /** The tables wait for stragglers side by side, but do not ask for their lists all at once. */
   private void level() {
-    byTable.values().forEach(Driver::awaitLevel);
+    List<Driver> all = List.copyOf(byTable.values());
+    Together.each(
+        all.stream(),
+        driver -> {
+          Waits.sleep(Duration.ofMillis(plan.hosts).multipliedBy(all.indexOf(driver)));
+          driver.awaitLevel();
+        });
   }
 
   private Driver of(TableName table) {

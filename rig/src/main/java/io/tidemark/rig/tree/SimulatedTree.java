@@ -50,6 +50,7 @@ final class SimulatedTree {
 
   private final Workload workload;
   private final Arrivals arrivals;
+  private final StreamSettings subscriberSettings;
   private final Map<SimHost, String> zones = new HashMap<>();
   private final Catalog catalog;
   private final Directory directory;
@@ -57,11 +58,18 @@ final class SimulatedTree {
   private final LogHead head = new LogHead();
 
   SimulatedTree(
-      long seed, int relayCount, int subscriberCount, Duration hopJitter, Arrivals arrivals)
+      long seed,
+      int relayCount,
+      int subscriberCount,
+      long windowBytes,
+      Duration hopJitter,
+      Arrivals arrivals)
       throws IOException {
     this.sim = new Simulation(seed);
     this.workload = new Workload(seed, 1_000_000);
     this.arrivals = arrivals;
+    var usual = StreamSettings.defaults();
+    subscriberSettings = usual.withSizes(windowBytes, usual.segmentBytes(), usual.sealedChanges());
     sim.network()
         .delay(
             (from, to) ->
@@ -160,12 +168,7 @@ final class SimulatedTree {
     host.disk().full(true);
     var follower =
         new Follower(
-            host.env(),
-            host.disk().folder("log"),
-            node,
-            directory,
-            bulk(node),
-            StreamSettings.defaults());
+            host.env(), host.disk().folder("log"), node, directory, bulk(node), subscriberSettings);
     follower.report(() ->
         new Health(
             Health.State.LIVE,

@@ -2,6 +2,7 @@ package io.tidemark.rig.tree;
 
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.simkit.SimHost;
+import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -55,6 +56,12 @@ public final class TreeCommand implements Callable<Integer> {
   @Option(names = "--subscribers", description = "Each takes about 2 MB of heap.")
   private int subscribers = 1000;
 
+  @Option(
+      names = "--window-kib",
+      description =
+          "The log that each keeps. Less fits more of them, but stand-ins need seconds of it.")
+  private long windowKib = StreamSettings.defaults().windowBytes() >> 10;
+
   @Option(names = "--per-relay", description = "Subscribers for each relay.")
   private int perRelay = 100;
 
@@ -77,7 +84,12 @@ public final class TreeCommand implements Callable<Integer> {
     var arrivals = new Arrivals(subscribers);
     var tree =
         new SimulatedTree(
-            seed, Math.max(3, subscribers / perRelay), subscribers, hopJitter, arrivals);
+            seed,
+            Math.max(3, subscribers / perRelay),
+            subscribers,
+            windowKib << 10,
+            hopJitter,
+            arrivals);
     tree.origins.forEach(origin -> origin.linkRate(originMbit * 1_000_000));
     List<SimHost> feeders = tree.level(true);
     List<SimHost> leaves = tree.level(false);

@@ -22,6 +22,7 @@ from .regions import CalmRegions, FarMembers, LostRegion, Regions
 from .scenarios import SCENARIOS, Run
 from .stories import STORIES
 from .tables import checker as tables_checker
+from .tables.embedding import WATCHED, Watched
 from .tables.run import SCRIPTED, Tables
 
 HOME = Path(__file__).resolve().parent.parent
@@ -33,6 +34,7 @@ RUNS |= {"no-relays": NoRelays, "stand-ins": StandIns, "no-origins": NoOrigins}
 RUNS |= {"regions": LostRegion, "regions-calm": CalmRegions, "regions-mixed": Regions}
 RUNS |= {"regions-members": FarMembers}
 RUNS |= {name: SCRIPTED.get(name, Tables) for name in SCENARIOS if name.startswith("tables")}
+RUNS |= {name: WATCHED.get(name, Watched) for name in SCENARIOS if name.startswith("watched")}
 UPGRADES = [*(name for name in SCENARIOS if SCENARIOS[name].upgrade), IN_PLACE, *move.NAMES]
 
 
@@ -49,7 +51,7 @@ def check(folder: Path) -> tuple[bool, Counter[str]]:
             failures = list(move_model.missed_plants(events))
     elif scenario == rerun.NAME:
         failures, counts = rerun.check(events)
-    elif scenario.startswith("tables"):
+    elif scenario.startswith(("tables", "watched")):
         failures, counts = tables_checker.check(events)
     else:
         history = History(events)

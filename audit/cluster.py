@@ -74,6 +74,8 @@ class Traits:
     names_relays: bool = False  # Nodes are given `--relay`.
     regions: tuple[str, ...] = ()  # Each role is spread over them. Applications and the recorder are in the first.
     fast_clocks: tuple[str, ...] = ()  # These nodes' wall clocks are an hour ahead.
+    agents: tuple[str, ...] = ()  # These hosts of several tables share them with attached readers.
+    embeds_tables: bool = False  # Beside the sidecars, a bidder holds several tables.
     real_disks: bool = False
     paced_origins: bool = False
     erasures: bool = False
@@ -147,7 +149,7 @@ class Cluster:
             own = [name, node.zone, node.host, str(node.dir), str(self.rows)] if node.role != "writer" else extra
             return [*java, f"/run/app:{node.checkout}/out/cli/lib/*", "App", node.role, urls, *own]
         peers = ",".join(f"{origin.name}={origin.host}:7400" for origin in self.origins)
-        others = f"--join {urls}" if self.joining else f"--peers {peers}"
+        others = f"--join {urls}" if self.joining else f"--peers {peers}" * (self.traits.origins > 1)
         sources = f"--origin {urls}" + (f" --relay {relays}" if relays else "")
         by_role = {
             "origin": f"origin {others} --wave-interval 500ms",

@@ -13,6 +13,7 @@ from typing import Any
 Event = dict[str, Any]
 Events = dict[str, list[Event]]
 now = time.monotonic
+FAT = "z" * 50_000  # A value that the record abbreviates.
 
 
 class Record:
@@ -20,14 +21,17 @@ class Record:
         self.file = path.open("w", buffering=1)
         self.lock = threading.Lock()
         self.last_read: dict[str, Event] = {}
+        self.latest: dict[tuple[str, str], dict[str, Event]] = defaultdict(dict)  # By node and way, and then table.
         self.last_dump: dict[str, float] = defaultdict(float)
 
     def add(self, kind: str, **fields: Any) -> None:
         event: Event = {"kind": kind, "t1": now(), **fields}
         with self.lock:
-            self.file.write(json.dumps(event) + "\n")
+            self.file.write(json.dumps(event).replace(FAT, "fat") + "\n")
         if kind == "read":
             self.last_read[event["node"]] = event
+            if "time" in event:
+                self.latest[event["node"], event["via"]][event["table"]] = event
             if "digest" in event:
                 self.last_dump[event["node"]] = event["t0"]
 

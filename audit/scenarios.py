@@ -22,7 +22,9 @@ from .writers import NAMED, SOURCES, Writer
 RECOVERY_S = 60
 ALL = PROCESS + DISK + NETWORK
 THREE_REGIONS = Traits(origins=5, relays=3, regions=("default", "east", "west"))
-FOUR_HOSTS = Traits(sidecars=4)
+FOUR_HOSTS = Traits(sidecars=4, agents=("sidecar-1", "sidecar-2"))
+BIDDER = replace(FOUR_HOSTS, sidecars=2, embeds_tables=True)
+BIDDER_AGENT = replace(BIDDER, agents=("sidecar-1", "embedded-1"), origins=1)  # Leaves the cores to the hosts.
 OF_HOSTS = ["reslice", "reslice", "reboot", "fill_share", "give_up_table"]
 
 
@@ -85,6 +87,7 @@ SCENARIOS = {
     "tables": Scenario(ALL + OF_HOSTS, seconds=120, traits=FOUR_HOSTS),
     "tables-hosts": Scenario(
         [*OF_HOSTS, "kill", "terminate", "freeze", "kill_starting", "wipe", "old_disk", "damage", "full", "isolate"],
+        outages=(0, 0, 1, 4),
         seconds=120,
         traits=FOUR_HOSTS,
     ),
@@ -100,7 +103,49 @@ SCENARIOS = {
     "tables-regions": Scenario(
         [*PROCESS, *CUTS, *OF_HOSTS, *["wipe", "old_disk"] * 2],
         seconds=120,
-        traits=replace(THREE_REGIONS, sidecars=4),
+        traits=replace(THREE_REGIONS, sidecars=4, agents=FOUR_HOSTS.agents),
+    ),
+    "watched-calm": Scenario([], seconds=45, traits=BIDDER),
+    "watched": Scenario([*ALL, *OF_HOSTS, "exhaust_heap"], seconds=120, traits=BIDDER),
+    "watched-hosts": Scenario(
+        [*OF_HOSTS, *["exhaust_heap"] * 4, "terminate", "freeze", "wipe", "old_disk", "full", "isolate"],
+        outages=(0, 1, 4, 10),
+        seconds=120,
+        traits=BIDDER_AGENT,
+    ),
+    "watched-leaders": Scenario(
+        [*["kill"] * 4, "terminate", "freeze", "stutter", "isolate", "mute", "deafen", "reset_links"],
+        outages=(0, 0.1, 0.3, 2),
+        seconds=120,
+        traits=BIDDER,
+    ),
+    "watched-vetoes": Scenario(
+        ["kill", "kill", "terminate", "freeze", "isolate", "reslice", "wipe", "old_disk", "exhaust_heap"],
+        outages=(0, 0, 1, 6),
+        seconds=120,
+        traits=BIDDER_AGENT,
+    ),
+    "watched-short-log": Scenario(
+        ["kill", "reslice", "fill_share", *["freeze", "isolate"] * 2],
+        outages=(4, 12, 25),
+        seconds=120,
+        flags={"origin": "--log-retention 8s"},
+        traits=BIDDER,
+    ),
+    "watched-caps": Scenario(
+        ["kill", "reslice", "freeze", "isolate", "exhaust_heap"],
+        seconds=120,
+        flags={
+            "sidecar": "--memory-cap default=24MB --memory-cap spend=16MB",
+            "embedded": "cap.default=24000000 cap.spend=12000000",
+        },
+        traits=BIDDER_AGENT,
+    ),
+    "watched-power": Scenario(POWER * 2 + SICKNESS, seconds=120, traits=replace(BIDDER, real_disks=True)),
+    "watched-rot": Scenario(["rot", "rot", "rot", "kill"], outages=(0, 4), seconds=100, traits=BIDDER_AGENT),
+    "watched-alone": Scenario(["kill", "reslice", "old_disk", "exhaust_heap"], seconds=100, traits=BIDDER_AGENT),
+    "watched-regions": Scenario(
+        PROCESS + CUTS, seconds=100, traits=replace(BIDDER, origins=5, relays=3, regions=THREE_REGIONS.regions)
     ),
     # The table is larger than the log that a subscriber misses meanwhile, or else it might rightly load a snapshot.
     "upgrade": Scenario(ALL, seconds=20, rows=40_000, upgrade=signal.SIGTERM),

@@ -22,6 +22,9 @@ def counts(history: History) -> Counter[str]:
         versions=len(versions),
         rollbacks=sum(bool(version["rollback_of"]) for version in versions),
         drops=len(events["dropped"]),
+        vetoes=sum(review["vetoed"] for review in events["review"]),
+        resets=len(events["reset"]),
+        diverged=sum(refusal["error"] == "diverged" for refusal in events["refusal"]),
         faults=len(events["fault"]),
     )
 
@@ -32,7 +35,7 @@ def check(events: Events) -> tuple[list[str], Counter[str]]:
     found = {each.__name__: list(each(history)) for each in CHECKS}
     failures = [f"{name}, {len(lines)} times. The first: {lines[0]}" for name, lines in found.items() if lines]
     counted = counts(history)
-    if events["run"][0]["scenario"] == "tables-calm" and events["end"]:
+    if events["run"][0]["scenario"].endswith("-calm") and events["end"]:
         for name, finder, planted in plants(events):
             counted["plants"] += 1
             if not set(finder(History(planted))) - set(found[finder.__name__]):

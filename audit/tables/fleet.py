@@ -1,11 +1,16 @@
 """A cluster with TLS and grants, whose hosts hold slices of several tables, and the faults that only it can have."""
 
 import http.client
+import itertools
 import json
+import mmap
+import os
+import random
 import ssl
 import subprocess
 import sys
 import threading
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache
 from pathlib import Path
@@ -23,8 +28,8 @@ HOLDINGS = {
     "sidecar-2": {"default": "0/2", "ids": "1/4", "spend": "2/3", "temp": WHOLE},
     "sidecar-3": {"default": "1/3", "ids": "0/2", "spend": WHOLE, "temp": WHOLE},
     "sidecar-4": {"ids": "1/4"},
+    "embedded-1": {"default": WHOLE, "ids": "1/4", "spend": "0/2", "temp": WHOLE},
 }
-AGENTS = ["sidecar-1", "sidecar-2"]
 GRANTS = {"sidecar-4": "subscriber:ids", "relay-2": "relay:ids,temp", "narrow": "admin:ids"}
 SOURCES = Path(__file__).parent / "attached"
 
@@ -69,12 +74,12 @@ def share(node: Node) -> Path:
 
 class Fleet(Cluster):
     def prepare(self) -> None:
-        for node in self.of("embedded"):
-            self.nodes.remove(node)
-        self.subscribers = self.of("sidecar")
+        if not self.traits.embeds_tables:
+            self.nodes.remove(*self.of("embedded"))
+        self.subscribers = self.of("sidecar", "embedded")
         self.holdings = {name: dict(tables) for name, tables in HOLDINGS.items()}
-        self.boots = dict.fromkeys(AGENTS, 0)
-        roles = {node.name: node.role.replace("sidecar", "subscriber") for node in self.servers} | GRANTS
+        self.boots = dict.fromkeys(self.traits.agents, 0)
+        roles = {node.name: "subscriber" if node in self.subscribers else node.role for node in self.servers} | GRANTS
         holders = " ".join(f"{name}={role}" for name, role in roles.items())
         jars = f"{self.tested}/out/cli/lib/*"
         sh(
@@ -83,14 +88,15 @@ class Fleet(Cluster):
             cc -Ic '{SOURCES}/reader.c' c/libtidemark.a -pthread -o /run/app/c
             cc -shared -fPIC '{SOURCES.parent}/clock.c' -o /run/app/clock.so
             mkdir go/audit; cp '{SOURCES}/reader.go' go/audit; (cd go; go build -o /run/app/go ./audit)
-            '{self.jdk}/bin/javac' -cp '{jars}' -d /run/app '{SOURCES}/Reader.java'"""
+            '{self.jdk}/bin/javac' -cp '{jars}' -d /run/app '{SOURCES.parent}'/*/*.java"""
         )
-        java = [f"{self.jdk}/bin/java", "--enable-native-access=ALL-UNNAMED", "-Xmx64m", "-XX:+UseSerialGC"]
+        self.java = [f"{self.jdk}/bin/java", "--enable-native-access=ALL-UNNAMED", "-XX:+UseSerialGC"]
+        self.java += [*os.environ.get("TIDEMARK_JAVA_OPTS", "").split(), "-cp", f"/run/app:{jars}"]
         self.readers = {
             "c": ["/run/app/c"],
             "go": ["/run/app/go"],
             "python": ["env", "PYTHONPATH=/run/clients/python", sys.executable, f"{SOURCES}/reader.py"],
-            "java": [*java, "-cp", f"/run/app:{jars}", "Reader"],
+            "java": [*self.java, "-Xmx64m", "Reader"],
         }
         for node in self.agents:
             sh(f"mount --mkdir -t tmpfs -o size={DISK_SIZE} tmpfs {share(node)}")
@@ -98,7 +104,7 @@ class Fleet(Cluster):
 
     @property
     def agents(self) -> list[Node]:
-        return [node for node in self.nodes if node.name in AGENTS]
+        return [node for node in self.nodes if node.name in self.traits.agents]
 
     @property
     def urls(self) -> str:
@@ -108,6 +114,8 @@ class Fleet(Cluster):
         return next((n for n in self.origins if call(n, "GET /v1/status", timeout=0.3)[1][0].get("leader")), None)
 
     def command(self, node: Node, urls: str) -> list[str]:
+        if node.role == "embedded":
+            return self.bidder(node, urls)
         command = [word for word in super().command(node, urls) if word != "--insecure"]
         if node.name in self.traits.fast_clocks:
             command = [
@@ -119,6 +127,14 @@ class Fleet(Cluster):
         for table, part in self.holdings.get(node.name, {}).items():
             command += ["--table", table if part == WHOLE else f"{table}:{part}"]
         return [*command, f"--credentials=/run/pki/{node.name}", *[f"--share={share(node)}"] * (node in self.agents)]
+
+    def bidder(self, node: Node, urls: str) -> list[str]:
+        settings = [f"origins={urls}", f"name={node.name}", f"zone={node.zone}", f"listen={node.host}:7400"]
+        settings += [f"dir={node.dir}", f"credentials=/run/pki/{node.name}"]
+        settings += [f"share={share(node)}"] * (node in self.agents)
+        settings += self.flags.get("embedded", "").split()
+        held = [f"{table}:{part}" for table, part in self.holdings[node.name].items()]
+        return [*self.java, "-Xmx256m", *(f"-D{setting}" for setting in settings), "Host", *held]
 
     def start(self, node: Node, urls: str | None = None) -> None:
         if node.name in self.holdings:
@@ -161,14 +177,38 @@ class FleetFaults(Faults):
     def reboot(self, node: Node) -> Fault:
         """An agent loses its shared folder, and its readers start again."""
         with self.down(node):
-            if node.name in AGENTS:
+            if node in self.cluster.agents:
                 sh(f"find {share(node)} -mindepth 1 -delete")
                 self.cluster.boots[node.name] += 1
             yield
 
     def fill_share(self, node: Node) -> Fault:
-        with self.filled(replace(node, dir=share(node))) if node.name in AGENTS else self.down(node):
+        with self.filled(replace(node, dir=share(node))) if node in self.cluster.agents else self.down(node):
             yield
+
+    def exhaust_heap(self, node: Node) -> Fault:
+        if node.role == "embedded" and node.process:
+            print(file=node.process.stdin)
+            yield
+        else:
+            yield from self.kill(node)
+
+    def reset_links(self, node: Node) -> Fault:
+        """Its connections are reset, as by a firewall that restarts, and it lives on."""
+        table, rule = next(self.tables), f"ip daddr {node.host} meta l4proto tcp reject with tcp reset"
+        sh(f"nft 'table ip {table} {{ chain c {{ type filter hook forward priority 0; {rule}; }}; }}'")
+        yield
+        sh(f"nft delete table ip {table}")
+
+    def rot(self, node: Node) -> Fault:
+        """Flips a few bits of each shared table, under its agent and readers. Most of a file is zeros, and unused."""
+        for table in ("default", "ids", "spend"):
+            with suppress(FileNotFoundError), (share(node) / f"{table}.table").open("r+b") as file:
+                with mmap.mmap(file.fileno(), 0) as memory:
+                    places = (random.randrange(len(memory)) for _ in range(10_000))
+                    for place in itertools.islice(filter(memory.__getitem__, places), self.rng.choice([1, 5, 40])):
+                        memory[place] ^= 1 << random.randrange(8)
+        yield
 
     def cut_region(self, node: Node) -> Fault:
         lost = [other for other in self.cluster.nodes if other.region == node.region]

@@ -8,6 +8,8 @@ from ..model import MARK, Change
 from ..record import Event, Events
 from .model import Row, changed, visible
 
+EARLY_S = 0.1
+
 
 class Log:
     """One table, until it is dropped. Its changes are the origins', which `saved_once` holds against those sent."""
@@ -20,6 +22,9 @@ class Log:
             if change["op"] != "sweep":
                 self.by_key[change["key"]].append(change)
         self.versions = {v["version"]: v for listing in events["versions"] for v in listing["versions"]}
+        listed = [(listing["t1"], v) for listing in reversed(events["versions"]) for v in listing["versions"]]
+        self.live_by = {v["version"]: time for time, v in listed if v["state"] == "live"}
+        self.halted = {v["version"] for _, v in listed if v["state"] in ("halted", "withdrawn")}
         self.builds = {build["id"]: build for build in events["build"]}
         self.keys = set(self.by_key).union(*(build["rows"] for build in events["build"]))
         self.timelines: dict[tuple[int | None, str], tuple[list[int], list[Row]]] = {}
@@ -75,7 +80,7 @@ class History:
     def __init__(self, events: Events) -> None:
         self.events = events
         parts: dict[str, Events] = defaultdict(lambda: defaultdict(list))
-        for kind in ("write", "log", "read", "export", "versions", "build", "publish", "rollback", "dropped"):
+        for kind in ("write", "log", "read", "export", "versions", "build", "publish", "rollback", "dropped", "heard"):
             for event in events[kind]:
                 parts[log_of(event)][kind].append(event)
         self.logs = {name: Log(part) for name, part in parts.items()}
@@ -87,10 +92,20 @@ class History:
         (run,) = self.events["run"]
         return float(time + run["unix"] - run["t1"])
 
+    def asked(self, read: Event) -> float:
+        """A time before which its staleness cannot have been taken. A watch's line is sent after its own `time`."""
+        if read["via"] == "watch" and "asked" not in read:
+            return float(max(read["t0"], min(read["t1"], read["time"] - self.unix(0) - EARLY_S)))
+        return float(read.get("asked", read["t0"]))
+
+    def has_had(self, fault: str, event: Event) -> bool:
+        faults = (each for each in self.events["fault"] if each["fault"] == fault)
+        return any(each["node"] == event["node"] and each["t1"] < event["t1"] for each in faults)
+
     def slices(self, event: Event) -> list[str | None]:
         """What the host may have held of the table. Attached readers keep a slice until an agent serves the next."""
         node, table, since = event["node"], event["table"], event["t0"]
-        if event["via"] not in ("http", "dump"):
+        if event["via"] not in ("http", "dump", "view"):
             since = max((level["t0"] for level in self.events["level"] if level["t1"] < since), default=0)
         starts = [start for start in self.events["holding"] if start["node"] == node and start["t1"] < event["t1"]]
         first = max(0, sum(start["t1"] < since for start in starts) - 1)

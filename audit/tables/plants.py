@@ -31,7 +31,7 @@ def plants(events: Events) -> Iterator[tuple[str, Callable[[History], Iterator[s
     log, end = History(events).logs["ids"], events["end"][0]["t1"]
     read = pick("read", lambda r: BUILD in r["rows"] and r["version"] > 1, node="sidecar-1", via="c", table="ids")
     late = read | {"t0": end, "asked": end, "t1": end}
-    dump = pick("read", node="sidecar-4", via="dump")
+    dump = pick("read", node="sidecar-2", via="dump", table="ids")
     outside = next(key for key in log.keys if not holds(dump["slice"], key))
     write = pick("write", lambda w: "first" in w["answer"], log="spend")
     part = next(p for p in events["log"] if p["log"] == "spend" and any("expires" in c for c in p["changes"]))
@@ -76,3 +76,22 @@ def plants(events: Events) -> Iterator[tuple[str, Callable[[History], Iterator[s
     yield "a wrong stage", checks.never_diverges, add({"kind": "mismatch", "node": "sidecar-1", "line": ""})
     yield "a halt", checks.never_diverges, alter(listing, versions=[first | {"state": "halted"}])
     yield "no end", checks.recovers, few | {"end": []}
+    head = late | {"position": len(log.changes), "staleness_ms": 50}
+    yield "an old version called fresh", checks.honest_old_version, add(head | {"version": 1})
+    middle = pick("round", lambda r: r["t1"] > r["t0"] + 0.1)["t0"] + 0.1
+    yield "a host that stands still", checks.goes_on, add(read | {"position": 0, "t0": middle})
+    yield "a writer's writes out of order", checks.in_order, few | {"log": few["log"][::-1]}
+    line = {name: value for name, value in late.items() if name != "asked"} | {"via": "watch", "t0": 0}
+    line |= {"time": History(few).unix(end), "staleness_ms": 50}
+    yield "a watch's staleness that stands still", checks.honest_staleness, add(line)
+    if not events["heard"]:
+        return
+
+    copy = pick("read", lambda r: "lines" in r, via="watch-small", table="ids")
+    fewer = dict(list(copy["rows"].items())[1:])
+    heard, review = pick("heard", lambda h: h.get("keys"), table="ids"), pick("review", table="ids", version=1)
+    yield "a watcher that lacks a row", checks.whole_states, add(copy | {"rows": fewer, "lines": len(fewer)})
+    yield "a watcher whose tags stay", checks.true_time, add(copy | {"asked": end, "staleness_ms": 50})
+    yield "a change that a listener missed", checks.heard_once, alter(heard, keys="")
+    yield "changes heard twice", checks.heard_once, alter(heard, keys=f"{heard['keys']} {heard['keys']}")
+    yield "a vetoed version served", checks.serves_reviewed, alter(review, vetoed=True)

@@ -22,7 +22,7 @@ class Reader:
     def __init__(self, fleet: Fleet, node: Node, via: str) -> None:
         self.fleet, self.node, self.via, self.rng = fleet, node, via, random.Random()
         self.held = fleet.holdings.get(node.name, dict.fromkeys(ROWS, WHOLE))
-        self.latest: dict[str, Event] = {}
+        self.latest = fleet.record.latest[node.name, via]
 
     @property
     def tables(self) -> list[str]:
@@ -40,8 +40,6 @@ class Reader:
     def note(self, table: str, t0: float, life: int | None, answer: Event) -> None:
         event = answer | {"node": self.node.name, "via": self.via, "table": table, "t0": t0, "life": life}
         self.fleet.record.add("refusal" if "error" in answer else "read", **event)
-        if "error" not in answer:
-            self.latest[table] = event
 
     def poll(self, done: threading.Event) -> None:
         while not done.wait(0.1 if self.node.role == "origin" else 0.02):

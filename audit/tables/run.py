@@ -8,7 +8,7 @@ from pathlib import Path
 
 from ..check_time import ALONE_S
 from ..cluster import Node, sh
-from ..record import now
+from ..record import Event, now
 from ..regions import set_apart, start_delaying
 from ..scenarios import Run
 from ..writers import SOURCES
@@ -20,11 +20,18 @@ LASTING = [*BUILT, "spend"]
 WATCHED = ["default", "ids", "default", "ids", "temp", "default"]  # At each host in turn.
 
 
+def lags(read: Event | None, head: Event, moment: str, since: float) -> bool:
+    if not read or read[moment] < since or read.get("staleness_ms", 0) not in range(5000):
+        return True
+    return any(read[field] < head[field] for field in ("version", "position"))
+
+
 class Tables(Run):
     cluster_type = Fleet
     cluster: Fleet
     faults: FleetFaults
     chained = False
+    writer_type = Writer
 
     def __init__(self, name: str, seed: int, folder: Path, tested: Path, first: Path) -> None:
         super().__init__(name, seed, folder, tested, first)
@@ -34,6 +41,12 @@ class Tables(Run):
         self.pipelines = {table: Pipeline(fleet, table, "pipeline", seed) for table in LASTING}
         self.callers = [Reader(fleet, node, "http") for node in fleet.of("origin", "sidecar")]
         self.attached = [Reader(fleet, node, via) for node in fleet.agents for via in fleet.readers]
+        self.embedded = [Reader(fleet, node, "view") for node in fleet.of("embedded")]
+        self.watches = [(Reader(fleet, node, "watch"), table) for node, table in zip(fleet.of("sidecar") * 3, WATCHED)]
+
+    @property
+    def viewers(self) -> list[Reader]:
+        return self.callers + self.attached + self.embedded
 
     def create(self, client: Client) -> str:
         builds = str(client.table in BUILT).lower()
@@ -59,29 +72,35 @@ class Tables(Run):
     def drop_for_good(self) -> None:
         """The table must leave every disk and reader, also of the nodes that are down at the time."""
         fleet, client = self.cluster, Client(self.cluster, "temp", "drop", self.seed)
-        with self.faults.down(*(fleet.of(role)[1] for role in ("origin", "relay", "sidecar"))):
+        with self.faults.down(*(node for role in ("origin", "relay", "sidecar") for node in fleet.of(role)[1:2])):
             client.ask("DELETE /v1/tables/temp", final=(200, 404))
         places = [f"{node.dir}/tables/temp*" for node in fleet.servers] + ["/run/shared/*/temp.table"]
         self.wait(lambda: sh(f"find {' '.join(places)} -type f -size +0 2>/dev/null || true"))
-        readers = [each for each in self.callers + self.attached if "temp" in each.latest]
+        readers = [each for each in self.viewers if "temp" in each.latest]
         self.wait(lambda: [(each.node.name, each.via) for each in readers if each.latest["temp"]["t0"] > now() - 3])
 
     def level(self, tables: list[str] = LASTING) -> None:
         """Waits until every reader has the live version and the head of each table, and says that it is fresh."""
         t0 = now()
         heads = {table: Client(self.cluster, table, "level", self.seed).head() for table in tables}
-
-        def lags(reader: Reader, table: str) -> bool:
-            read = reader.latest.get(table)
-            if not read or read["t0"] < t0 or read.get("staleness_ms", 0) not in range(5000):
-                return True
-            return any(read[field] < heads[table][field] for field in ("version", "position"))
-
-        pairs = [(each, table) for each in self.callers + self.attached for table in each.tables if table in tables]
-        self.wait(lambda: [(each.node.name, each.via, table) for each, table in pairs if lags(each, table)])
-        for node in self.cluster.subscribers:
+        pairs = [(each, table) for each in self.viewers for table in each.tables if table in tables]
+        self.wait(lambda: [(r.node.name, r.via, t) for r, t in pairs if lags(r.latest.get(t), heads[t], "t0", t0)])
+        for node in self.cluster.of("sidecar"):
             self.record.add("status", node=node.name, tables=call(node, "GET /v1/status")[1][0].get("tables", {}))
         self.record.add("level", t0=t0)
+
+    def level_watches(self) -> None:
+        """Once nothing is written, even the slowest watcher must reach the head, and say that it is fresh."""
+        t0, heads = now(), {table: self.pipelines[table].head() for table in LASTING}
+        ways = itertools.product(self.cluster.of("embedded"), ["watch", "watch-small", "watch-slow"], LASTING)
+        watches = self.watches + [(Reader(self.cluster, node, via), table) for node, via, table in ways]
+        due = [(each, table) for each, table in watches if table in LASTING and table in each.tables]
+        self.wait(lambda: [(w.node.name, w.via, t) for w, t in due if lags(w.latest.get(t), heads[t], "t1", t0)])
+
+    def start_writers(self) -> list[threading.Thread]:
+        names = itertools.product(LASTING, ("http", *SOURCES))
+        writers = [self.writer_type(self.cluster, table, name, self.seed) for table, name in names]
+        return [self.spawn(each.write, self.stop_writers) for each in writers] + [self.spawn(self.keep_dropping)]
 
     def statuses(self) -> list[object]:
         return [call(node, "GET /v1/status")[1][0] for node in self.cluster.servers]
@@ -94,17 +113,15 @@ class Tables(Run):
             fleet.start(node)
         for table in LASTING[1:]:
             self.create(self.pipelines[table])
-        dumpers = [Reader(fleet, node, "dump") for node in fleet.subscribers]
+        dumpers = [Reader(fleet, node, "dump") for node in fleet.of("sidecar")]
         jobs = [each.poll for each in self.callers] + [each.attach for each in self.attached]
         readers = [self.spawn(job, self.stop_readers) for job in jobs + [each.keep_dumping for each in dumpers]]
-        for node, table in zip(fleet.subscribers * 2, WATCHED):
-            readers.append(self.spawn(Reader(fleet, node, "watch").watch, table, self.stop_readers))
+        readers += [self.spawn(each.watch, table, self.stop_readers) for each, table in self.watches]
         readers.append(self.spawn(overreach, fleet, self.stop_readers))
         for table in BUILT:
             self.pipelines[table].first()
         tails = [self.spawn(pipeline.tail, stop_tails) for pipeline in self.pipelines.values()]
-        senders = [Writer(fleet, table, name, self.seed) for table in LASTING for name in ("http", *SOURCES)]
-        writers = [self.spawn(each.write, self.stop_writers) for each in senders] + [self.spawn(self.keep_dropping)]
+        writers = self.start_writers()
         try:
             self.level()
             publishers = [self.spawn(self.keep_refreshing, self.pipelines[table]) for table in BUILT]
@@ -117,6 +134,7 @@ class Tables(Run):
                 self.wait(lambda: [v for v in pipeline.versions() if v["state"] in ("queued", "rolling")], 150)
                 pipeline.export(pipeline.ask("POST /v1/cuts")[0]["position"])
             self.level([*LASTING, "temp"])
+            self.level_watches()
             for dumper in dumpers:
                 self.wait(lambda: [table for table in dumper.tables if not dumper.dump(table)])
             for node in fleet.subscribers:  # Its status says so only until it has loaded the version another way.
@@ -136,6 +154,8 @@ class Tables(Run):
     def keep_refreshing(self, pipeline: Pipeline) -> None:
         while not self.stop_pipeline.wait(0.2):
             pipeline.step(self.chained)
+        if pipeline.vetoed_share:
+            pipeline.end_soundly()
 
     def hit(self, node: Node, faults: FleetFaults, kind: str, outage: float) -> None:
         self.record.add("fault", fault=kind, node=node.name)
@@ -154,7 +174,7 @@ class Hosts(Tables):
         faults, until = FleetFaults(self.cluster, seed), now() + 40
         faults.tables = self.faults.tables
         while now() < until:
-            self.hit(node, faults, faults.rng.choice(self.scenario.faults), faults.rng.choice([0, 0, 1, 4]))
+            self.hit(node, faults, faults.rng.choice(self.scenario.faults), faults.rng.choice(self.scenario.outages))
             faults.pause(1, 12)
 
     def round(self) -> None:

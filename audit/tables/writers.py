@@ -28,7 +28,7 @@ def draw_key(rng: random.Random, table: str) -> str:
 class Client:
     def __init__(self, fleet: Fleet, log: str, name: str, seed: int) -> None:
         self.fleet, self.log, self.name, self.table = fleet, log, name, log.split("#")[0]
-        self.rng = random.Random(f"{seed} {log} {name}")
+        self.seed, self.rng = seed, random.Random(f"{seed} {log} {name}")
 
     def note(self, kind: str, **fields: Any) -> None:
         self.fleet.record.add(kind, **fields | {"log": self.log, "table": self.table})
@@ -78,6 +78,16 @@ class Writer(Client):
         ]
         return rng.choices(kinds, [35, 30, 25, 6, 3, 0.05])[0] | {"key": draw_key(rng, self.table)}
 
+    def gap(self) -> float:
+        return self.rng.uniform(0, 0.15)
+
+    def size(self) -> int:
+        return 1000 if self.rng.random() < 0.003 else self.rng.randrange(25)
+
+    def changes_of(self, write_id: str) -> list[Change]:
+        changes = [{"op": "put", "key": MARK, "tags": {"id": write_id}}, self.change()]
+        return changes + [self.change() for _ in range(self.size())]
+
     def send(self, body: Event) -> Event:
         """Sends to any origin until the outcome is known. One attempt in sixteen is abandoned almost at once."""
         while True:
@@ -92,11 +102,10 @@ class Writer(Client):
         if self.name not in SOURCES:  # So a late copy of a first write saves nothing in the next table of this name.
             self.note("opened", **self.send({"writer": f"{self.name}.{self.log}", "seq": 1, "changes": []}))
         for seq in itertools.count(2):
-            if done.wait(self.rng.uniform(0, 0.15)):
+            if done.wait(self.gap()):
                 return
             write_id, t0 = f"{self.log} {self.name} {seq}", now()
-            changes = [{"op": "put", "key": MARK, "tags": {"id": write_id}}, self.change()]
-            changes += [self.change() for _ in range(1000 if self.rng.random() < 0.003 else self.rng.randrange(25))]
+            changes = self.changes_of(write_id)
             body: Event = {"writer": f"{self.name}.{self.log}", "seq": seq}
             if self.name in SOURCES:
                 changes = [change | {"offset": offset} for offset, change in enumerate(changes, after + 1)]
@@ -107,6 +116,7 @@ class Writer(Client):
 
 class Pipeline(Client):
     numbers = itertools.count(1)
+    vetoed_share = 0.0
 
     def row(self) -> Row:
         rng, soon = self.rng, int(time.time())
@@ -162,6 +172,12 @@ class Pipeline(Client):
         for cut in self.ask("GET /v1/cuts")[0]["cuts"]:
             self.ask(f"DELETE /v1/cuts/{cut['name']}", final=(200, 404, 409))
 
+    def end_soundly(self) -> None:
+        """A host that vetoed the live version waits for another."""
+        (cut,) = self.ask("POST /v1/cuts")
+        base, rows = self.export(cut["position"])
+        self.publish(base, cut["position"], {}, rows, [f"--at={cut['position']}", "--wait"], sound=True)
+
     def copy_unevenly(self, at: int, rows: dict[str, Row], edits: dict[str, Row], flags: list[str]) -> int:
         """Takes each source to a point of its own. The rows that they touch are only copied, so must not change."""
         end: int = self.head()["position"]
@@ -185,10 +201,21 @@ class Pipeline(Client):
         flags.append(f"--at-offsets=/run/{self.table}.offsets")
         return end
 
-    def publish(self, base: int | None, at: int, edits: dict[str, Row], rest: dict[str, Row], flags: list[str]) -> None:
+    def publish(
+        self,
+        base: int | None,
+        at: int,
+        edits: dict[str, Row],
+        rest: dict[str, Row],
+        flags: list[str],
+        sound: bool = False,
+    ) -> None:
         """The version must be `base` at position `at`, with the edits. One run in eight is killed on the way."""
         build, path, deadline = f"build-{next(self.numbers)}", Path(f"/run/{self.table}.jsonl"), now() + PATIENCE_S
         edits[BUILD] = {"id": [build, None]}
+        if self.vetoed_share:  # Every slice has some of these rows.
+            vetoed = not sound and self.rng.random() < self.vetoed_share
+            edits |= {f"veto{number}": {} if vetoed else None for number in range(64)}
         self.note("build", id=build, base=base, at=at, rows=edits, flags=flags)
         lines = [line_of(*item) for item in (rest | edits).items() if item[1] is not None or "--changed-only" in flags]
         path.write_text("".join(json.dumps(line) + "\n" for line in lines))

@@ -2,6 +2,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
+import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Row;
@@ -32,6 +33,8 @@ public final class Reader {
       return "{'error':'not_ready'}";
     } catch (NotHeldException e) {
       return "{'error':'not_held'}";
+    } catch (DivergedException e) {
+      return "{'error':'diverged'}";
     } catch (ViewExpiredException e) {
       return "{'error':'expired'}";
     }

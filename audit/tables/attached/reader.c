@@ -39,7 +39,7 @@ static tidemark_status print_row(FILE *out, tidemark_view *view, const char *key
 }
 
 int main(int argc, char **argv) {
-  static const char *errors[] = {"", "not_ready", "not_held", "expired"};
+  static const char *errors[] = {"", "not_ready", "not_held", "expired", "diverged"};
   char line[4096];
   while (argc == 2 && fgets(line, sizeof line, stdin)) {
     tidemark_view *view = view_of(argv[1], strtok(line, " "));
@@ -54,7 +54,7 @@ int main(int argc, char **argv) {
     }
     fclose(out);
     if (status) {
-      printf("{\"error\":\"%s\"}\n", status <= TIDEMARK_EXPIRED ? errors[status] : tidemark_message(status));
+      printf("{\"error\":\"%s\"}\n", status <= TIDEMARK_DIVERGED ? errors[status] : tidemark_message(status));
     } else {
       int64_t staleness = tidemark_staleness_ms(view);
       printf("{\"rows\":{%s},\"version\":%" PRId64 ",", rows, tidemark_version(view));

@@ -13,7 +13,7 @@ import (
 
 type object = map[string]any
 
-var codes = map[error]string{tidemark.ErrNotReady: "not_ready", tidemark.ErrNotHeld: "not_held", tidemark.ErrExpired: "expired"}
+var codes = map[error]string{tidemark.ErrNotReady: "not_ready", tidemark.ErrNotHeld: "not_held", tidemark.ErrExpired: "expired", tidemark.ErrDiverged: "diverged"}
 
 func must[T any](value T, err error) T {
 	if err != nil {

@@ -12,6 +12,7 @@ ERRORS = {
     tidemark.NotReadyError: "not_ready",
     tidemark.NotHeldError: "not_held",
     tidemark.ViewExpiredError: "expired",
+    tidemark.DivergedError: "diverged",
 }
 
 

@@ -370,6 +370,9 @@ final class Staging implements StageBuilder.Owner {
           case ROLLBACK -> table.stage(to.version(), table.position());
           case REPAIR -> room.stageRepair(loadedAt);
         };
+    if (stage != null && builder.loaded()) {
+      stage.seal(); // It knows no hash chain to replay from, so it must follow the table at once.
+    }
     return stage != null;
   }
 

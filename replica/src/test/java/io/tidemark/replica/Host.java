@@ -28,6 +28,9 @@ final class Host implements AutoCloseable {
   /** The processor time that applying a step of a backlog takes. */
   Duration stepCost = Duration.ZERO;
 
+  /** How far the replica's clock moves with each reading, so that a slice of work can run out. */
+  long nanosPerReading;
+
   Groups groups = Groups.ALL;
   Replica replica;
 
@@ -68,14 +71,16 @@ final class Host implements AutoCloseable {
     sim.runUntil(replica::ready, ofSeconds(60));
   }
 
-  private static Env costly(Env env, Supplier<Duration> cost) {
+  private Env costly(Env env, Supplier<Duration> cost) {
     var clock =
         new Clock() {
           private long ranNanos;
+          private long readNanos;
 
           @Override
           public long nanos() {
-            return env.clock().nanos();
+            readNanos += nanosPerReading;
+            return env.clock().nanos() + readNanos;
           }
 
           @Override

@@ -112,6 +112,26 @@ class PreviousVersionTest {
   }
 
   @Test
+  void aWriteJustAfterItsStageIsOpenedDoesNotFailARollbackToTheServedRows() {
+    host.start();
+    host.assertLevel();
+    versions.publish();
+    versions.write();
+    host.nanosPerReading = 500_000;
+    host.pieceCost = ofSeconds(1);
+
+    versions.rollBack(1);
+    for (int writes = 0; writes < 300 && host.replica.table().version() == 1; writes++) {
+      versions.save(Change.increment("busy", "n", 1));
+      sim.runFor(Duration.ofMillis(100));
+      assertThat(host.replica.health().reason()).doesNotContain("could not load");
+    }
+
+    host.nanosPerReading = 0;
+    host.assertLevel();
+  }
+
+  @Test
   void aRestartTakesTheSameShortWay() {
     serveSecondVersion();
     assertRollsBack(1, true);

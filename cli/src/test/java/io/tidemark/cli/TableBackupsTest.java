@@ -3,17 +3,25 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.seed.LogCursors;
+import io.tidemark.core.Cursors;
 import io.tidemark.net.Address;
+import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpLimits;
 import io.tidemark.node.http.HttpServer;
+import io.tidemark.node.http.Response;
 import io.tidemark.sidecar.SidecarNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableBackupsTest extends SharedTableStory {
   @Test
@@ -127,6 +135,25 @@ class TableBackupsTest extends SharedTableStory {
       assertThat(done(restored.run("restore", "--from", backup, "--as", "made")).err())
           .contains("not the backup's (--no-builds --max-rate 500");
       assertThat(restored.run("status").out()).contains("none, of the table default");
+    }
+  }
+
+  /** These are the answers of 0.3.0, which name neither a version nor any table. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--origin", "--subscriber"})
+  void aBackupOfAnEarlierReleaseIsRefusedRatherThanEmpty(String from) throws IOException {
+    try (var old = new HttpServer(Address.ANY_LOOPBACK_PORT, null, 1, HttpLimits.defaults())) {
+      var cursors = new LogCursors(UUID.randomUUID(), Cursors.none(7));
+      old.get("/v1/cursors", Permission.PUBLISH, _ -> Response.json(cursors));
+      old.get("/v1/status", Permission.OBSERVE, _ -> Response.json(Map.of("ready", true)));
+      old.start();
+
+      Path to = dir.resolve("backup");
+      Outcome backup =
+          Outcome.of(Map.of(), "backup", from, old.url(), "--all-tables", "--to", to.toString());
+      assertThat(backup.code()).as(backup.out()).isOne();
+      assertThat(backup.err()).contains("own release");
+      assertThat(to.resolve("tables.json")).doesNotExist();
     }
   }
 

@@ -12,6 +12,7 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.TableName;
 import io.tidemark.core.TablePolicy;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.TableSpec;
 import io.tidemark.transfer.backup.Backup;
@@ -111,6 +112,10 @@ public final class BackupCommand extends TablesAction {
   }
 
   private int takeSet(List<TableName> tables) throws IOException {
+    if (tables.isEmpty()) {
+      throw new Failure(
+          "no table is listed for these credentials, so nothing was backed up. A node from before 0.4.0 lists none: use the command of its own release");
+    }
     var folder = new BackupFolder(to);
     var entries = new ArrayList<BackupSet.Entry>();
     return forEach(

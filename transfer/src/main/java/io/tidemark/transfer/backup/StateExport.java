@@ -30,7 +30,13 @@ public record StateExport(CapturedState state, InputStream rows, Reply reply) im
 
   /** The live version at the head of the log. */
   public static CapturedState head(Origins origins) {
-    return Replies.as(CapturedState.class, Replies.tree(origins.call(Call.get("/v1/cursors"))));
+    JsonNode head = Replies.tree(origins.call(Call.get("/v1/cursors")));
+    if (!head.has("version")) {
+      // It would read as a table that has no version, and so no rows.
+      throw new Failure(
+          "the origins run a release before 0.4.0: back them up with the command of their own release");
+    }
+    return Replies.as(CapturedState.class, head);
   }
 
   /** Null if the origins have since gone on to another version, or to a later snapshot. */

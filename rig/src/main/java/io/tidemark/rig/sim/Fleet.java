@@ -103,6 +103,7 @@ final class Fleet {
         .subList(0, cluster.subscribers.size() - 1)
         .forEach(host -> subscribers.add(twin(host, new SimSubscriber(this, host))));
     eras.add(new Era(this));
+    pipeline().chains = cluster.pipeline().chains;
     followMembersOf(cluster);
   }
 

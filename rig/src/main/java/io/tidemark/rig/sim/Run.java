@@ -92,6 +92,12 @@ final class Run {
     return this;
   }
 
+  /** Stores versions as chains, whatever the mix. */
+  Run chained() {
+    fleet.pipeline().chains = true;
+    return this;
+  }
+
   /** Gives each subscriber a watcher. */
   Run watched() {
     fleet.subscribers().forEach(host -> host.watched = true);

@@ -36,7 +36,7 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--tables", description = "Instead, also create and drop tables.")
   private boolean tables;
 
-  @Option(names = "--chains", description = "Instead, publish often, and store versions as chains.")
+  @Option(names = "--chains", description = "With any of those: store versions as chains. Alone, it also publishes often.")
   private boolean chains;
 
   @Option(
@@ -72,12 +72,10 @@ public final class SimCommand implements Callable<Integer> {
   private Run.Mix mix() {
     if (tables) {
       return Run.Mix.TABLES;
-    } else if (chains) {
-      return Run.Mix.CHAINS;
     } else if (members) {
       return Run.Mix.MEMBERS;
     }
-    Run.Mix usual = expiry ? Run.Mix.EXPIRY : Run.Mix.USUAL;
+    Run.Mix usual = chains ? Run.Mix.CHAINS : expiry ? Run.Mix.EXPIRY : Run.Mix.USUAL;
     return rollouts ? Run.Mix.ROLLOUTS : oldCopies ? Run.Mix.OLD_COPIES : usual;
   }
 
@@ -85,6 +83,7 @@ public final class SimCommand implements Callable<Integer> {
     Run.Mix mix = mix();
     try {
       var run = new Run(seed, mix, seeds == 1 ? System.out::println : _ -> {});
+      run = chains ? run.chained() : run;
       run = expiry ? run.expiring() : run;
       run = erasure ? run.erasing() : run;
       run = attached ? run.attached() : run;
@@ -100,6 +99,7 @@ public final class SimCommand implements Callable<Integer> {
               + (attached ? " --attached" : "")
               + (erasure ? " --erasure" : "")
               + (expiry && mix != Run.Mix.EXPIRY ? " --expiry" : "")
+              + (chains && mix != Run.Mix.CHAINS ? " --chains" : "")
               + (watch ? " --watch" : ""),
           mix == Run.Mix.USUAL
               ? ""

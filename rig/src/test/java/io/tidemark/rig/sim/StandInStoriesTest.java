@@ -1,0 +1,112 @@
+package io.tidemark.rig.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Health;
+import io.tidemark.core.Slice;
+import io.tidemark.simkit.Simulation;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A lone origin with no relay has too narrow a link for its hosts. They have slices, attached
+ * readers and watchers, their tags expire, and all are held to the model after every event.
+ */
+class StandInStoriesTest {
+  private static final int HOSTS = 36;
+
+  private final Simulation sim = new Simulation(Long.getLong("seed", 1));
+  private final Fleet fleet = new Fleet(sim, 1, 1, 0, HOSTS);
+  private final OriginHost origin = fleet.origins().getFirst();
+
+  @BeforeEach
+  void fillTheOrigin() {
+    for (int i = 0; i < HOSTS; i++) {
+      SimSubscriber host = fleet.subscribers().get(i);
+      host.slice = new Slice(i % 4, 4);
+      host.shares = i % 3 == 0;
+      host.watched = i % 3 == 1;
+    }
+    fleet.expire();
+    fleet.pipeline().chains = true;
+    fleet.start();
+    sim.afterEachEvent(() -> fleet.subscribers().forEach(SimSubscriber::check));
+    awaitCurrent(1);
+    long before = origin.host.bytesSent();
+    sim.runFor(ofSeconds(1));
+    origin.host.linkRate(Byte.SIZE * (origin.host.bytesSent() - before) * 3 / 4, 0);
+    await(this::standInsFeedSome);
+  }
+
+  @AfterEach
+  void freeMemory() {
+    fleet.freeMemory();
+  }
+
+  @Test
+  void hostsInLineTakeASmallBuildAndItsRollback() {
+    fleet.refresh(0.1, true);
+    awaitCurrent(2);
+    await(() -> fleet.isSettled() && standInsFeedSome());
+    fleet.rollBack(true);
+    awaitCurrent(3);
+
+    await(this::standInsFeedSome);
+    for (SimSubscriber host : fleet.subscribers()) {
+      host.reader().requireExact();
+      assertThat(host.reader().snapshotLoads()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void hostsInLineTakeNothingFromAnOldDisksHistoryUntilItIsAdopted() {
+    DiskCopies copies = fleet.copyOrigins();
+    sim.runFor(ofSeconds(1));
+    awaitCurrent(1);
+    long lost = fleet.truth().head();
+    fleet.goBackTo(copies);
+    await(() -> fleet.truth().head() > lost + 100);
+    assertThat(healths()).allMatch(health -> health.position() <= lost);
+
+    fleet.adopt();
+    awaitCurrent(1);
+    await(this::standInsFeedSome);
+    fleet.subscribers().forEach(host -> host.reader().requireExact());
+  }
+
+  /** Whether all hosts moved on through a second in which several were always in line. */
+  private boolean standInsFeedSome() {
+    long head = fleet.truth().head();
+    for (int look = 0; look < 10; look++) {
+      sim.runFor(ofMillis(100));
+      if (origin.life().origin().feed().waitingChildren() < 4) {
+        return false;
+      }
+    }
+    return healths().stream().allMatch(health -> health.position() > head);
+  }
+
+  private void awaitCurrent(long version) {
+    long head = fleet.truth().head();
+    await(() ->
+        healths().stream()
+            .allMatch(health -> health.version() == version && health.position() >= head));
+  }
+
+  private List<Health> healths() {
+    return fleet.subscribers().stream().map(SimSubscriber::health).toList();
+  }
+
+  private void await(BooleanSupplier condition) {
+    long end = sim.nanos() + ofSeconds(60).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(sim.nanos()).as(() -> "the time, with " + healths()).isLessThan(end);
+      sim.runFor(ofMillis(100));
+    }
+  }
+}

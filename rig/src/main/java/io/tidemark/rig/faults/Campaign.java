@@ -1,5 +1,6 @@
 package io.tidemark.rig.faults;
 
+import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Cores;
@@ -79,7 +80,7 @@ final class Campaign {
 
     /** How many times rarer reads and HTTP writes are, so that a long history can be checked. */
     int thinning() {
-      return soak == null ? 1 : 5;
+      return soak == null ? 1 : 10;
     }
   }
 
@@ -140,7 +141,8 @@ final class Campaign {
                     "--scan-every=" + plan.thinning() + "s",
                     "--slices=" + plan.slices())),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)),
-            Cores.SHARED);
+            // Or one node's stream would starve another's loads and builds, which are niced.
+ new Cores(null, null, /* fair= */ Isolation.inside()));
     var settings =
         new Driver.Settings(workload, plan.rate(), 4, 0, 0, work.resolve("build"), plan.patience());
     var volumes = new ArrayList<Closeable>();

@@ -70,9 +70,9 @@ final class NamedTable implements AutoCloseable {
   }
 
   /** Starts its readers and its traffic, and publishes its first version. */
-  void fill() throws IOException {
+  void fill(int thinning) throws IOException {
     for (Member sidecar : cluster.members(Kind.SIDECAR)) {
-      reading.add(readers.submit(() -> read(sidecar)));
+      reading.add(readers.submit(() -> read(sidecar, thinning)));
     }
     driver.start();
     driver.pipeline().build(0, false);
@@ -82,7 +82,7 @@ final class NamedTable implements AutoCloseable {
   /**
    * Reads each of a sidecar's lives, once it holds this table and not an earlier one of the name.
    */
-  private boolean read(Member sidecar) throws IOException {
+  private boolean read(Member sidecar, int thinning) throws IOException {
     while (!closed) {
       BooleanSupplier life = sidecar.thisLife();
       if (statusAt(sidecar).path("log_id").asString("").equals(logId)) {
@@ -93,7 +93,7 @@ final class NamedTable implements AutoCloseable {
                   name,
                   trace,
                   () -> !closed && life.getAsBoolean())
-              .run();
+              .run(thinning);
         }
         if (life.getAsBoolean()) {
           return true;

@@ -50,7 +50,7 @@ final class TableChurn implements AutoCloseable {
             workload, Math.ceilDiv(plan.rate(), 3), 2, 0, 0, work.resolve(label), plan.patience());
     var table = new NamedTable(cluster, name, settings, tracesBeside(out).resolve(label));
     tables.put(name, table);
-    table.fill();
+    table.fill(plan.thinning());
     return table;
   }
 

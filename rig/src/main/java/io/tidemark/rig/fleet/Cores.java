@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param usual null for the rig's own cores
  * @param struck for those that are recovering; null to leave them with the rest
- * @param fair whether each has a session of its own. The kernel's autogroups then share the cores
+ * @param fair whether each node has a session of its own. The kernel's autogroups then share the cores
  *     by process, as if each had a slow machine to itself
  */
 public record Cores(@Nullable String usual, @Nullable String struck, boolean fair) {
@@ -20,14 +20,7 @@ public record Cores(@Nullable String usual, @Nullable String struck, boolean fai
 
   /** What goes before the command that starts a subscriber. */
   List<String> prefix(boolean recovering) {
-    var prefix = new ArrayList<String>();
-    if (fair) {
-      prefix.add("setsid");
-    }
-    if (usual != null) {
-      prefix.addAll(List.of("taskset", "-c", list(recovering)));
-    }
-    return prefix;
+    return usual == null ? List.of() : List.of("taskset", "-c", list(recovering));
   }
 
   /** Moves a subscriber that is running. */

@@ -45,7 +45,10 @@ record Launcher(Layout layout, List<Place> origins) {
       if (shared != null) {
         arguments.add("--share=" + shared);
       }
-      command = Jvms.tidemark(jvm, arguments);
+      command = new ArrayList<>(Jvms.tidemark(jvm, arguments));
+    }
+    if (layout.cores().fair()) {
+      command.addFirst("setsid");
     }
     return host.command(withOwnClock(place.name(), command));
   }

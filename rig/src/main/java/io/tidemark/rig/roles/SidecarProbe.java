@@ -57,6 +57,11 @@ public final class SidecarProbe {
 
   /** Reads until the process is ended, or has shown its table at the end of the run. */
   public void run() {
+    run(1);
+  }
+
+  /** The same, so many times less often. */
+  public void run(int thinning) {
     for (int reads = 0; running.getAsBoolean(); reads++) {
       try {
         State before = shown;
@@ -72,7 +77,7 @@ public final class SidecarProbe {
           add(new Refused(Event.now(), String.valueOf(refusal.getMessage())));
         }
       }
-      Waits.sleep(READ_EVERY);
+      Waits.sleep(READ_EVERY.multipliedBy(thinning));
     }
   }
 

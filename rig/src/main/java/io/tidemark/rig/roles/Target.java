@@ -1,5 +1,6 @@
 package io.tidemark.rig.roles;
 
+import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.client.Writer;
 import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
@@ -29,7 +30,7 @@ public record Target(
     return new Target(urls, credentialsFolder, other, niced);
   }
 
-  /** For a run that may fill its cores, where a niced JVM takes minutes to start. */
+  /** For a run with small tables that may fill its cores, where a niced JVM takes minutes to start. */
   public Target atNormalPriority() {
     return new Target(urls, credentialsFolder, table, false);
   }
@@ -60,8 +61,11 @@ public record Target(
     var all = new ArrayList<>(arguments);
     all.addAll(flags());
     all.add("--json");
-    String kind = arguments.getFirst().equals("publish") ? "transfer" : "command";
+    String kind = niced && arguments.getFirst().equals("publish") ? "transfer" : "command";
     var command = new ArrayList<String>(niced ? List.of("nice") : List.of());
+    if (!niced && Isolation.inside()) {
+      command.add("setsid"); // It gets a share of the cores, as each node does.
+    }
     command.addAll(Jvms.tidemark(Jvms.flags(kind), all));
     return Json.mapper().readTree(Commands.run(command, ""));
   }

@@ -1,5 +1,7 @@
 package io.tidemark.rig.sim;
 
+import java.util.stream.IntStream;
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.client.watch.Watch;
@@ -90,8 +92,10 @@ final class SimWatcher implements WatchSource {
 
   private Map<String, Tags> rowsOf(TableView view) {
     var shown = new HashMap<String, Tags>();
-    for (int number = 0; number < Traffic.KEYS; number++) {
-      String key = Traffic.key(number);
+    // Those that it has include the eraser's.
+    var keys = new HashSet<>(rows.keySet());
+    IntStream.range(0, Traffic.KEYS).mapToObj(Traffic::key).forEach(keys::add);
+    for (String key : keys) {
       byte[] bytes = key.getBytes(UTF_8);
       boolean watched =
           key.startsWith(prefix) && replica.table().groups().hasShard(Shards.of(bytes));

@@ -49,7 +49,7 @@ final class ProcessCluster implements AutoCloseable {
   }
 
   /** Starts an origin that waits to be added. */
-  NodeProcess join(String name) throws IOException {
+  NodeProcess join(String name, String... flags) throws IOException {
     var origin = new NodeProcess("origin", name, dir.resolve(name), Ports.three());
     origin.args.addAll(
         List.of(
@@ -57,6 +57,7 @@ final class ProcessCluster implements AutoCloseable {
             "0s",
             "--join",
             origins.stream().map(NodeProcess::url).collect(joining(","))));
+    origin.args.addAll(List.of(flags));
     origins.add(origin);
     return origin.start();
   }

@@ -142,7 +142,7 @@ final class Campaign {
                     "--slices=" + plan.slices())),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)),
             // Or one node's stream would starve another's loads and builds, which are niced.
- new Cores(null, null, /* fair= */ Isolation.inside()));
+            new Cores(null, null, /* fair= */ Isolation.inside()));
     var settings =
         new Driver.Settings(workload, plan.rate(), 4, 0, 0, work.resolve("build"), plan.patience());
     var volumes = new ArrayList<Closeable>();

@@ -2,7 +2,6 @@ package io.tidemark.rig.fleet;
 
 import io.tidemark.rig.cluster.Commands;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param usual null for the rig's own cores
  * @param struck for those that are recovering; null to leave them with the rest
- * @param fair whether each node has a session of its own. The kernel's autogroups then share the cores
- *     by process, as if each had a slow machine to itself
+ * @param fair whether each node has a session of its own. The kernel's autogroups then share the
+ *     cores by process, as if each had a slow machine to itself
  */
 public record Cores(@Nullable String usual, @Nullable String struck, boolean fair) {
   public static final Cores SHARED = new Cores(null, null, false);

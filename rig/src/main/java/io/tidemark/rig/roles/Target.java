@@ -1,11 +1,11 @@
 package io.tidemark.rig.roles;
 
-import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.client.Writer;
 import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.cluster.Commands;
+import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.cluster.Jvms;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,7 +30,9 @@ public record Target(
     return new Target(urls, credentialsFolder, other, niced);
   }
 
-  /** For a run with small tables that may fill its cores, where a niced JVM takes minutes to start. */
+  /**
+   * For a run with small tables that may fill its cores, where a niced JVM takes minutes to start.
+   */
   public Target atNormalPriority() {
     return new Target(urls, credentialsFolder, table, false);
   }

@@ -36,7 +36,9 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--tables", description = "Instead, also create and drop tables.")
   private boolean tables;
 
-  @Option(names = "--chains", description = "With any of those: store versions as chains. Alone, it also publishes often.")
+  @Option(
+      names = "--chains",
+      description = "With any of those: store versions as chains. Alone, it also publishes often.")
   private boolean chains;
 
   @Option(

@@ -1,7 +1,5 @@
 package io.tidemark.rig.sim;
 
-import java.util.stream.IntStream;
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.client.watch.Watch;
@@ -18,10 +16,12 @@ import io.tidemark.store.Row;
 import io.tidemark.store.TableView;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,7 +15,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** An agent is stuck at its memory cap. Its reader may be refused, but never finds a row missing. */
+/**
+ * An agent is stuck at its memory cap. Its reader may be refused, but never finds a row missing.
+ */
 class AgentAtItsCapStoriesTest {
   private final Simulation sim = new Simulation(5);
   private final Fleet fleet = new Fleet(sim, 1, 1, 0, 1);
@@ -50,8 +52,9 @@ class AgentAtItsCapStoriesTest {
     until(() -> agent.health().version() == 3 && agent.health().state() == Health.State.LIVE);
 
     try (var view = agent.attached().view()) {
-      rows("y", 100).forEach((key, row) ->
-          assertThat(RowRules.of(view.get(key.getBytes(UTF_8)).tags())).isEqualTo(row));
+      rows("y", 100)
+          .forEach((key, row) ->
+              assertThat(RowRules.of(view.get(key.getBytes(UTF_8)).tags())).isEqualTo(row));
     }
   }
 

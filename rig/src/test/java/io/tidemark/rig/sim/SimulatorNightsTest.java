@@ -17,4 +17,14 @@ class SimulatorNightsTest {
                 .as("%s", mix)
                 .isPositive());
   }
+
+  @Test
+  void soDoAllFeaturesAtOnce() {
+    Stream.of(Run.Mix.OLD_COPIES, Run.Mix.MEMBERS)
+        .parallel()
+        .forEach(mix -> {
+          Run run = new Run(7, mix, _ -> {}).chained().expiring().erasing();
+          assertThat(run.attached().watched().sliced().execute()).as("%s", mix).isPositive();
+        });
+  }
 }

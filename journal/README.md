@@ -128,6 +128,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [One queue for all tests](ci.md) | Test classes of all modules share one queue of JVMs, and lint, the audit and the release run beside it |
 | [The cost of named histories](cost-of-named-histories.md) | The worst second of a run with a lost leader is about 20 ms longer than in 0.3.0 |
 | [The simulator](simulator.md) | The product's origins, relays and subscribers run on one seeded queue of events. HTTP and a table's build are stand-ins |
+| [Ninety minutes of builds and faults](soak.md) | One process of each role is never ended, and what it uses is sampled |
 | [Benchmarks of 0.1](benchmarks-0.1.md) | The figures at a24d765, with 1,001 subscribers and the peers |
 | [The baseline](baseline.md) | The first build that passed every check, and comparisons with it |
 | [A thousand on one machine](crowd.md) | They fit in its memory and answer rightly, but do not fit in its cores |

@@ -5,6 +5,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Network;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.io.Priority;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -24,6 +25,13 @@ public record TappedLink(Link link, BiConsumer<byte[], Link> tap) implements Lin
           @Override
           public Link connect(String address, Plane plane, Link.Receiver receiver) {
             return tapped(env.network().connect(address, plane, receiver), plane, End.OPENED);
+          }
+
+          @Override
+          public Link connect(
+              String address, Plane plane, Priority priority, Link.Receiver receiver) {
+            return tapped(
+                env.network().connect(address, plane, priority, receiver), plane, End.OPENED);
           }
 
           @Override

@@ -90,6 +90,9 @@ public final class SubscriberCommand implements Callable<Integer> {
   @Option(names = "--staging-cores", description = "The share of a core that staging may use.")
   private @Nullable Double stagingCores;
 
+  @Option(names = "--frame-interval", description = "Ask for frames this often.")
+  private @Nullable Duration frameInterval;
+
   @Option(names = "--read-every", description = "The mean time between sampled reads.")
   private Duration readEvery = Duration.ofMillis(100);
 
@@ -197,6 +200,9 @@ public final class SubscriberCommand implements Callable<Integer> {
         .insecure(insecure);
     if (scrub != null) {
       builder.scrubBytesPerSecond(scrub);
+    }
+    if (frameInterval != null) {
+      builder.frameInterval(frameInterval);
     }
     if (stagingCores != null) {
       builder.stagingCores(stagingCores);

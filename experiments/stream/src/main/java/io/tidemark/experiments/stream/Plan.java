@@ -80,6 +80,12 @@ final class Plan {
   @Option(names = "--at-once", description = "All children arrive together, after the warm-up.")
   boolean atOnce;
 
+  @Option(names = "--timeline", description = "Print a relay's messages by kind, every 5 s.")
+  boolean timeline;
+
+  @Option(names = "--frame-us", description = "A relay's time for each child and frame.")
+  long frameMicros = StreamSettings.defaults().frameTimePerChild().toNanos() / 1000;
+
   @Option(names = "--tls")
   boolean tls;
 
@@ -131,8 +137,8 @@ final class Plan {
 
   void startRelay(Env env, Bulk bulk, Disk disk, Node self, Directory directory) {
     Duration interval = Duration.ofMillis(intervalMillis);
-    StreamSettings defaults = StreamSettings.defaults();
-    StreamSettings settings = defaults.withFrames(interval, defaults.frameTimePerChild());
+    StreamSettings settings =
+        StreamSettings.defaults().withFrames(interval, Duration.ofNanos(1000 * frameMicros));
     Object _ =
         isRival()
             ? new RivalRelay(env, bulk, disk, self, directory, this)

@@ -7,11 +7,9 @@ import io.tidemark.core.io.Env;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
 import io.tidemark.net.Urgency;
-import io.tidemark.simkit.TappedLink;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** One relay of a trial. For each byte on its input it prints the frames and bytes it has sent. */
+/** One relay of a trial. For each byte on its input it prints its {@link MessageCounts}. */
 final class RelayProcess {
   private RelayProcess() {}
 
@@ -22,20 +20,11 @@ final class RelayProcess {
     Transport transport = plan.transport(self.address());
     var disk = new FileDisk(plan.dir.resolve(self.name()));
     var bulk = new Bulk(transport.bulkEnv(), disk.folder("chunks"), self, BulkSettings.defaults());
-    var frames = new AtomicLong();
-    var bytes = new AtomicLong();
-    Env env =
-        TappedLink.around(
-            transport.streamEnv(),
-            (_, end) -> end == TappedLink.End.ACCEPTED,
-            (frame, link) -> {
-              frames.incrementAndGet();
-              bytes.addAndGet(frame.length);
-              link.send(frame);
-            });
+    var counts = new MessageCounts();
+    Env env = counts.around(transport.streamEnv());
     plan.startRelay(env, bulk, disk.folder("log"), self, plan.directory());
     while (System.in.read() >= 0) {
-      System.out.println(frames + " " + bytes);
+      System.out.println(counts.take());
     }
     System.exit(0);
   }

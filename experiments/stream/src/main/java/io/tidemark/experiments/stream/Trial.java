@@ -20,7 +20,9 @@ import java.util.List;
 
 /** Runs one {@link Plan}, and prints freshness and what a relay that stayed healthy spent. */
 public final class Trial implements AutoCloseable {
-  private record Spent(double cpuSeconds, double crowdCpuSeconds, long frames, long bytes) {}
+  private static final int TIMELINE_SECONDS = 5;
+
+  private record Spent(double cpuSeconds, double crowdCpuSeconds, long frames, long bytes, String kinds) {}
 
   private final Plan plan;
   private final List<String> arguments;
@@ -77,6 +79,9 @@ public final class Trial implements AutoCloseable {
       crowds.add(start(List.of(), Crowd.class, flags, i));
     }
 
+    if (plan.timeline) {
+      Thread.ofPlatform().daemon().start(() -> printTimeline(started.getFirst()));
+    }
     sleepUntil(plan.warmUpSeconds);
     Spent before = spent(watched);
     sleepUntil(plan.warmUpSeconds + plan.seconds / 2.0 + Math.random() / 10);
@@ -100,6 +105,24 @@ public final class Trial implements AutoCloseable {
             (after.frames - before.frames) / plan.seconds,
             (after.bytes - before.bytes) * 8e-6 / plan.seconds,
             (after.crowdCpuSeconds - before.crowdCpuSeconds) / plan.seconds);
+  }
+
+  private void printTimeline(Process relay) {
+    try {
+      for (Spent before = spent(relay); ; ) {
+        Thread.sleep(Duration.ofSeconds(TIMELINE_SECONDS));
+        Spent now = spent(relay);
+        System.out.printf(
+            "%3d s: %.2f cores, the children %.1f; %s%n",
+            (SystemClock.INSTANCE.nanos() - plan.startNanos) / Plan.SECOND,
+            (now.cpuSeconds - before.cpuSeconds) / TIMELINE_SECONDS,
+            (now.crowdCpuSeconds - before.crowdCpuSeconds) / TIMELINE_SECONDS,
+            now.kinds);
+        before = now;
+      }
+    } catch (IOException | InterruptedException _) {
+      // The trial is over.
+    }
   }
 
   private void requireCrowds() throws IOException {
@@ -153,16 +176,17 @@ public final class Trial implements AutoCloseable {
     return started.getLast();
   }
 
-  private Spent spent(Process relay) throws IOException {
+  private synchronized Spent spent(Process relay) throws IOException {
     requireCrowds();
     relay.getOutputStream().write('?');
     relay.getOutputStream().flush();
-    String[] sent = relay.inputReader(UTF_8).readLine().split(" ", -1);
+    String[] sent = relay.inputReader(UTF_8).readLine().split(" ", 3);
     return new Spent(
         cpuSeconds(relay),
         crowds.stream().mapToDouble(Trial::cpuSeconds).sum(),
         Long.parseLong(sent[0]),
-        Long.parseLong(sent[1]));
+        Long.parseLong(sent[1]),
+ sent[2]);
   }
 
   private static double cpuSeconds(Process process) {

@@ -1,9 +1,11 @@
 package io.tidemark.stream;
 
+import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The stream's tunables.
@@ -25,6 +27,7 @@ import java.util.function.LongSupplier;
  * @param sealedChanges the length of a stretch of log that is sealed for the bulk plane
  * @param askedInterval the shorter time between frames that a subscriber asks for; zero for none
  * @param heapShareBytes the most that a window may take of a heap that other tables share
+ * @param largeAnswers gives the budget for what a standby's answers take of the node's link
  */
 public record StreamSettings(
     long windowBytes,
@@ -37,7 +40,8 @@ public record StreamSettings(
     long historyBytesPerSecond,
     long sealedChanges,
     Duration askedInterval,
-    LongSupplier heapShareBytes) {
+    LongSupplier heapShareBytes,
+    Supplier<Pace> largeAnswers) {
   private static final int HEAP_PARTS = 8;
 
   public StreamSettings(
@@ -61,11 +65,13 @@ public record StreamSettings(
         historyBytesPerSecond,
         sealedChanges,
         Duration.ZERO,
-        () -> Long.MAX_VALUE);
+        () -> Long.MAX_VALUE,
+        () -> askBudget(askedBytesPerSecond));
   }
 
-  /** The same, with the windows of several tables held to an eighth of the heap between them. */
+  /** The same for the tables of one node, which share an eighth of the heap and one link. */
   public StreamSettings sharedBy(IntSupplier tables, long heapBytes) {
+    Pace shared = newAskBudget();
     return new StreamSettings(
         windowBytes,
         segmentBytes,
@@ -80,7 +86,8 @@ public record StreamSettings(
         () -> {
           int count = tables.getAsInt();
           return count > 1 ? heapBytes / HEAP_PARTS / count : Long.MAX_VALUE;
-        });
+        },
+        () -> shared);
   }
 
   public static StreamSettings defaults() {
@@ -109,7 +116,8 @@ public record StreamSettings(
         historyBytesPerSecond,
         sealedChanges,
         askedInterval,
-        heapShareBytes);
+        heapShareBytes,
+        largeAnswers);
   }
 
   /** The longest {@link #frameInterval} that may be set. */
@@ -129,7 +137,8 @@ public record StreamSettings(
         historyBytesPerSecond,
         sealedChanges,
         askedInterval,
-        heapShareBytes);
+        heapShareBytes,
+        largeAnswers);
   }
 
   /** The same, for a subscriber that asks for frames this often. */
@@ -151,7 +160,17 @@ public record StreamSettings(
         historyBytesPerSecond,
         sealedChanges,
         interval,
-        heapShareBytes);
+        heapShareBytes,
+        largeAnswers);
+  }
+
+  public Pace newAskBudget() {
+    return askBudget(askedBytesPerSecond);
+  }
+
+  /** It saves enough for the burst of asks that a neighbour's failure brings. */
+  private static Pace askBudget(long bytesPerSecond) {
+    return new Pace(bytesPerSecond, Duration.ofSeconds(2));
   }
 
   /** The size of the window in a node of this role. */

@@ -52,6 +52,68 @@ class FreshnessTest {
   }
 
   @Test
+  void aBatchWhoseCommitWasSlowIsNotHeldForASlotAsWell() {
+    var tree = new Tree(1, 3);
+    tree.origins.changesPerStep = 0;
+    for (int batch = 0; batch < 200; batch++) {
+      long proposedNanos = tree.sim.nanos();
+      int commitMillis = batch % 11 == 0 ? 9 : 0;
+      tree.sim.runFor(Duration.ofMillis(commitMillis));
+      tree.origins.logMillis = _ -> proposedNanos / 1_000_000;
+      tree.origins.save(20, 8);
+      tree.origins.savedNanos.set(tree.origins.log.size() - 1, proposedNanos);
+      tree.sim.runFor(Duration.ofMillis(10 - commitMillis));
+      if (batch == 20) {
+        tree.forgetLag();
+      }
+    }
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(15));
+  }
+
+  @Test
+  void neitherIsOneWhoseWriterWasHeldUpNowAndThen() {
+    var tree = new Tree(1, 3);
+    tree.origins.changesPerStep = 0;
+    long slotNanos = Tree.SMALL.frameInterval().toNanos();
+    tree.sim.runFor(Duration.ofNanos(slotNanos - tree.sim.nanos() % slotNanos));
+    for (int batch = 1; batch <= 400; batch++) {
+      int lateMillis = batch % 40 == 1 ? 5 : 0;
+      tree.sim.runFor(Duration.ofMillis(lateMillis));
+      tree.origins.save(20, 8);
+      tree.sim.runFor(Duration.ofMillis(10 - lateMillis));
+      if (batch == 100) {
+        tree.forgetLag();
+      }
+    }
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(15));
+  }
+
+  @Test
+  void whereFramesHaveBeenPunctualAFrozenRelayCostsLittleMoreThanTheLanesSlack() {
+    var tree = new Tree(3, 12);
+    tree.sim.runFor(seconds(6));
+    tree.forgetLag();
+    tree.sim.host("relay-0").pause();
+    tree.sim.runFor(seconds(1));
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(10 + 8));
+  }
+
+  @Test
+  void whereFramesOftenComeLateChildrenLearnToWait() {
+    var tree = new Tree(3, 12);
+    tree.sim.network().delay((_, _) -> Duration.ZERO, Duration.ofMillis(6));
+    tree.sim.runFor(seconds(2));
+    int asks = tree.asks;
+    tree.sim.runFor(seconds(10));
+
+    // Two standbys, for one frame in fifty.
+    assertThat((tree.asks - asks) / 10.0 / 12).isLessThan(3);
+  }
+
+  @Test
   void framesKeepTheirPaceWhileTheLogsClockStandsStill() {
     var tree = beating(1, 3, Tree.SMALL);
     tree.origins.logMillis = _ -> 0;

@@ -18,15 +18,19 @@ class SlowRelayTest {
       new Tree(Seed.fresh(), 3, 0, Tree.SMALL.withFrames(Duration.ofMillis(20), A_MESSAGE));
   private final Map<String, Long> busyUntilNanos = new HashMap<>();
   private long busyNanos;
+  private long messageNanos = A_MESSAGE.toNanos();
 
-  @Test
-  void theySendLessOftenAndKeepTimeForOtherWork() {
+  SlowRelayTest() {
     tree.origins.changesPerStep = 1;
     for (int i = 0; i < 720; i++) {
       tree.startReader("sub-" + i);
     }
     tree.sim.runFor(seconds(2));
     tree.onSendBy = this::charge;
+  }
+
+  @Test
+  void theySendLessOftenAndKeepTimeForOtherWork() {
     tree.sim.runFor(seconds(2));
     tree.forgetLag();
     int moves = tree.moves();
@@ -39,13 +43,33 @@ class SlowRelayTest {
     assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(250));
   }
 
+  @Test
+  void atTwiceTheCostTheirChildrenStayPutAndAreFreshAgainOnceItFalls() {
+    messageNanos *= 2;
+    tree.sim.runFor(seconds(6));
+    tree.forgetLag();
+    int moves = tree.moves();
+
+    tree.sim.runFor(seconds(4));
+
+    assertThat(tree.moves()).isEqualTo(moves);
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(700));
+
+    messageNanos /= 4;
+    tree.sim.runFor(seconds(4));
+    tree.forgetLag();
+    tree.sim.runFor(seconds(2));
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(250));
+  }
+
   /** Stops the relay until it has paid for all that it has sent. */
   private void charge(String relay) {
     SimHost host = tree.sim.host(relay);
     long now = tree.sim.nanos();
-    long until = Math.max(now, busyUntilNanos.getOrDefault(relay, 0L)) + A_MESSAGE.toNanos();
+    long until = Math.max(now, busyUntilNanos.getOrDefault(relay, 0L)) + messageNanos;
     busyUntilNanos.put(relay, until);
-    busyNanos += A_MESSAGE.toNanos();
+    busyNanos += messageNanos;
     host.pause();
     tree.sim.schedule(
         Duration.ofNanos(until - now),

@@ -118,6 +118,23 @@ class StandbyTest {
   }
 
   @Test
+  void whenOtherTablesHaveSpentTheLinksBudgetOnlySmallAnswersAreSent() {
+    assertThat(lagPastAFrozenRelayWithTheLinksBudgetSpent(1)).isLessThan(Duration.ofMillis(40));
+    assertThat(lagPastAFrozenRelayWithTheLinksBudgetSpent(500))
+        .isBetween(Duration.ofMillis(100), Duration.ofMillis(600));
+  }
+
+  private static Duration lagPastAFrozenRelayWithTheLinksBudgetSpent(int changesPerStep) {
+    StreamSettings shared = StreamSettings.defaults().sharedBy(() -> 2, 1 << 30);
+    var tree = new Tree(Seed.fresh(), 3, 6, shared);
+    shared.largeAnswers().get().spend(1L << 50, tree.sim.host("relay-0").clock().nanos());
+    tree.origins.changesPerStep = changesPerStep;
+    tree.sim.host("relay-0").pause();
+    tree.sim.runFor(seconds(1));
+    return tree.worstLag();
+  }
+
+  @Test
   void withNoBudgetLeftAFrozenRelayIsStillLeft() {
     var tree = withBudget(1);
     stutter(tree);

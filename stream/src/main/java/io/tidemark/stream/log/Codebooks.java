@@ -1,8 +1,9 @@
 package io.tidemark.stream.log;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tidemark.core.Batch;
 import io.tidemark.core.Failures;
-import io.tidemark.core.Pace;
 import io.tidemark.core.io.Env;
 import java.time.Duration;
 import java.util.List;
@@ -20,12 +21,15 @@ public final class Codebooks {
   /** Names come and go. Learning this often costs a parent 0.1% of a core, and a link 140 B/s. */
   private static final Duration LEARN_EVERY = Duration.ofMinutes(1);
 
-  /** Sent to thousands of children at once, a codebook would hold up the frames behind it. */
-  private static final int CHILDREN_A_SECOND = 1000;
+  /**
+   * Sent to thousands of children at once, a codebook would hold up the frames behind it. A round
+   * of frames brings it to one child for each so many milliseconds of its interval.
+   */
+  private static final int MILLIS_A_CHILD = 2;
 
   private final Env env;
   private final Window window;
-  private final Pace handOuts = new Pace(CHILDREN_A_SECOND, Duration.ofMillis(10));
+  private long handedOutUntilNanos = Live.NEVER;
   private Codebook newest = Codebook.NONE;
   private long learntThrough;
   private boolean resting;
@@ -40,7 +44,7 @@ public final class Codebooks {
    * any batches that it codes.
    */
   @SuppressWarnings("ReferenceEquality")
-  public Codebook next(Codebook held) {
+  public Codebook next(Codebook held, int intervalMillis) {
     if (!resting) {
       look();
     }
@@ -48,10 +52,12 @@ public final class Codebooks {
       return held;
     }
     long now = env.clock().nanos();
-    if (handOuts.waitNanos(now) > 0) {
+    if (handedOutUntilNanos > now) {
       return held;
     }
-    handOuts.spend(1, now);
+    handedOutUntilNanos =
+        Math.max(handedOutUntilNanos, now - MILLISECONDS.toNanos(intervalMillis))
+            + MILLISECONDS.toNanos(MILLIS_A_CHILD);
     return newest;
   }
 

@@ -2,8 +2,8 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Pace;
 import io.tidemark.core.io.Env;
+import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Window;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,8 +17,6 @@ import java.util.Set;
  * child from asking again at once.
  */
 final class Asks {
-  private static final Duration SAVINGS = Duration.ofSeconds(2);
-
   /** A small frame costs the thread about as much as one of this size. */
   private static final long MIN_CHARGE_BYTES = 4 << 10;
 
@@ -29,14 +27,19 @@ final class Asks {
   private final Window window;
   private final Frames frames;
   private final Pace budget;
+
+  /** Shared with the node's other tables. A quiet table's answers are too small to need it. */
+  private final Pace largeAnswers;
+
   private final Set<Child> waiting = new LinkedHashSet<>();
   private boolean due;
 
-  Asks(Env env, Window window, Frames frames, long bytesPerSecond) {
+  Asks(Env env, Window window, Frames frames, StreamSettings settings) {
     this.env = env;
     this.window = window;
     this.frames = frames;
-    this.budget = new Pace(bytesPerSecond, SAVINGS);
+    this.budget = settings.newAskBudget();
+    this.largeAnswers = settings.largeAnswers().get();
   }
 
   /** The child wants what follows its cursor, as soon as there is any. */
@@ -66,7 +69,7 @@ final class Asks {
       if (child.cursor < window.head() && child.hasRoom()) {
         waiting.remove(child);
         if (budget.waitNanos(now) == 0) {
-          budget.spend(answer(child), now);
+          budget.spend(answer(child, now), now);
         }
       }
     }
@@ -74,13 +77,18 @@ final class Asks {
   }
 
   /** Returns the bytes to charge. */
-  private long answer(Child child) {
+  private long answer(Child child, long now) {
     long bytes = window.bytesAfter(child.cursor);
+    boolean large = bytes > MIN_CHARGE_BYTES;
+    if (large && largeAnswers.waitNanos(now) > 0) {
+      return 0;
+    }
     if (bytes > MAX_ANSWER_BYTES) {
       frames.sendHead(child);
       return MIN_CHARGE_BYTES;
     }
     frames.sendBatches(child);
+    largeAnswers.spend(large ? bytes : 0, now);
     return Math.max(bytes, MIN_CHARGE_BYTES);
   }
 }

@@ -67,10 +67,10 @@ public final class Children {
     this.rooted = rooted;
     this.reports = reports;
     admission = new AdmissionQueue(env, new Feeder());
-    frames = new Frames(env, live, rooted, () -> draining, this::isFullFor);
-    asks = new Asks(env, live.window(), frames, settings.askedBytesPerSecond());
-    backlog = new Backlog(env.loop(), frames);
     lanes = new Lanes(env, self.role(), live, settings, this::serveRound);
+    frames = new Frames(env, live, rooted, () -> draining, this::isFullFor, lanes::usualMillis);
+    asks = new Asks(env, live.window(), frames, settings);
+    backlog = new Backlog(env.loop(), frames);
   }
 
   /** Starts to take children. */
@@ -167,7 +167,7 @@ public final class Children {
   }
 
   void onAsk(Child child) {
-    if (child.lane == null && !isFullFor(child) && !admission.isDelayed()) {
+    if (child.lane == null && !isFullFor(child) && !admission.isDelayed() && !isAtCapacity()) {
       asks.add(child);
     }
   }
@@ -199,7 +199,14 @@ public final class Children {
   private void startFeeding(Child child) {
     following.addAndGet(child.primary ? 1 : 0);
     lanes.add(child);
-    serveNow(child);
+    if (self.role() == Role.ORIGIN || child.isRelay() || !isAtCapacity()) {
+      serveNow(child);
+    }
+  }
+
+  /** Whether the thread has so many children that it sends batches only in rounds. */
+  private boolean isAtCapacity() {
+    return lanes.usualMillis() >= Lane.LONGEST_MILLIS;
   }
 
   private void stopFeeding(Child child) {

@@ -169,12 +169,13 @@ final class Choice {
   }
 
   /**
-   * Whether it was overtaken lately. A move makes two parents send what was in flight, so when
-   * moving does not help, as when every link is full, moves must thin out.
+   * Whether it is overloaded, or was overtaken lately. A move makes two parents send what was in
+   * flight, so when moving does not help, as when every link or core is full, moves must thin out.
    */
   private boolean isBarred(Contact parent) {
     Penalty penalty = parent.candidate().penalty();
-    return is.now() - penalty.atNanos() < parent.ageNanos() && !penalty.isOver(is.now(), false);
+    return parent.overloaded()
+        || (is.now() - penalty.atNanos() < parent.ageNanos() && !penalty.isOver(is.now(), false));
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,7 @@ final class Frames {
   private final BooleanSupplier rooted;
   private final BooleanSupplier draining;
   private final Predicate<Child> isFullFor;
+  private final IntSupplier usualMillis;
   private final Map<Need, Encoded> round = new HashMap<>();
   private final Map<Cut, List<byte[]>> roundFragments = new HashMap<>();
   private @Nullable Catalog encodedCatalog;
@@ -74,7 +76,9 @@ final class Frames {
       Live live,
       BooleanSupplier rooted,
       BooleanSupplier draining,
-      Predicate<Child> isFullFor) {
+      Predicate<Child> isFullFor,
+      IntSupplier usualMillis) {
+    this.usualMillis = usualMillis;
     this.clock = env.clock();
     this.books = new Codebooks(env, live.window());
     this.vouchers = new Vouchers(live.window());
@@ -175,7 +179,7 @@ final class Frames {
   }
 
   private Codebook sendCodebook(Child child) {
-    Codebook book = books.next(child.sentBook);
+    Codebook book = books.next(child.sentBook, interval(child));
     if (book != child.sentBook) {
       child.sentBook = book;
       child.send(List.of(new Down.NewCodebook(book).toBytes()));
@@ -221,12 +225,15 @@ final class Frames {
     return batch != null && batch.packed().length > WHOLE_BYTES;
   }
 
-  /** Children poll by the interval, and thousands may be waiting for room. */
+  /**
+   * A standby states what the child would get. Children poll by the interval, and thousands may be
+   * waiting for room.
+   */
   private int interval(Child child) {
     if (child.lane != null) {
       return child.lane.intervalMillis();
     }
-    return isFullFor.test(child) ? Lane.LONGEST_MILLIS : 0;
+    return isFullFor.test(child) ? Lane.LONGEST_MILLIS : usualMillis.getAsInt();
   }
 
   /** Sends as much of the batch as the child has room for. Returns whether that was the rest. */

@@ -21,6 +21,12 @@ final class Hedge {
   private static final long SLACK_NANOS = Duration.ofMillis(8).toNanos();
   private static final int GAPS_IN_MEAN = 16;
 
+  private static final long STEP_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long LEAST_MARGIN_NANOS = Lane.SLACK_NANOS + STEP_NANOS;
+
+  /** The margin grows by a step for a late frame, and so many that are in time undo that. */
+  private static final int FRAMES_A_STEP = 50;
+
   /** A frame with no more changes is of a quiet table, and a second copy of it costs little. */
   private static final int FEW_CHANGES = 8;
 
@@ -35,6 +41,10 @@ final class Hedge {
   /** Writes that come in bursts would otherwise be fetched again after every burst. */
   private long usualGapNanos;
 
+  /** How late a frame may be. It settles where few of those that do come are later. */
+  private long marginNanos = LEAST_MARGIN_NANOS;
+
+  private long lastHeardNanos;
   private boolean quiet;
   private long lastSentNanos;
   private Loop.@Nullable Timer timer;
@@ -61,6 +71,13 @@ final class Hedge {
       long gap = Math.clamp(frame.sentNanos() - lastSentNanos, 0, mostGapNanos);
       usualGapNanos += (gap - usualGapNanos) / GAPS_IN_MEAN;
       lastSentNanos = frame.sentNanos();
+      boolean late = parent.heardNanos() - lastHeardNanos > waitNanos();
+      lastHeardNanos = parent.heardNanos();
+      marginNanos =
+          Math.clamp(
+              marginNanos + (late ? STEP_NANOS : -STEP_NANOS / FRAMES_A_STEP),
+              LEAST_MARGIN_NANOS,
+              gapNanos() / 4 + SLACK_NANOS);
     }
     if (live.head() > headBefore) {
       quiet = live.head() - headBefore <= FEW_CHANGES;
@@ -102,7 +119,7 @@ final class Hedge {
   }
 
   private long waitNanos() {
-    return gapNanos() * 5 / 4 + SLACK_NANOS;
+    return gapNanos() + marginNanos;
   }
 
   private long earlyNanos() {

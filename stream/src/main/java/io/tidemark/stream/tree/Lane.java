@@ -32,17 +32,22 @@ final class Lane {
   /** Past this, a relay's cost grows with its children again, and their freshness holds. */
   static final int LONGEST_MILLIS = 100;
 
-  /** For a thread that is slower than it should be. Children take twice this for silence. */
-  private static final int STRAINED_MILLIS = 200;
+  /** For a thread that is slower than it should be. Children allow for the interval it states. */
+  private static final int STRAINED_MILLIS = 400;
 
   /** The length of a round to fewer children says more of the thread's other work. */
   private static final int CROWD = 200;
 
-  /** How long past a slot the lane waits for the next one's first batch: over a beat. */
-  private static final long SLACK_NANOS = Duration.ofMillis(6).toNanos();
+  /** How long past a slot the lane waits for the next one's first batch. */
+  static final long SLACK_NANOS = Duration.ofMillis(3).toNanos();
 
   /** No more of unused slots than this is saved. */
   private static final long SAVED_MILLIS = 320;
+
+  /** So many punctual frames earn a spare one, for a slot's first batch that misses the timer. */
+  private static final int SLOTS_A_SPARE = 16;
+
+  private static final int MOST_SPARES = 4;
 
   private final Env env;
   private final Live live;
@@ -51,6 +56,7 @@ final class Lane {
   private final Consumer<Collection<Child>> serve;
   private final Set<Child> members = new LinkedHashSet<>();
   private long servedHead;
+  private long servedMillis;
   private long servedNanos = Live.NEVER;
 
   /** Batches saved before this time, on the log's clock, are of a slot that has had its frame. */
@@ -59,7 +65,18 @@ final class Lane {
   /** They are held no longer than this, as the next slot may have no batch. */
   private long heldUntilNanos = Live.NEVER;
 
-  /** The shorter of the last two rounds, as a single long one is only a pause. */
+  /**
+   * Batches saved before this time were due in the frame after the last one that was on time. If
+   * the timer has sent that without them, their commit was slow, and they are not held as well.
+   */
+  private long dueBeforeMillis;
+
+  /** The start of the slot whose frame the timer has used; far off after one that was on time. */
+  private long takenSlotMillis = Long.MAX_VALUE;
+
+  private int spareSlots;
+
+  /** The shorter of the last two rounds, as a single long one is only a pause. It falls slowly. */
   private long roundNanos;
 
   private long lastRoundNanos;
@@ -113,6 +130,9 @@ final class Lane {
 
   void remove(Child child) {
     members.remove(child);
+    if (members.size() < CROWD) {
+      roundNanos = 0;
+    }
   }
 
   /** There is news. A mere tick waits for a batch that may be about to come. */
@@ -123,7 +143,7 @@ final class Lane {
     long dueNanos =
         live.head() == servedHead
             ? servedNanos + MILLISECONDS.toNanos(intervalMillis()) + SLACK_NANOS
-            : opensSlot() ? Live.NEVER : heldUntilNanos;
+            : opensSlot() || isOverdue() || mayUseSpare() ? Live.NEVER : heldUntilNanos;
     long waitNanos = dueNanos - env.clock().nanos();
     if (waitNanos <= 0) {
       sending = true;
@@ -140,6 +160,22 @@ final class Lane {
     return newest == null || newest.savedAtMillis() >= nextSlotMillis;
   }
 
+  private boolean isOverdue() {
+    Batch oldest = takenSlotMillis < Long.MAX_VALUE ? live.window().next(servedHead) : null;
+    return oldest != null
+        && oldest.savedAtMillis() > servedMillis
+        && oldest.savedAtMillis() < dueBeforeMillis;
+  }
+
+  /** Whether a slot's first batch has missed its frame, as when the writer was held up. */
+  private boolean mayUseSpare() {
+    Batch newest = live.window().newest();
+    return spareSlots >= SLOTS_A_SPARE
+        && servedMillis < takenSlotMillis
+        && newest != null
+        && newest.savedAtMillis() >= takenSlotMillis;
+  }
+
   private void serveLate() {
     if (!sending) {
       serveAll();
@@ -153,28 +189,46 @@ final class Lane {
     Batch newest = live.window().newest();
     int interval = intervalMillis();
     if (newest != null && live.head() != servedHead && interval > 0) {
-      // A frame that the timer sent counts as the next slot's, or sparse writes would get two each.
-      boolean onTime = opensSlot();
-      long usedMillis =
-          onTime
-              ? Math.max(nextSlotMillis, newest.savedAtMillis() - SAVED_MILLIS)
-              : newest.savedAtMillis() + interval;
-      nextSlotMillis = (usedMillis / interval + 1) * interval;
-      heldUntilNanos = servedNanos + MILLISECONDS.toNanos(interval) + (onTime ? SLACK_NANOS : 0);
+      useSlot(newest.savedAtMillis(), interval);
     }
     servedHead = live.head();
     serve.accept(members);
-    if (members.size() < CROWD) {
-      roundNanos = 0;
-    } else {
+    if (members.size() >= CROWD) {
       long beganNanos = servedNanos;
       // Behind the tasks that write to the sockets.
       env.loop().execute(() -> onRoundEnded(env.clock().nanos() - beganNanos));
     }
   }
 
+  private void useSlot(long savedAtMillis, int interval) {
+    long holdNanos = MILLISECONDS.toNanos(interval) + SLACK_NANOS;
+    boolean overdue = isOverdue();
+    if (opensSlot()) {
+      nextSlotMillis = slotAfter(Math.max(nextSlotMillis, savedAtMillis - SAVED_MILLIS), interval);
+      dueBeforeMillis = savedAtMillis + NANOSECONDS.toMillis(holdNanos);
+      takenSlotMillis = Long.MAX_VALUE;
+      spareSlots = Math.min(spareSlots + 1, MOST_SPARES * SLOTS_A_SPARE);
+    } else if (!overdue && mayUseSpare()) {
+      spareSlots -= SLOTS_A_SPARE;
+    } else if (!overdue) {
+      // A frame that the timer sent counts as the next slot's, or sparse writes would get two each.
+      takenSlotMillis = nextSlotMillis;
+      nextSlotMillis = slotAfter(savedAtMillis + interval, interval);
+      holdNanos -= SLACK_NANOS;
+      spareSlots = Math.max(0, spareSlots - 1);
+    }
+    servedMillis = savedAtMillis;
+    heldUntilNanos = servedNanos + holdNanos;
+  }
+
+  private static long slotAfter(long millis, int interval) {
+    return (millis / interval + 1) * interval;
+  }
+
   private void onRoundEnded(long tookNanos) {
-    roundNanos = Math.min(tookNanos, lastRoundNanos);
+    if (members.size() >= CROWD) {
+      roundNanos = Math.max(Math.min(tookNanos, lastRoundNanos), roundNanos * 7 / 8);
+    }
     lastRoundNanos = tookNanos;
   }
 

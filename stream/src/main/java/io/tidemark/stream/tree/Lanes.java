@@ -77,6 +77,11 @@ final class Lanes {
     }
   }
 
+  /** The time between frames to a subscriber that has asked for no other. */
+  int usualMillis() {
+    return usual.intervalMillis();
+  }
+
   /** The shortest interval of a lane in use, if that is less than this node's own; or else 0. */
   int askedMillis() {
     int least = usual.leastMillis();

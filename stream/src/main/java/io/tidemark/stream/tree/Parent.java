@@ -48,6 +48,7 @@ final class Parent implements Link.Receiver {
 
   static final long LAGGING_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long LONGEST_NANOS = Duration.ofMillis(Lane.LONGEST_MILLIS).toNanos();
   private static final long PING_EVERY_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long NOT_OWING = Long.MAX_VALUE;
   private static final long NOT_ASKED = -1;
@@ -128,9 +129,14 @@ final class Parent implements Link.Receiver {
     return tick == null ? Live.NEVER : tick.atNanos();
   }
 
-  /** The mean time between its frames, as it last stated. */
+  /** The mean time between its frames to those that follow it, as it last stated. */
   long intervalNanos() {
     return intervalNanos;
+  }
+
+  /** Whether it has had to space its frames further than any number of children calls for. */
+  boolean isOverloaded() {
+    return intervalNanos > LONGEST_NANOS;
   }
 
   long head() {
@@ -180,9 +186,10 @@ final class Parent implements Link.Receiver {
     return owingSinceNanos == NOT_OWING ? 0 : now - owingSinceNanos;
   }
 
-  /** A new connection gets longer, for its handshakes. */
+  /** A new connection gets longer, for its handshakes, and so does an overloaded parent. */
   boolean isSilent(long now) {
-    return quietNanos(now) > (hasAnswered() ? SILENT_NANOS : 2 * SILENT_NANOS);
+    long graceNanos = hasAnswered() ? 2 * Math.max(0, intervalNanos - LONGEST_NANOS) : SILENT_NANOS;
+    return quietNanos(now) > SILENT_NANOS + graceNanos;
   }
 
   boolean isSound(long now) {
@@ -203,6 +210,7 @@ final class Parent implements Link.Receiver {
         rooted,
         level,
         ahead,
+        isOverloaded(),
         luck);
   }
 

@@ -123,7 +123,8 @@ final class Parents implements Parent.Owner {
     awaitingSilence = leftNanos > 0;
     if (awaitingSilence) {
       env.loop().schedule(Duration.ofNanos(leftNanos), lookForSilence);
-    } else {
+    } else if (!primary.isOverloaded()) {
+      // Those of an overloaded one would poll after every round, at the cost of four more rounds.
       env.loop().afterInput(this::pollIfSilent);
     }
   }

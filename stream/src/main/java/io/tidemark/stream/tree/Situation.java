@@ -76,6 +76,7 @@ record Situation(
       boolean rooted,
       boolean level,
       boolean ahead,
+      boolean overloaded,
       double luck) {
     Node node() {
       return candidate.node();

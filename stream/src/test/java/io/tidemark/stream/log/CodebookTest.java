@@ -101,15 +101,29 @@ class CodebookTest {
   void aCrowdOfChildrenIsGivenANewCodebookAFewAtATime() {
     Codebook book = learnt(Codebook.NONE);
     sim.runFor(Duration.ofSeconds(1));
-    assertThat(IntStream.range(0, 2000).filter(_ -> books.next(Codebook.NONE).equals(book)).count())
+    assertThat(
+            IntStream.range(0, 2000)
+                .filter(_ -> books.next(Codebook.NONE, 20).equals(book))
+                .count())
         .isBetween(1L, 20L);
+  }
+
+  @Test
+  void roundsThatComeSeldomBringItToMoreChildrenEach() {
+    Codebook book = learnt(Codebook.NONE);
+    sim.runFor(Duration.ofSeconds(1));
+    assertThat(
+            IntStream.range(0, 2000)
+                .filter(_ -> books.next(Codebook.NONE, 100).equals(book))
+                .count())
+        .isBetween(50L, 100L);
   }
 
   /** Saves enough to learn from, and waits for the codebook after this one. */
   private Codebook learnt(Codebook held) {
     save(800, 8);
     for (int second = 0; second < 100; second++) {
-      Codebook next = books.next(held);
+      Codebook next = books.next(held, 20);
       if (!next.equals(held)) {
         return next;
       }

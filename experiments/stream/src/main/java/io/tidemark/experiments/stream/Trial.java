@@ -22,7 +22,8 @@ import java.util.List;
 public final class Trial implements AutoCloseable {
   private static final int TIMELINE_SECONDS = 5;
 
-  private record Spent(double cpuSeconds, double crowdCpuSeconds, long frames, long bytes, String kinds) {}
+  private record Spent(
+      double cpuSeconds, double crowdCpuSeconds, long frames, long bytes, String kinds) {}
 
   private final Plan plan;
   private final List<String> arguments;
@@ -186,7 +187,7 @@ public final class Trial implements AutoCloseable {
         crowds.stream().mapToDouble(Trial::cpuSeconds).sum(),
         Long.parseLong(sent[0]),
         Long.parseLong(sent[1]),
- sent[2]);
+        sent[2]);
   }
 
   private static double cpuSeconds(Process process) {

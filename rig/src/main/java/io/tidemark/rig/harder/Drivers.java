@@ -194,9 +194,10 @@ final class Drivers implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    // The writers go first, so that what they still save is recorded.
+    byTable.values().forEach(Driver::close);
     for (Recorder recorder : recorders) {
       recorder.close();
     }
-    byTable.values().forEach(Driver::close);
   }
 }

@@ -16,10 +16,12 @@ import java.util.stream.Stream;
 public final class History {
   private final List<Trace> traces;
   private final List<Outage> outages;
+  private final List<Run> runs;
 
   public History(List<Trace> traces) {
     this.traces =
         traces.stream().sorted(Comparator.comparingLong(t -> t.started().micros())).toList();
+    runs = all(Run.class);
     List<Healed> heals = all(Healed.class);
     outages = all(Fault.class).stream().map(fault -> outage(fault, heals)).toList();
   }
@@ -71,7 +73,6 @@ public final class History {
   }
 
   public Run run() {
-    List<Run> runs = all(Run.class);
     if (runs.size() != 1) {
       throw new IllegalArgumentException("expected the trace of one driver, found " + runs.size());
     }

@@ -69,7 +69,9 @@ final class SimulatedTree {
     this.workload = new Workload(seed, 1_000_000);
     this.arrivals = arrivals;
     var usual = StreamSettings.defaults();
-    subscriberSettings = usual.withSizes(windowBytes, usual.segmentBytes(), usual.sealedChanges());
+    long parts = usual.windowBytes() / usual.windowBytes(Role.SUBSCRIBER);
+    subscriberSettings =
+        usual.withSizes(parts * windowBytes, usual.segmentBytes(), usual.sealedChanges());
     sim.network()
         .delay(
             (from, to) ->

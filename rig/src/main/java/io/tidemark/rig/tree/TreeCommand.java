@@ -1,5 +1,6 @@
 package io.tidemark.rig.tree;
 
+import io.tidemark.core.Role;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.stream.StreamSettings;
@@ -60,7 +61,7 @@ public final class TreeCommand implements Callable<Integer> {
       names = "--window-kib",
       description =
           "The log that each keeps. Less fits more of them, but stand-ins need seconds of it.")
-  private long windowKib = StreamSettings.defaults().windowBytes() >> 10;
+  private long windowKib = StreamSettings.defaults().windowBytes(Role.SUBSCRIBER) >> 10;
 
   @Option(names = "--per-relay", description = "Subscribers for each relay.")
   private int perRelay = 100;

@@ -3,9 +3,11 @@
 
 Run it from the checkout that is to be measured, which may be of an earlier release:
     benchmarks/refresh.py [--reference] [--rate N] [--subscribers N] [--fleet-work FOLDER] ROWS [SHAPE [STEP...]]
-A step is changed:PERCENT, files:PERCENT, rewrite, rollback, newcomer or restart. Increments flow throughout.
+A step is changed:PERCENT, files:PERCENT, rewrite, waves (a rewrite in default waves), rollback, newcomer or restart.
+Increments flow throughout.
 Each time runs from the command's start until every subscriber serves the version, whose digest each has checked.
 "Oldest" is the longest that a change took, from when it was due, until a subscriber showed it.
+In brackets are the stalls behind the five slowest: how many had each cause, and its longest in ms.
 """
 
 import argparse
@@ -23,16 +25,26 @@ import sys
 import tempfile
 import time
 import urllib.request
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 import network
+from stalls import Stalls
 
 STEPS = ["changed:1", "files:1", "files:10", "rollback", "newcomer", "restart", "rewrite", "rollback"]
 ORIGINS = ["origin-1", "origin-2", "origin-3"]
 FIRST_PORT = int(os.environ.get("PORT_BASE", "21000"))
 # Stands for the hours of a job, in which the origins may prepare for its build.
 JOB_SECONDS_PER_ROW = 4e-6
+STARTING = {
+    "listens": "origin started in zone",
+    "led": "origin Leader none",
+    "caught-up": "origin caught up",
+    "snapshot": "origin loaded link 1",
+    "loaded": "origin switched to",
+}
+ROLLING = {"commit": "origin new -> rolling", "staged": "bidder staged", "switched": "bidder switched to"}
 FORK = multiprocessing.get_context("fork")
 
 
@@ -62,6 +74,7 @@ class Fleet:
         self.mbits: dict[str, int] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.urls = ",".join(self.url(origin) for origin in ORIGINS)
+        self.stalls = Stalls(work)
 
     def address(self, name: str, offset: int = 0) -> str:
         number = self.names.index(name)
@@ -84,8 +97,11 @@ class Fleet:
             f"--peers {peers}" if role == "origin" else f"--origin {self.urls}"
         )
         words += " --insecure" if self.reference else ""
+        options = f"{os.environ.get('TIDEMARK_JAVA_OPTS', '')} {self.stalls.jvm_flag(name)}"
         with (self.work / f"{name}.log").open("ab") as log:
-            self.processes[name] = subprocess.Popen([*words.split(), *flags], stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen(
+                [*words.split(), *flags], stdout=log, stderr=log, env=os.environ | {"TIDEMARK_JAVA_OPTS": options}
+            )
 
     def kill(self, names: list[str]) -> None:
         for name in names:
@@ -152,10 +168,10 @@ class Refreshes(Fleet):
         while True:
             samples = [[*map(float, line.split())] for line in (self.work / "probe.log").read_text().split("\n")[:-1]]
             if samples and samples[-1][0] > end:
-                due, wait, saved = max(
-                    (got for got in samples if start <= got[0] <= end + 0.05), key=lambda got: got[1]
-                )
-                return f"oldest {wait * 1000:.0f} ms (saved in {saved * 1000:.0f}) at {due - start:.1f} s"
+                during = sorted((got for got in samples if start <= got[0] <= end + 0.05), key=lambda got: got[1])
+                due, wait, saved = during[-1]
+                causes = self.stalls.behind([(got[0], got[1]) for got in during[-5:]])
+                return f"oldest {wait * 1000:.0f} ms (saved in {saved * 1000:.0f}) at {due - start:.1f} s [{causes}]"
             time.sleep(0.1)
 
     def stages(self) -> str:
@@ -165,18 +181,30 @@ class Refreshes(Fleet):
         found = [(name.split(), int(ms)) for name, ms in re.findall(r"[;,] ([a-z' ]+) (\d+) ms", last)]
         return ", ".join(f"{'-'.join(name[:1] + name[1:][-1:])} {ms / 1000:.1f}" for name, ms in found if ms >= 300)
 
-    def timed(self, words: str) -> str:
+    def events(self, start: float, patterns: dict[str, str]) -> str:
+        """How long after the start the nodes' logs first and last had each of these."""
+        since = time.time() - (time.monotonic() - start)
+        text = "".join(f"{name} {line}" for name in self.names for line in (self.work / f"{name}.log").open())
+        said = []
+        for event, pattern in patterns.items():
+            role, words = pattern.split(" ", 1)
+            stamps = re.findall(rf"^{role}\S* (\S+Z) .*{words}", text, re.MULTILINE)
+            if times := [at for stamp in stamps if (at := datetime.fromisoformat(stamp).timestamp() - since) > 0]:
+                said.append(f"{event} {'-'.join(dict.fromkeys(f'{at:.1f}' for at in (min(times), max(times))))}")
+        return ", ".join(said)
+
+    def timed(self, words: str, waves: bool = False) -> str:
         os.sync()
         with network.capped(self.mbits):
             time.sleep(1)
             sent, spent, start = self.sent_bytes(), self.processor_seconds(), time.monotonic()
-            self.run(words + " --one-wave --wait")
+            self.run(words + (" --wait" if waves else " --one-wave --wait"))
             end = time.monotonic()
             oldest = self.oldest(start, end)
         costs = "/".join(f"{now - before:.0f}" for now, before in zip(self.processor_seconds(), spent, strict=True))
         sent = self.sent_bytes() - sent
-        stages = "" if words == "rollback" else f" ({self.stages()})"
-        return f"{end - start:.1f} s{stages}, CPU {costs} s, sent {sent / 1e6:.1f} MB, {oldest}"
+        stages = ("" if words == "rollback" else self.stages() + "; ") + self.events(start, ROLLING)
+        return f"{end - start:.1f} s ({stages}), CPU {costs} s, sent {sent / 1e6:.1f} MB, {oldest}"
 
     def generate(self, flags: str) -> Path:
         folder = self.work / "table"
@@ -243,10 +271,10 @@ class Refreshes(Fleet):
             return self.build(float(percent), kind == "changed")
         if kind == "rollback":
             return self.timed("rollback")
-        if kind == "rewrite":
+        if kind in ("rewrite", "waves"):
             table = self.generate("--churn 1 --rewrite")
             head = json.loads(retry(self.url(ORIGINS[0]) + "/v1/status"))["head"]
-            result = self.timed(f"publish {table} --at {head}")
+            result = self.timed(f"publish {table} --at {head}", kind == "waves")
             shutil.rmtree(table)
             return result
         if kind == "restart":
@@ -262,7 +290,7 @@ class Refreshes(Fleet):
             retry(self.url(self.names[-1]) + "/readyz")
         seconds = time.monotonic() - start
         time.sleep(8 if kind == "restart" else 1)
-        return f"{seconds:.1f} s"
+        return f"{seconds:.1f} s" + (f" ({self.events(start, STARTING)})" if kind == "restart" else "")
 
 
 def main() -> None:

@@ -1,18 +1,20 @@
 #!/usr/bin/env python3
 """Serves a map of ids from four hosts of a quarter each, beside a quiet table, and checks every row.
 
-    benchmarks/slices.py ROWS [PERCENT]
+    benchmarks/slices.py [--fleet-work FOLDER] ROWS [PERCENT]
 
 Three origins and a relay publish it, and then a build of the PERCENT of rows that changed, 1 by default.
 The map takes 2,000 changes a second throughout. The quiet table takes 20, each timed from when it was due
 until all four hosts show it. It fails if an answer is wrong. Logs are left in out/slices.
 """
 
+import argparse
 import http.client
 import json
 import multiprocessing
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -103,7 +105,7 @@ def time_changes(table: str, origin: str, hosts: list[str], out: Path) -> None:
 
 
 @contextmanager
-def phase(name: str, times: Path) -> Iterator[None]:
+def phase(name: str, fleet: Fleet, times: Path) -> Iterator[None]:
     start = time.monotonic()
     yield
     end = time.monotonic()
@@ -116,9 +118,11 @@ def phase(name: str, times: Path) -> Iterator[None]:
     else:
         raise TimeoutError("the quiet table stands still")
     waits = sorted(1000 * wait for due, wait in samples if start <= due <= end) or [0]
+    slow = [(due, wait) for due, wait in samples if start <= due <= end and wait > 0.05]
     print(
         f"{name}: {end - start:.1f} s. Timed changes: median {waits[len(waits) // 2]:.0f} ms,"
-        f" worst {waits[-1]:.0f} ms, {sum(wait > 100 for wait in waits)} of {len(waits)} over 100 ms",
+        f" worst {waits[-1]:.0f} ms, {sum(wait > 100 for wait in waits)} of {len(waits)} over 100 ms."
+        f" Stalls behind those over 50 ms: {fleet.stalls.behind(slow) or 'none'}",
         flush=True,
     )
 
@@ -126,7 +130,7 @@ def phase(name: str, times: Path) -> Iterator[None]:
 def print_costs(fleet: Fleet) -> None:
     for host in HOSTS:
         status = json.loads(retry(fleet.url(host) + "/v1/status"))
-        disk = int(subprocess.check_output(["du", "-sb", fleet.work / host]).split()[0])
+        disk = int(subprocess.check_output(["du", "-sb", fleet.others / host]).split()[0])
         print(
             f"  {host}: {status['rows']:,} rows, memory {status['memory_bytes'] / 1e6:.0f} MB,"
             f" disk {disk / 1e6:.0f} MB, downloaded {status['bulk_bytes_received'] / 1e6:.1f} MB"
@@ -162,9 +166,9 @@ def run(fleet: Fleet, every: int, times: Path) -> None:
     os.sync()
     threading.Thread(target=fleet.write, args=([f"hot-{n}" for n in range(1000)],), daemon=True).start()
     time.sleep(15)
-    with phase("at rest", times):
+    with phase("at rest", fleet, times):
         time.sleep(5)
-    with phase("publish", times):
+    with phase("publish", fleet, times):
         fleet.run(f"publish {first} --at 0 --one-wave --wait")
         for name in fleet.names:
             retry(fleet.url(name) + "/readyz")
@@ -173,11 +177,11 @@ def run(fleet: Fleet, every: int, times: Path) -> None:
 
     fleet.run(f"cut --stamp {night}")
     generate(night, range(0, fleet.rows, every), 1)
-    with phase("refresh", times):
+    with phase("refresh", fleet, times):
         fleet.run(f"publish {night} --changed-only --one-wave --wait")
     print_costs(fleet)
 
-    with phase("reading every row", times), ProcessPoolExecutor(len(HOSTS), SPAWN) as pool:
+    with phase("reading every row", fleet, times), ProcessPoolExecutor(len(HOSTS), SPAWN) as pool:
         counts, totals = zip(
             *pool.map(partial(check_dump, every), [fleet.address(host, 1) for host in HOSTS]), strict=True
         )
@@ -189,9 +193,18 @@ def run(fleet: Fleet, every: int, times: Path) -> None:
 
 
 def main() -> None:
-    every = round(100 / float(sys.argv[2])) if len(sys.argv) > 2 else 100
-    with tempfile.TemporaryDirectory(prefix="slices-") as work:
-        fleet, times = Fleet(Path(work), int(sys.argv[1]), ""), Path(work, "quiet.log")
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("rows", type=int)
+    parser.add_argument("percent", type=float, nargs="?", default=1)
+    parser.add_argument("--fleet-work", help="a folder for all but the origins' data, such as /dev/shm")
+    options = parser.parse_args()
+    every = round(100 / options.percent)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    with (
+        tempfile.TemporaryDirectory(prefix="slices-") as work,
+        tempfile.TemporaryDirectory(prefix="slices-", dir=options.fleet_work) as others,
+    ):
+        fleet, times = Fleet(Path(work), options.rows, "", others=Path(others)), Path(work, "quiet.log")
         try:
             start_fleet(fleet)
             addresses = (fleet.address(ORIGINS[0], 1), [fleet.address(host, 1) for host in HOSTS])

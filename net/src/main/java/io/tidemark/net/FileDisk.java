@@ -17,6 +17,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /**
@@ -90,7 +91,7 @@ public final class FileDisk implements Disk {
   public File open(String name) throws IOException {
     createDurably(path);
     Path file = OwnerOnly.createIfMissing(path.resolve(name));
-    return new OpenFile(new RandomAccessFile(file.toFile(), "rw"));
+    return new OpenFile(file, new RandomAccessFile(file.toFile(), "rw"), new AtomicLong());
   }
 
   @Override
@@ -137,7 +138,8 @@ public final class FileDisk implements Disk {
     }
   }
 
-  private record OpenFile(RandomAccessFile file) implements File {
+  private record OpenFile(Path path, RandomAccessFile file, AtomicLong unsyncedBytes)
+      implements File {
     /** The JDK copies each call through a native buffer of its size, which malloc would keep. */
     private static final int SLICE_BYTES = 120 << 10;
 
@@ -158,6 +160,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void write(long position, byte[] bytes, int offset, int length) throws IOException {
+      unsyncedBytes.addAndGet(length);
       synchronized (file) {
         file.seek(position);
         for (int done = 0; done < length; done += SLICE_BYTES) {
@@ -175,11 +178,18 @@ public final class FileDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
+      long unsynced = unsyncedBytes.getAndSet(0);
+      if (unsynced > 2 * Writeback.STEP_BYTES) {
+        // Large files are only ever appended to.
+        long end = size();
+        Writeback.inSteps(path, Math.max(0, end - unsynced), () -> end + unsyncedBytes.get());
+      }
       file.getFD().sync();
     }
 
     @Override
     public void syncData() throws IOException {
+      unsyncedBytes.set(0);
       file.getChannel().force(false);
     }
 

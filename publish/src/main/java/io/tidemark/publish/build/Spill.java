@@ -9,6 +9,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Disk;
 import io.tidemark.net.FileDisk;
+import io.tidemark.net.Writeback;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,7 +35,7 @@ public final class Spill implements Closeable {
   private static final int SEGMENT_BYTES = 1 << 20;
 
   private final Disk scratch;
-  private final String name;
+  private final Path path;
   private final FileChannel file;
   private final ReentrantLock lock = new ReentrantLock();
 
@@ -52,9 +53,9 @@ public final class Spill implements Closeable {
 
   /** Spills into a new file in this folder. */
   public Spill(Path folder) throws IOException {
-    Path path = Files.createTempFile(Files.createDirectories(folder), "spill-", "");
+    path = Files.createTempFile(Files.createDirectories(folder), "spill-", "");
     scratch = new FileDisk(folder);
-    name = path.getFileName().toString();
+
     file = FileChannel.open(path, READ, WRITE);
     Arrays.setAll(index, _ -> new Encoder());
   }
@@ -120,7 +121,9 @@ public final class Spill implements Closeable {
    */
   public void flush() {
     if (end - flushedEnd >= FLUSH_BYTES) {
+      long from = flushedEnd;
       flushedEnd = end;
+      Writeback.inSteps(path, from, () -> end);
       try {
         file.force(false);
       } catch (IOException e) {
@@ -183,6 +186,6 @@ public final class Spill implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
-    scratch.deleteInSteps(name);
+    scratch.deleteInSteps(path.getFileName().toString());
   }
 }

@@ -14,12 +14,20 @@ public final class RowUnpacker {
     int spell(int id, byte[] to, int at);
   }
 
-  private final PackedTags tags = new PackedTags();
+  private final PackedTags tags;
 
   /** The first two words of each tag's name, which starts with its length. */
   private long[] heads = {};
 
   private int escape;
+
+  public RowUnpacker() {
+    this(new PackedTags());
+  }
+
+  RowUnpacker(PackedTags tags) {
+    this.tags = tags;
+  }
 
   /**
    * Appends a row in its canonical encoding.
@@ -112,10 +120,21 @@ public final class RowUnpacker {
   }
 
   /** Returns the canonical size of the tags. */
-  private int open(byte[] row, int from, int end) {
+  int open(byte[] row, int from, int end) {
     tags.read(row, from, end);
     escape = tags.escapes;
     return RowLayout.canonicalBytes(word(row, from));
+  }
+
+  /**
+   * Appends one tag of the row that it last opened, where there is room, and checks the name
+   * against its hash. Tags come in order, and none without an id may be left out.
+   */
+  void spellTag(byte[] row, int tag, NameTable names, Encoder out) {
+    int id = tags.id(tag);
+    require(id == 0 || names.spellsItsHash(id), "a name has rotted");
+    int at = putOtherName(row, names, id, out.array(), out.length());
+    out.length(putValue(row, tags.values[tag], out.array(), at));
   }
 
   /** Checks the names of the packed row that it last unpacked against their hashes. */

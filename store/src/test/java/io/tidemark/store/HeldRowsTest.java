@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.NavigableMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,12 +16,15 @@ import io.tidemark.core.RowComparer;
 import io.tidemark.core.RowLayout;
 import io.tidemark.core.RowPacker;
 import io.tidemark.core.Shards;
+import io.tidemark.core.TagCursor;
 import io.tidemark.core.TagList;
+import io.tidemark.core.UnlikeTags;
 import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Rows that are never spelled out behave as their text does. {@code -Drounds} runs more. */
@@ -121,6 +125,70 @@ class HeldRowsTest {
       }
     }
     assertThat(alike).isGreaterThan(ROWS / 50);
+  }
+
+  @Test
+  void twoPackedRowsSpellEveryTagInWhichTheyDifferAndFewOthers() {
+    var unlike = new UnlikeTags();
+    long common = 0;
+    long spared = 0;
+    for (int i = 0; i < ROWS; i++) {
+      var one = randomTags();
+      var other = new TreeMap<>(one);
+      var values = List.copyOf(one.values());
+      other.keySet().removeIf(_ -> random.nextInt(10) == 0);
+      other.replaceAll((_, value) ->
+          random.nextInt(10) == 0 ? values.get(random.nextInt(values.size())) : value);
+      randomTags().entrySet().stream()
+          .limit(random.nextInt(3))
+          .forEach(tag -> other.put(tag.getKey(), tag.getValue()));
+      NameTable names = tables.get(i % 2);
+      byte[] key = {1};
+      var onesTags = new Encoder().bytes(key);
+      var othersTags = new Encoder().bytes(key);
+      byte[] first = rowOf(key, one);
+      byte[] second = rowOf(key, other);
+      if (unlike.spell(
+          hold(pack(first, names), names),
+          onesTags,
+          hold(pack(second, names), names),
+          othersTags)) {
+        List<String> left = tagsOf(first);
+        left.removeAll(tagsOf(onesTags.toBytes()));
+        assertThat(tagsOf(second).containsAll(left)).isTrue();
+        assertThat(tagsOf(first).stream().filter(tag -> !left.contains(tag)).toList())
+            .isEqualTo(tagsOf(onesTags.toBytes()));
+        assertThat(tagsOf(second).stream().filter(tag -> !left.contains(tag)).toList())
+            .isEqualTo(tagsOf(othersTags.toBytes()));
+        spared += left.size();
+        common += tagsOf(first).stream().filter(tagsOf(second)::contains).count();
+      }
+    }
+    assertThat(spared).isGreaterThan(common / 4);
+  }
+
+  private NavigableMap<byte[], byte[]> randomTags() {
+    var tags = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
+    for (TagCursor tag = rows.tags().cursor(); tag.next(); ) {
+      tags.put(tag.name(), tag.value());
+    }
+    return tags;
+  }
+
+  private static byte[] rowOf(byte[] key, NavigableMap<byte[], byte[]> tags) {
+    var row = new Encoder().bytes(key);
+    tags.forEach((name, value) -> row.bytes(name).bytes(value));
+    return row.toBytes();
+  }
+
+  private static List<String> tagsOf(byte[] row) {
+    var tags = new ArrayList<String>();
+    for (var tag = new TagCursor().reset(row, 2, row.length - 2); tag.next(); ) {
+      var one = new Encoder();
+      tag.copyTo(one);
+      tags.add(new String(one.toBytes(), ISO_8859_1));
+    }
+    return tags;
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.tidemark.core.Deadlines;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.UnlikeTags;
 
 /** Encodes how one row of a new version differs from the old version's. One thread. */
 public final class RowDelta {
@@ -11,6 +12,9 @@ public final class RowDelta {
   private final TagCursor after = new TagCursor();
   private final Encoder set = new Encoder();
   private final Encoder removed = new Encoder();
+  private final UnlikeTags unlike = new UnlikeTags();
+  private final Encoder oldTags = new Encoder();
+  private final Encoder newTags = new Encoder();
 
   /** Appends an edit if that saves a quarter, and otherwise the new row. Both are encoded rows. */
   public void add(Encoder entries, byte[] oldRow, byte[] newRow) {
@@ -34,11 +38,19 @@ public final class RowDelta {
   }
 
   void add(Encoder entries, EncodedRow old, EncodedRow row) {
-    set.length(0).raw(row.array(), row.offset(), row.tagsOffset() - row.offset());
+    set.length(0).bytes(row.key());
     removed.length(0);
-    int firstToExpire = firstToExpire(row);
-    boolean moreOld = before.reset(old.array(), old.tagsOffset(), old.tagsLength()).next();
-    boolean moreNew = after.reset(row.array(), row.tagsOffset(), row.tagsLength()).next();
+    int firstToExpire = -1;
+    if (unlike.spell(old.held(), oldTags.length(0), row.held(), newTags.length(0))) {
+      before.reset(oldTags.array(), 0, oldTags.length());
+      after.reset(newTags.array(), 0, newTags.length());
+    } else {
+      firstToExpire = firstToExpire(row);
+      before.reset(old.array(), old.tagsOffset(), old.tagsLength());
+      after.reset(row.array(), row.tagsOffset(), row.tagsLength());
+    }
+    boolean moreOld = before.next();
+    boolean moreNew = after.next();
     while (moreOld || moreNew) {
       int order = moreOld && moreNew ? before.compareName(after) : moreOld ? -1 : 1;
       if (order < 0) {

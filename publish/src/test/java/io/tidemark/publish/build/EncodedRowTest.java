@@ -29,5 +29,15 @@ class EncodedRowTest {
         .hasMessageContaining("damaged");
     assertThatThrownBy(new EncodedRow(held, EncodedRow.Names.LIVE)::heldSoundly)
         .hasMessageContaining("damaged");
+    byte[] edited = new Encoder().string("key").bytes(name).string("2").toBytes();
+    var next = new Encoder();
+    new RowPacker().pack(edited, 0, edited.length, (_, _, _) -> 1, null, next);
+    var row =
+        new EncodedRow(
+            HeldRow.of(next.reserve(RowLayout.SLACK_BYTES), 0, next.length(), names),
+            EncodedRow.Names.LIVE);
+    assertThatThrownBy(() ->
+            new RowDelta().add(new Encoder(), new EncodedRow(held, EncodedRow.Names.LIVE), row))
+        .hasMessageContaining("rotted");
   }
 }

@@ -35,6 +35,23 @@ final class EntryList extends AbstractList<Entry> {
     return true;
   }
 
+  /** True only if no two entries have one key's hash. */
+  boolean hashesDiffer() {
+    var seen = new long[4 * Integer.highestOneBit(size)];
+    int probes = 8 * size;
+    for (int entry = 0; entry < size; entry++) {
+      long hash = words[WORDS * entry + 1] | Long.MIN_VALUE;
+      int at = (int) hash & (seen.length - 1);
+      for (; seen[at] != 0; at = (at + 1) & (seen.length - 1)) {
+        if (seen[at] == hash || --probes == 0) {
+          return false;
+        }
+      }
+      seen[at] = hash;
+    }
+    return true;
+  }
+
   private static long pair(int high, int low) {
     return (long) high << Integer.SIZE | low;
   }

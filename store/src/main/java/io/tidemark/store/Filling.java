@@ -83,7 +83,7 @@ final class Filling {
         if (delta) {
           overlay(entry);
         } else {
-          replace(entry);
+          replace(part, entry);
         }
         left -= Block.cost(entry.rowLength());
         if (left <= 0) {
@@ -166,12 +166,14 @@ final class Filling {
     }
   }
 
-  private void replace(PreparedChunk.Entry entry) {
+  private void replace(PreparedChunk.Part part, PreparedChunk.Entry entry) {
     Decoder.require(entry.kind() == RowChunk.Kind.ROW, "a snapshot holds only rows");
-    long found = entry.findIn(staged[number], bytes);
-    boolean hides = Slot.inline(found) && staged[number].buckets() == served[number].buckets();
-    Decoder.require(found == 0 || hides, "a key is staged twice");
-    long equal = equalServedRow(entry);
+    if (!part.hashesDiffer) {
+      long found = entry.findIn(staged[number], bytes);
+      boolean hides = Slot.inline(found) && staged[number].buckets() == served[number].buckets();
+      Decoder.require(found == 0 || hides, "a key is staged twice");
+    }
+    long equal = served[number].slots == 0 ? 0 : equalServedRow(entry);
     engine.shards.link(staged[number], 0, equal == 0 ? newImage(entry, 0) : equal);
   }
 

@@ -1,8 +1,5 @@
 package io.tidemark.store;
 
-import io.tidemark.core.RowChunk;
-import io.tidemark.core.Shards;
-
 /** The keys that deltas have staged, and a few more: a Bloom filter with one hash. */
 final class KeyFilter {
   private final long[] words;
@@ -12,12 +9,12 @@ final class KeyFilter {
     words = new long[Integer.highestOneBit(Math.clamp(tableRows / 32, 1, 1 << 20))];
   }
 
-  void add(PreparedChunk delta, RowChunk edits) {
+  void add(PreparedChunk delta) {
     for (int shard = delta.firstShard; shard < delta.endShard; shard++) {
       delta.part(shard).entries.forEach(entry -> add(entry.keyHash()));
     }
-    for (var at = edits.cursor(); at.next(); ) {
-      add(Shards.hash(edits.entries(), at.keyOffset(), at.keyLength()));
+    for (int i = 0; i < delta.editHashes.size(); i++) {
+      add(delta.editHashes.get(i));
     }
   }
 

@@ -46,9 +46,12 @@ public final class PreparedChunk {
 
   /** The entries of one shard, and what their rows amount to. */
   static final class Part {
-    final List<Entry> entries = new EntryList();
+    final EntryList entries = new EntryList();
     Totals totals = Totals.NONE;
     int smallRows;
+
+    /** If so, the writer need not look for a key that is there twice. */
+    boolean hashesDiffer;
   }
 
   final int firstShard;
@@ -61,6 +64,8 @@ public final class PreparedChunk {
 
   /** The edits with canonical rows, for an {@link Editing}. */
   final Encoder edits = new Encoder(0);
+
+  final Longs editHashes = new Longs();
 
   /** What release 0.1, which hashed rows whole, had in its digests beyond today's. */
   Digest formerExcess = Digest.ZERO;
@@ -87,6 +92,7 @@ public final class PreparedChunk {
     while (chunk.next()) {
       add(chunk, dictionary, packer, hasher);
     }
+    parts.forEach(part -> part.hashesDiffer = part.entries.hashesDiffer());
     for (var at = new RowChunk(0, 0, edits.array(), edits.length()).cursor(); at.next(); ) {
       Tags.check(edits.array(), at.tagsOffset(), at.tagsLength());
       Tags.check(edits.array(), at.removedOffset(), at.removedLength());
@@ -102,6 +108,7 @@ public final class PreparedChunk {
     }
     if (at.kind() == RowChunk.Kind.EDIT) {
       at.copyEntryTo(edits);
+      editHashes.push(keyHash);
       return;
     }
     int start = rows.length();

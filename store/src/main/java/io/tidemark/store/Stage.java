@@ -176,7 +176,7 @@ public final class Stage {
     if (overlaidKeys == null) {
       overlaidKeys = new KeyFilter(table.rows());
     }
-    overlaidKeys.add(delta, editsOf(delta));
+    overlaidKeys.add(delta);
   }
 
   private static RowChunk editsOf(PreparedChunk prepared) {

@@ -13,6 +13,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Hands out a feed's batches one by one, fetching more in the background when it runs out. */
@@ -24,6 +25,9 @@ final class LogReader {
 
   /** A worker is given so many changes to unpack. */
   private static final int TASK_CHANGES = 1000;
+
+  /** Origins vote on the marks of the last second. */
+  private static final long VOTING_MILLIS = 1500;
 
   private final Env env;
   private final Feed feed;
@@ -63,14 +67,18 @@ final class LogReader {
     return fetched.isEmpty() || fetched.getFirst().after() != after ? null : fetched.removeFirst();
   }
 
-  /** As {@link #next}, but only a batch that is at hand and in this {@link Batch#markPeriod}. */
-  @Nullable Batch nextIn(long markPeriod, long after) {
+  /** As {@link #next}, but only a batch that is at hand and passes the test. */
+  @Nullable Batch nextIf(long after, Predicate<Batch> test) {
     Batch first = fetched.peekFirst();
-    return first != null
-            && first.after() == after
-            && Batch.markPeriod(first.savedAtMillis()) == markPeriod
+    return first != null && first.after() == after && test.test(first)
         ? fetched.removeFirst()
         : null;
+  }
+
+  /** Whether so much later log is at hand that origins no longer vote on this batch's end. */
+  boolean isPastVoting(Batch batch) {
+    Batch newest = fetched.peekLast();
+    return newest != null && newest.savedAtMillis() - batch.savedAtMillis() > VOTING_MILLIS;
   }
 
   /** Has workers unpack the next few slices of this many changes, if so many are waiting. */

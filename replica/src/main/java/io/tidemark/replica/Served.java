@@ -8,6 +8,7 @@ import io.tidemark.core.Digest;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.GroupDigests;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.Bookmark;
@@ -241,11 +242,29 @@ final class Served {
     while (batch != null) {
       run.add(batch);
       limit.add(batch);
-      boolean mayBeMark = Batch.markPeriod(batch.savedAtMillis()) != markPeriod;
+      boolean old = reader.isPastVoting(batch);
+      boolean mayBeMark =
+          old
+              ? hasAgreedDigest(batch.through())
+              : Batch.markPeriod(batch.savedAtMillis()) != markPeriod;
       boolean last = mayBeMark || limit.full() || batch.through() >= end;
-      batch = last ? null : reader.nextIn(markPeriod, batch.through());
+      batch =
+          last
+              ? null
+              : reader.nextIf(
+                  batch.through(),
+                  next -> old || Batch.markPeriod(next.savedAtMillis()) == markPeriod);
     }
     return run;
+  }
+
+  private boolean hasAgreedDigest(long position) {
+    for (StateDigest agreed : feed.agreedDigests()) {
+      if (agreed.position() == position) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Applies as much of a run as is sound and fits, and tells whether that was all of it. */

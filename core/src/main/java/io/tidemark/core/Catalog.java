@@ -153,13 +153,13 @@ public record Catalog(
       return new VersionId(number, commit);
     }
 
-    void write(FieldWriter out) {
+    public void write(FieldWriter out) {
       out.uint(1, number);
       VersionChain.write(chain, out, 2, 5);
       out.messages(3, deltas, Transfer::write).message(4, commit::write).uint(6, restores);
     }
 
-    static Version read(FieldReader in) {
+    public static Version read(FieldReader in) {
       return new Version(
           in.uint(1),
           VersionChain.read(in, 2, 5),

@@ -13,6 +13,7 @@ import io.tidemark.store.Table;
 import io.tidemark.stream.Feed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,14 @@ public final class OriginReplica {
       replica.planner().close();
     }
     replica.aim(target);
+  }
+
+  /** Loads its version's snapshot at once. It reads no log and serves nothing without a catalog. */
+  public void startAhead() {
+    Version version = pinned.served();
+    replica
+        .planner()
+        .startAhead(Step.chain(version.number(), Objects.requireNonNull(version.chain())));
   }
 
   /** The version that it serves, or is about to. */

@@ -72,6 +72,11 @@ final class Planner {
     restoring.release();
   }
 
+  /** Loads what it can of a step before there is a catalog. Only a plan lets it switch. */
+  void startAhead(Step step) {
+    start(step).begin();
+  }
+
   /** Starts, keeps or drops the staging. */
   void plan(Catalog catalog, Target target) {
     if (staging != null && staging.step().kind() == Step.Kind.CHECKPOINT) {
@@ -169,10 +174,10 @@ final class Planner {
 
   private void choose(Catalog catalog, Target target) {
     // Version numbers say nothing across logs.
-    if (!catalog.logId().equals(plannedFor)) {
-      plannedFor = catalog.logId();
+    if (plannedFor != null && !catalog.logId().equals(plannedFor)) {
       close();
     }
+    plannedFor = catalog.logId();
     Needs.Need need = salvage.amend(needs.next(catalog, target, staging != null), catalog, staging);
     if (staging != null && (need == null || !suits(staging, need, catalog))) {
       log.info(

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** This origin's talk with the others. The public methods are safe on any thread. */
+/** This origin's talk with the others. Safe on any thread, unless a method says otherwise. */
 public final class Peers {
   private static final Duration WHEN_IDLE = Duration.ofSeconds(1);
   private static final Duration PULSE = Duration.ofMillis(100);
@@ -204,7 +204,8 @@ public final class Peers {
     addresses = now;
   }
 
-  private void pulse() {
+  /** Tells the others how this origin stands, if that is news or due. On the loop only. */
+  public void pulse() {
     forgetMoved();
     long now = env.clock().nanos();
     boolean repeat = told == null || now - told.atNanos() >= REPEAT_NANOS;

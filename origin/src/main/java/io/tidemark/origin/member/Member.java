@@ -45,6 +45,7 @@ public final class Member implements Peers.Local {
   private final LostTables lost = new LostTables();
   private volatile @Nullable Catalog followed;
   private volatile boolean complete;
+  private volatile Runnable onStored = () -> {};
 
   Member(
       Env env,
@@ -61,10 +62,17 @@ public final class Member implements Peers.Local {
     this.bulk = bulk;
     this.tables = tables;
     this.chores = chores;
-    this.keeper = new ChunkKeeper(env, bulk);
+    this.keeper = new ChunkKeeper(env, bulk, this::onProgress);
   }
 
-  void start() {
+  private void onProgress() {
+    follow();
+    onStored.run();
+  }
+
+  /** {@code tellPeers} runs on the loop when more may be stored here. */
+  void start(Runnable tellPeers) {
+    onStored = tellPeers;
     state.listen(() -> {
       // On Raft's thread, so that the stream has a catalog before the batches and ticks after it.
       offerCatalog(/* mayBeFirst= */ false);

@@ -32,6 +32,7 @@ import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.tables.ChunkScrubber;
 import io.tidemark.origin.tables.ChunksWithCursors;
 import io.tidemark.origin.tables.CutRoom;
+import io.tidemark.origin.tables.LastLive;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.tables.OriginVersions;
 import io.tidemark.origin.tables.SnapshotCutter;
@@ -146,7 +147,8 @@ public final class Origin {
     feed = new OriginFeed(loops.stream, logIn(disk), self, bulk, settings.stream);
     opened.push(() -> feed.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     var mirror = new MirroredFeed(feed, loops.stream, loops.tables);
-    tables = new OriginTables(loops.tables, mirror, bulk, state::control);
+    var lastLive = new LastLive(disk.folder("chunks"), loops.tables.workers());
+    tables = new OriginTables(loops.tables, mirror, bulk, lastLive, state::control);
     opened.push(() -> tables.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     consensus =
         group != null
@@ -216,7 +218,7 @@ public final class Origin {
   void start(Rollbacks rollbacks, Predicate<String> mayLead) {
     loops.stream.loop().execute(this::listenToFeed);
     consensus.onLeaderChange(loops.control.loop()::stir);
-    member.start();
+    member.start(peers::pulse);
     peers.start();
     // An origin has no stream coming in by which to tell that its transfers fill its link.
     consensus.onLinkDelay(bulk::streamDelay);

@@ -36,13 +36,16 @@ public final class ChunkKeeper {
 
   private final Env env;
   private final Bulk chunks;
+  private final Runnable onProgress;
   private final SnapshotPrefetch prefetch;
   private final Map<ChunkId, Download> fetching = new HashMap<>();
   private final Set<ChunkId> stored = ConcurrentHashMap.newKeySet();
   private final Map<ChunkId, Described> described = new HashMap<>();
   private @Nullable Set<ChunkId> wanted;
 
-  public ChunkKeeper(Env env, Bulk chunks) {
+  /** {@code onProgress} runs on the loop when a manifest has come, or all its chunks are stored. */
+  public ChunkKeeper(Env env, Bulk chunks, Runnable onProgress) {
+    this.onProgress = onProgress;
     this.env = env;
     this.chunks = chunks;
     prefetch = new SnapshotPrefetch(chunks, env.loop(), this::fetch);
@@ -97,6 +100,7 @@ public final class ChunkKeeper {
               download.close();
               if (failure == null) {
                 stored.add(manifest);
+                onProgress.run();
               } else {
                 LOG.debug("could not store {}: {}", manifest, failure.toString());
                 env.loop().schedule(env.jitter(RETRY), () -> fetch(manifest));
@@ -112,6 +116,7 @@ public final class ChunkKeeper {
           id,
           new Described(
               table.version(), new Transfer(id, table.base(), table.position(), manifest.bytes())));
+      onProgress.run();
     }
   }
 

@@ -44,8 +44,15 @@ public final class OriginTables implements TableChecks {
   private final Env env;
   private final Supplier<Control> control;
   private final Placement placement;
+  private final LastLive lastLive;
+  private final Function<Version, OriginReplica> load;
   private volatile @Nullable Version candidate;
   private boolean closed;
+
+  /**
+   * The last live version, which loads unseen until the control state says whether it is wanted.
+   */
+  private @Nullable OriginReplica headStart;
 
   /** The version that was kept for a rollback when a candidate for this number took its place. */
   private record Displaced(OriginReplica.Kept kept, long by) {}
@@ -56,15 +63,42 @@ public final class OriginTables implements TableChecks {
    * The replicas run on {@code env}, whose loop the feed is for. It must not be the stream's, as
    * one write can take seconds to apply.
    */
-  public OriginTables(Env env, Feed feed, Chunks chunks, Supplier<Control> control) {
+  public OriginTables(
+      Env env, Feed feed, Chunks chunks, LastLive lastLive, Supplier<Control> control) {
+    this.lastLive = lastLive;
     this.env = env;
     this.control = control;
     // The fleet cannot go on without the origins' digest, so there is room for two versions.
     TableSettings one = TableSettings.defaults();
     TableSettings two = one.withMemoryCapBytes(2 * one.memoryCapBytes());
-    this.placement =
-        new Placement(
-            version -> new OriginReplica(env, feed, chunks, new Table(two, env.clock()), version));
+    load = version -> new OriginReplica(env, feed, chunks, new Table(two, env.clock()), version);
+    placement = new Placement(this::replicaOf);
+    env.loop().execute(this::startAhead);
+  }
+
+  private void startAhead() {
+    Version last = lastLive.version();
+    if (last != null) {
+      headStart = load.apply(last);
+      headStart.startAhead();
+    }
+  }
+
+  /** Manifests are named by their hashes, so equal versions have equal rows in any history. */
+  private OriginReplica replicaOf(Version version) {
+    OriginReplica early = headStart;
+    if (early == null || !early.served().equals(version)) {
+      return load.apply(version);
+    }
+    headStart = null;
+    return early;
+  }
+
+  private void dropHeadStart() {
+    if (headStart != null) {
+      headStart.close();
+      headStart = null;
+    }
   }
 
   /**
@@ -103,6 +137,8 @@ public final class OriginTables implements TableChecks {
       toLoadAgain(now).ifPresent(version -> wanted.put(version.number(), version));
     }
     arrange(wanted, now);
+    dropHeadStart();
+    Optional.ofNullable(wanted.get(live(now))).ifPresent(lastLive::note);
   }
 
   /** A build that came to nothing must not make a rollback slow. It leaves room for a table. */
@@ -355,6 +391,7 @@ public final class OriginTables implements TableChecks {
     return CompletableFuture.runAsync(
         () -> {
           closed = true;
+          dropHeadStart();
           placement.arrange(new TreeMap<>(), 0, null);
         },
         env.loop());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
+import io.tidemark.bulk.Chunks;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog.Transfer;
@@ -20,6 +21,7 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tags;
+import io.tidemark.core.VersionChain;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Command;
@@ -40,6 +42,7 @@ import io.tidemark.store.TableView;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,7 +72,7 @@ class OriginTablesTest {
   private final Bulk bulk =
       new Bulk(host.env(), host.disk().folder("chunks"), node, BulkSettings.defaults());
   private final ControlState state = new ControlState();
-  private final ChunkKeeper keeper = new ChunkKeeper(env, bulk);
+  private final ChunkKeeper keeper = new ChunkKeeper(env, bulk, () -> {});
   private final List<Built> builds = new ArrayList<>();
   private final Map<Long, Built> published = new TreeMap<>();
   private OriginFeed feed;
@@ -81,7 +84,7 @@ class OriginTablesTest {
   void start() throws IOException {
     System.out.println("seed " + SEED);
     feed = new OriginFeed(env, host.disk().folder("log"), node, bulk, StreamSettings.defaults());
-    tables = new OriginTables(env, feed, bulk, state::control);
+    tables = new OriginTables(env, feed, bulk, lastLive(), state::control);
     apply(new Command.Barrier());
     env.every(Duration.ofMillis(100), this::step);
   }
@@ -252,6 +255,78 @@ class OriginTablesTest {
     assertThat(tables.loaded()).isFalse();
     sim.runUntil(() -> !night().equals("monday"), SOON);
     assertThat(night()).isEqualTo("tuesday");
+  }
+
+  @Test
+  void aRestartLoadsTheLastLiveVersionBeforeItHasCaughtUpAndShowsItOnlyThen() throws IOException {
+    goLive(build("monday"));
+    var fetches = new ArrayList<ChunkId>();
+    OriginTables restarted = restart(fetches);
+    sim.runFor(SOON);
+    assertThat(fetches).containsExactly(published.get(1L).snapshot().manifest());
+    assertThat(restarted.allDigestsAt(head.position())).isEmpty();
+    assertThatThrownBy(restarted::liveView).hasMessageContaining("loading");
+
+    catchUp(restarted);
+    assertThat(night()).isEqualTo("monday");
+    assertThat(votedFor).containsExactly(1L);
+    assertThat(fetches).hasSize(1);
+  }
+
+  @Test
+  void aLastLiveVersionOfAnotherHistoryIsNeverTakenForTheLiveOne() throws IOException {
+    Built abandoned = build("abandoned");
+    goLive(build("monday"));
+    sim.runFor(SOON);
+    lastLive().note(OriginTables.toLoad(1, new VersionChain(abandoned.snapshot()), 0));
+    var fetches = new ArrayList<ChunkId>();
+    OriginTables restarted = restart(fetches);
+    sim.runFor(SOON);
+    assertThat(fetches).containsExactly(abandoned.snapshot().manifest());
+
+    catchUp(restarted);
+    assertThat(night()).isEqualTo("monday");
+    assertThat(votedFor).containsExactly(1L);
+  }
+
+  @Test
+  void aDamagedNoteOfTheLastLiveVersionCostsOnlyTheHeadStart() throws IOException {
+    goLive(build("monday"));
+    sim.runFor(SOON);
+    try (var note = host.disk().folder("chunks").open(LastLive.FILE)) {
+      note.truncate(20);
+    }
+    catchUp(restart(new ArrayList<>()));
+    assertThat(night()).isEqualTo("monday");
+    assertThat(lastLive().version().number()).isOne();
+  }
+
+  private LastLive lastLive() {
+    return new LastLive(host.disk().folder("chunks"), env.workers());
+  }
+
+  /** The tables of a new process, to which the control state has yet to come. */
+  private OriginTables restart(List<ChunkId> fetches) {
+    sim.runFor(SOON);
+    var counted =
+        (Chunks)
+            Proxy.newProxyInstance(
+                Chunks.class.getClassLoader(),
+                new Class<?>[] {Chunks.class},
+                (_, method, args) -> {
+                  if (method.getName().equals("fetch")) {
+                    fetches.add((ChunkId) args[0]);
+                  }
+                  return method.invoke(bulk, args);
+                });
+    return new OriginTables(env, feed, counted, lastLive(), state::control);
+  }
+
+  private void catchUp(OriginTables restarted) {
+    OriginTables before = tables;
+    tables = restarted;
+    sim.await(before.close(), SOON);
+    sim.runFor(SOON);
   }
 
   /** What an origin does on each tick: it votes, and with no other member its vote is agreed. */

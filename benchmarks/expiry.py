@@ -60,7 +60,7 @@ def measure(fleet: Fleet, deadline: int, times: Path) -> None:
     read_until(fleet, first, deadline)
     for name in ["before", "at the deadline", "while sweeping"]:
         sent, start = stream_bytes(fleet), time.time()
-        with phase(name, times):
+        with phase(name, fleet, times):
             took = read_until(fleet, start + PHASE_SECONDS, deadline)
         rate = (stream_bytes(fleet) - sent) / (time.time() - start)
         status = json.loads(retry(fleet.url(HOSTS[0]) + "/v1/status"))

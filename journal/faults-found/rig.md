@@ -18,3 +18,23 @@ Single reads and a sidecar's dumps had the same flaw, though no round met it. A 
 as `honest-lag` needs its start. Dating scans by their end had also loosened `repairs`: a scan that began before the rot
 and outlasted the time allowed would have counted as proof. So every answer now has both times. A wrong one is excused
 only if it *ended* in the time allowed, and a right table proves a repair only if it *began* after that time.
+
+## Rounds of faults with the features of 0.4.0
+
+Seeds 1, 2 and 4 had failed. In the first, the probe looked only when a listener was called, which a sweep does not do. In the second, the rig closed before the last dump.
+In the third, its niced commands starved. With those mended, these ran at `--rate 100`, with namespaces and every kind of fault.
+
+| Seed | Flags | Rounds | Changes | Reads | Result |
+|---|---|---|---|---|---|
+| 1 | `--expiry --slices --changed-only` | 6 | 32,998 | 52,182 | Passed |
+| 2 | `--tables --changed-only` | 4 | 60,533 | 79,654 | Passed |
+| 4 | `--expiry --slices --tables --changed-only` | 0 | 44,730 | 48,778 | **Gave up**, on three cores that a build shared |
+| 4 | The same | 6 | 67,790 | 167,538 | Passed, on eight |
+| 10 | `--expiry` | 10 | 38,775 | 64,372 | Passed |
+| 9 | `--tables` | 8 | 48,167 | 97,182 | Passed |
+| 6 | `--slices` | 8 | 27,266 | 36,076 | Passed |
+| 5 | `--attached` | 8 | 44,936 | 45,597 | Passed |
+| 7 | All five | 10 | 95,548 | 245,449 | Passed |
+
+In the run that gave up, two publishes shared the driver's thirteenth of the cores, and took over 90 s. Some changes took 7 s, and no answer was wrong.
+Commands now have shares of their own, and no optimising compiler. That and the added cores came together, so we cannot say what each gained. Seeds, faults and limits are unchanged.

@@ -101,3 +101,37 @@ An overload of 8% was enough for the collapse. We also restored the relay's lowe
 So the simulator's collapse is not the only one, or a cold round needs more than the 200 ms allow. We have no profile of a relay in that state. Count its messages by kind first.
 
 Writing to sockets past Netty's pipeline would save about a fifth of a cold write, by a profile, and [next to nothing of a warm one](transport.md). It is not built.
+
+## Counting the messages
+
+`--timeline` counts one relay's messages by kind. We had blamed the arrivals, but all 6,000 children got in, and the relay then took 0.66 of its core.
+It collapsed when the changes began, and cold code made its rounds slow. Idle, one run each, in messages a second:
+
+| | Moves to it | Asks | Polls and pings | Uncoded parts | Codebooks | Cores |
+|---|---|---|---|---|---|---|
+| Before: the first 5 s of changes | 2,660 | 3,050 | 5,010 | 9,840 | 0 | 0.97 |
+| 20 s later | 530 | 2,130 | 2,170 | 20,240 | 60 | 0.99 |
+| **After:** the first 5 s | 90 | 2,210, unanswered | 1,320 | 1,570 | 0 | 0.73 |
+| 20 s later | 0 | 60 | 1,390 | 0 | All 2,000 had one | 0.72 |
+
+A round takes up to 100 ms, so a standby is always ahead of a child that comes late in its primary's round. Four things fed the overload:
+
+| Loop | Mend |
+|---|---|
+| Children moved to a standby that was just as full. Each move cost a frame of its own, a poll and a report | A standby states its interval. Nobody leaves a sound parent for one that states over 100 ms |
+| A standby stated no interval, so a child gave its new primary only 80 ms, and moved again | The same. An overloaded parent may also be silent for longer, so its interval can grow to 400 ms |
+| The budget for asks is in bytes, and its savings were half a second of a cold thread | From 100 ms a relay answers none, and serves a new child with the next round |
+| Codebooks were handed out ten to a round, which was meant as 1,000 a second. At five to ten rounds a second most children had none, and took 1.6 times the bytes | The number follows the interval |
+
+On sockets these were measured together. In the simulator, with rounds of 216 ms, they were added one by one. The first two left the children 3 to 6 s behind. Not polling under an overloaded
+primary, and serving newcomers with the round, each changed nothing that we could see. **Answering no asks ended the collapse:** 0.3 to 0.5 s behind, with no moves.
+With rounds of 324 ms or more the children still churn. Once the cost falls, they are within half a second after three more.
+
+The trial now has 99% of the children within 157 ms at the median and 351 at the worst, so the target of 250 is still missed. The floor at this interval is 100 ms of waiting, 20 at the origin
+and a round of about 65, so any round that is a third slower misses it. When all arrive at once, 99% are within 250 ms after 31 s, where they never were. The relay's core is
+full until then, with 6,000 handshakes and with up to 2 MB of log for each of the early children.
+
+We first tried to scale the trial down to four cores, with three relays on one. There the children's process was the first to fill, and fell silent, so it showed another collapse than the real one.
+
+A run with a thousand hosts and ten tables showed the same storm on full links, where each busy table had a budget of its own for answers. Large answers now share one.
+That has run only in the simulator. Barring moves to a relay whose link is delayed was not built: a refresh delays every link, and that is just when failover must work.

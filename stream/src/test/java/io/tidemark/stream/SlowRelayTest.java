@@ -63,6 +63,20 @@ class SlowRelayTest {
     assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(250));
   }
 
+  @Test
+  void aSpellAtFourTimesTheCostLeavesNoLastingOverload() {
+    tree.sim.network().partition(tree.hosts("sub"), tree.hosts("origin"));
+    messageNanos *= 4;
+    tree.sim.runFor(seconds(3));
+    messageNanos /= 6;
+    tree.sim.runFor(seconds(8));
+    tree.forgetLag();
+
+    tree.sim.runFor(seconds(2));
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(700));
+  }
+
   /** Stops the relay until it has paid for all that it has sent. */
   private void charge(String relay) {
     SimHost host = tree.sim.host(relay);

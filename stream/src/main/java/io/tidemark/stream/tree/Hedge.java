@@ -71,13 +71,8 @@ final class Hedge {
       long gap = Math.clamp(frame.sentNanos() - lastSentNanos, 0, mostGapNanos);
       usualGapNanos += (gap - usualGapNanos) / GAPS_IN_MEAN;
       lastSentNanos = frame.sentNanos();
-      boolean late = parent.heardNanos() - lastHeardNanos > waitNanos();
+      adjustMargin(parent.heardNanos() - lastHeardNanos - gapNanos());
       lastHeardNanos = parent.heardNanos();
-      marginNanos =
-          Math.clamp(
-              marginNanos + (late ? STEP_NANOS : -STEP_NANOS / FRAMES_A_STEP),
-              LEAST_MARGIN_NANOS,
-              gapNanos() / 4 + SLACK_NANOS);
     }
     if (live.head() > headBefore) {
       quiet = live.head() - headBefore <= FEW_CHANGES;
@@ -91,6 +86,15 @@ final class Hedge {
           parent.isFollowed() || live.head() == headBefore
               ? after(waitNanos(), onDue)
               : after(earlyNanos(), this::afterAnswer);
+    }
+  }
+
+  /** A frame that is later than any margin allows says nothing of what the margin should be. */
+  private void adjustMargin(long lateNanos) {
+    long mostNanos = gapNanos() / 4 + SLACK_NANOS;
+    if (lateNanos <= mostNanos) {
+      long stepNanos = lateNanos > marginNanos ? STEP_NANOS : -STEP_NANOS / FRAMES_A_STEP;
+      marginNanos = Math.clamp(marginNanos + stepNanos, LEAST_MARGIN_NANOS, mostNanos);
     }
   }
 

@@ -41,13 +41,16 @@ final class Lane {
   /** How long past a slot the lane waits for the next one's first batch. */
   static final long SLACK_NANOS = Duration.ofMillis(3).toNanos();
 
+  /** A tick waits longer, as a frame that carries nothing else uses no slot. */
+  private static final long TICK_SLACK_NANOS = Duration.ofMillis(10).toNanos();
+
   /** No more of unused slots than this is saved. */
   private static final long SAVED_MILLIS = 320;
 
   /** So many punctual frames earn a spare one, for a slot's first batch that misses the timer. */
   private static final int SLOTS_A_SPARE = 16;
 
-  private static final int MOST_SPARES = 4;
+  private static final int MOST_SPARES = 2;
 
   private final Env env;
   private final Live live;
@@ -75,6 +78,9 @@ final class Lane {
   private long takenSlotMillis = Long.MAX_VALUE;
 
   private int spareSlots;
+
+  /** Second frames that saved slots have yet to pay for, so that sparse writes gain none. */
+  private int extraFrames;
 
   /** The shorter of the last two rounds, as a single long one is only a pause. It falls slowly. */
   private long roundNanos;
@@ -142,7 +148,7 @@ final class Lane {
     }
     long dueNanos =
         live.head() == servedHead
-            ? servedNanos + MILLISECONDS.toNanos(intervalMillis()) + SLACK_NANOS
+            ? servedNanos + MILLISECONDS.toNanos(intervalMillis()) + TICK_SLACK_NANOS
             : opensSlot() || isOverdue() || mayUseSpare() ? Live.NEVER : heldUntilNanos;
     long waitNanos = dueNanos - env.clock().nanos();
     if (waitNanos <= 0) {
@@ -208,14 +214,19 @@ final class Lane {
       dueBeforeMillis = savedAtMillis + NANOSECONDS.toMillis(holdNanos);
       takenSlotMillis = Long.MAX_VALUE;
       spareSlots = Math.min(spareSlots + 1, MOST_SPARES * SLOTS_A_SPARE);
-    } else if (!overdue && mayUseSpare()) {
-      spareSlots -= SLOTS_A_SPARE;
-    } else if (!overdue) {
+      if (extraFrames > 0 && savedAtMillis >= nextSlotMillis) {
+        extraFrames--;
+        nextSlotMillis += interval;
+      }
+    } else if (overdue || mayUseSpare()) {
+      spareSlots -= overdue ? 0 : SLOTS_A_SPARE;
+      extraFrames = Math.min(extraFrames + 1, MOST_SPARES);
+    } else {
       // A frame that the timer sent counts as the next slot's, or sparse writes would get two each.
       takenSlotMillis = nextSlotMillis;
       nextSlotMillis = slotAfter(savedAtMillis + interval, interval);
       holdNanos -= SLACK_NANOS;
-      spareSlots = Math.max(0, spareSlots - 1);
+      spareSlots = Math.max(0, spareSlots - SLOTS_A_SPARE / 4);
     }
     servedMillis = savedAtMillis;
     heldUntilNanos = servedNanos + holdNanos;

@@ -16,7 +16,7 @@ Everything ran on three busy cores, on loopback, so nothing here is a timing.
 | Task | Killed during it | Result |
 |---|---|---|
 | A small build, and its rollback | A connector, and the agent | All 40,000 impressions counted once |
-| A build stamped with offsets | The command, an origin, the agent and a connector. Then all origins, the broker and the agent at once | All 80,000 counted once. An erased user stayed out |
+| A build stamped with offsets | The command, an origin, the agent and a connector. Then all origins, the broker and the agent at once | The size check rightly rejected it, and it was then forced. All 80,000 counted once. An erased user stayed out |
 | A rollback | All origins and the agent | It exited with 1, and changed nothing |
 | A backup to S3 | The command. In another run, the store | `restore` rejected both as partial |
 | A restore from a subscriber | The command | It finished when run again. All 50,000 counted once |
@@ -68,12 +68,12 @@ Two other mends were considered:
 | `local up` on a stopped cluster of six nodes "starts that cluster again" as nine | The reference says to repeat the flags |
 | Avro without `--schema-registry` gave `Illegal character (CTRL-CHAR, code 0)` | It names the flag. `DecodersTest` |
 | With `--table` forgotten: "There are no sources" and "no table has been published yet" | They and `set-aside` name `default`. `ForgottenTableTest` |
-| The way back from an upgrade, and the table for 0.2.0, each took several readings | They moved unchanged to the reference, since few readers need them |
+| `--help` described `--start-after` as "The same", before the flag that it meant | It names that flag |
+| The way back from an upgrade, and the table for 0.2.0, each took several readings | They moved to the reference, since few readers need them |
 
 ## Left as they were
 
 - A deletion in a build without `--changed-only` is an `unexpected field "deleted"`, and a record without `--mapping` has `no op`. Neither names the flag.
 - `check` advises `restore --table campaigns` when three tables wait.
 - Commands still say "former log", "passed over", "level with" and "proved", which a reader who knows Kafka must read twice.
-- `--start-after` is described as "The same" in `--help`, which lists it before the flag that it refers to.
 - With three idle connectors, one five-second sample showed the origins at 0.8 cores and the connectors at 0.5. The likely cause is each feed's proof every 50 ms. It was not profiled.

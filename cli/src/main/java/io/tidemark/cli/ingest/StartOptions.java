@@ -21,7 +21,7 @@ final class StartOptions {
       paramLabel = "FILE",
       converter = StorePaths.class,
       description =
-          "The same, at the last offsets that the table holds: {\"tags-0\": 930, \"tags-1\": -1}.")
+          "As --start-at, at the last offsets that the table holds: {\"tags-0\": 930, \"tags-1\": -1}.")
   @Nullable Path file;
 
   Placing placing() {

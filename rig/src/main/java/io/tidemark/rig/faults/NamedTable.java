@@ -85,7 +85,9 @@ final class NamedTable implements AutoCloseable {
   private boolean read(Member sidecar, int thinning) throws IOException {
     while (!closed) {
       BooleanSupplier life = sidecar.thisLife();
-      if (statusAt(sidecar).path("log_id").asString("").equals(logId)) {
+      JsonNode status = statusAt(sidecar);
+      // A name counts as dropped until its next table is ready, which is just after it has loaded.
+      if (status.path("log_id").asString("").equals(logId) && !status.path("dropped").asBoolean(false)) {
         try (var trace = new Recorder(traces, Trace.SUBSCRIBER, sidecar.name())) {
           new SidecarProbe(
                   settings.workload(),

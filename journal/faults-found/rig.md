@@ -35,6 +35,7 @@ In the third, its niced commands starved. With those mended, these ran at `--rat
 | 6 | `--slices` | 8 | 27,266 | 36,076 | Passed |
 | 5 | `--attached` | 8 | 44,936 | 45,597 | Passed |
 | 7 | All five | 10 | 95,548 | 245,449 | Passed |
+| 12 | All five, with TLS | 8 | 71,166 | 191,861 | Passed |
 
 In the run that gave up, two publishes shared the driver's thirteenth of the cores, and took over 90 s. Some changes took 7 s, and no answer was wrong.
 Commands now have shares of their own, and no optimising compiler. That and the added cores came together, so we cannot say what each gained. Seeds, faults and limits are unchanged.

@@ -87,7 +87,8 @@ final class NamedTable implements AutoCloseable {
       BooleanSupplier life = sidecar.thisLife();
       JsonNode status = statusAt(sidecar);
       // A name counts as dropped until its next table is ready, which is just after it has loaded.
-      if (status.path("log_id").asString("").equals(logId) && !status.path("dropped").asBoolean(false)) {
+      if (status.path("log_id").asString("").equals(logId)
+          && !status.path("dropped").asBoolean(false)) {
         try (var trace = new Recorder(traces, Trace.SUBSCRIBER, sidecar.name())) {
           new SidecarProbe(
                   settings.workload(),

@@ -67,13 +67,14 @@ Two other mends were considered:
 | Floating point from Kafka is "the same as from Parquet", but NaN is saved from one and rejected from the other | The exception is listed |
 | `local up` on a stopped cluster of six nodes "starts that cluster again" as nine | The reference says to repeat the flags |
 | Avro without `--schema-registry` gave `Illegal character (CTRL-CHAR, code 0)` | It names the flag. `DecodersTest` |
+| A deletion in a build without `--changed-only` was only an "unexpected field" | It names the flag. `SmallBuildsTest` |
 | With `--table` forgotten: "There are no sources" and "no table has been published yet" | They and `set-aside` name `default`. `ForgottenTableTest` |
 | `--help` described `--start-after` as "The same", before the flag that it meant | It names that flag |
 | The way back from an upgrade, and the table for 0.2.0, each took several readings | They moved to the reference, since few readers need them |
 
 ## Left as they were
 
-- A deletion in a build without `--changed-only` is an `unexpected field "deleted"`, and a record without `--mapping` has `no op`. Neither names the flag.
+- With `--mapping` forgotten, a record has `no op`, and the message does not name the flag.
 - `check` advises `restore --table campaigns` when three tables wait.
 - Commands still say "former log", "passed over", "level with" and "proved", which a reader who knows Kafka must read twice.
 - With three idle connectors, one five-second sample showed the origins at 0.8 cores and the connectors at 0.5. The likely cause is each feed's proof every 50 ms. It was not profiled.

@@ -158,7 +158,8 @@ class SmallBuildsTest {
   @Test
   void aDeletionIsNeverTakenForARow() throws IOException {
     Path stamp = cut();
-    assertThat(publish(stamp, List.of(deletion(1))).err()).contains("unexpected field \"deleted\"");
+    assertThat(publish(stamp, List.of(deletion(1))).err())
+        .contains("unexpected field \"deleted\"", "--changed-only");
     assertThat(change(stamp, "{\"key\": \"u1\", \"deleted\": \"yes\"}").err())
         .contains("true or false");
     assertThat(change(stamp, "{\"key\": \"u1\", \"deleted\": true, \"tags\": {\"a\": 1}}").err())

@@ -53,7 +53,10 @@ public final class RowJson {
       } else if (field.equals("expires") && !timed) {
         DeadlineJson.read(in, tags);
         timed = true;
-      } else if (field.equals("deleted") && deletions && deleted == null) {
+      } else if (field.equals("deleted") && !deletions) {
+        throw new FormatException(
+            "unexpected field \"deleted\": only a build with --changed-only can delete rows");
+      } else if (field.equals("deleted") && deleted == null) {
         deleted = in.currentToken();
         if (!deleted.isBoolean() && deleted != JsonToken.VALUE_NULL) {
           throw new FormatException("\"deleted\" must be true or false");

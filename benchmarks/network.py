@@ -1,5 +1,6 @@
 """The reference network, as the rig makes it: a namespace for each node, behind a capped link. It needs root."""
 
+import ctypes
 import os
 import subprocess
 from collections.abc import Iterator
@@ -44,6 +45,22 @@ def add_host(name: str, number: int) -> None:
         f"ip -netns {name} address add {address(number)}/16 dev eth0",
         f"ip -netns {name} link set eth0 addrgenmode none up",
     )
+
+
+@contextmanager
+def inside(name: str) -> Iterator[None]:
+    """Sockets that are opened meanwhile are that host's own."""
+    with Path("/proc/thread-self/ns/net").open() as outside, Path("/run/netns", name).open() as host:
+        enter(host.fileno())
+        try:
+            yield
+        finally:
+            enter(outside.fileno())
+
+
+def enter(namespace: int) -> None:
+    if ctypes.CDLL(None, use_errno=True).setns(namespace, 0) != 0:
+        raise OSError(ctypes.get_errno(), "setns")
 
 
 def shape(name: str, verb: str, queue: str = "") -> None:

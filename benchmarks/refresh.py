@@ -123,9 +123,13 @@ class Fleet:
             time.sleep(max(0, start + seq / 50 - time.monotonic()))
 
 
-def probe(origin: str, subscriber: str, out: Path) -> None:
+def probe(origin: str, subscriber: str, out: Path, reference: bool) -> None:
     """Writes down how long each of 20 changes a second takes to show. It has a process of its own."""
     connections = {address: http.client.HTTPConnection(address, timeout=60) for address in (origin, subscriber)}
+    if reference:
+        # A bidder's reads do not cross its link.
+        with network.inside("bidder-0"):
+            connections[subscriber].connect()
 
     def post(address: str, path: str, body: object, field: str, least: int) -> int:
         while True:
@@ -230,7 +234,7 @@ class Refreshes(Fleet):
         shutil.rmtree(table)
         for name in self.names:
             retry(self.url(name) + "/readyz")
-        ends = (self.address(ORIGINS[0], 1), self.address("bidder-0", 1), self.work / "probe.log")
+        ends = (self.address(ORIGINS[0], 1), self.address("bidder-0", 1), self.work / "probe.log", self.reference)
         FORK.Process(target=probe, args=ends, daemon=True).start()
         for writer in range(2, 6) if rate > 2000 else []:
             FORK.Process(target=self.write, args=(keys, (rate - 2000) // 4, writer), daemon=True).start()
@@ -288,9 +292,11 @@ class Refreshes(Fleet):
         else:
             self.start("subscriber", f"bidder-{len(self.names)}")
             retry(self.url(self.names[-1]) + "/readyz")
-        seconds = time.monotonic() - start
+        result = f"{time.monotonic() - start:.1f} s"
+        if kind == "restart":
+            result += f" ({self.events(start, STARTING)}), CPU {sum(self.processor_seconds()[1:4]):.0f} s"
         time.sleep(8 if kind == "restart" else 1)
-        return f"{seconds:.1f} s" + (f" ({self.events(start, STARTING)})" if kind == "restart" else "")
+        return result
 
 
 def main() -> None:

@@ -1,12 +1,18 @@
 package io.tidemark.core;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.ToIntBiFunction;
 
 /** Packs bytes behind their length, compressed with zstd where that makes them smaller. */
 public final class Compression {
@@ -15,6 +21,9 @@ public final class Compression {
 
   /** Below this, zstd saves fewer bytes than a call costs each of thousands of subscribers. */
   private static final int WORTHWHILE_BYTES = 1024;
+
+  /** So much takes about half a millisecond to pack. */
+  private static final int LONG_BYTES = 128 << 10;
 
   /**
    * Contexts that are not in use. Making one takes as long as unpacking 10 KB, and the threads that
@@ -26,6 +35,28 @@ public final class Compression {
 
   private Compression() {}
 
+  /**
+   * While zstd works on an array, a collection must wait for it, with every other thread stopped.
+   */
+  private static int offHeap(
+      ToIntBiFunction<ByteBuffer, ByteBuffer> zstd,
+      byte[] from,
+      int offset,
+      int length,
+      byte[] to,
+      int room) {
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer source =
+          arena
+              .allocateFrom(JAVA_BYTE, MemorySegment.ofArray(from), JAVA_BYTE, offset, length)
+              .asByteBuffer();
+      ByteBuffer target = arena.allocate(room).asByteBuffer();
+      int size = zstd.applyAsInt(target, source);
+      target.get(0, to, 0, size);
+      return size;
+    }
+  }
+
   public static void pack(byte[] raw, int length, Encoder out) {
     out.varint(length);
     if (length >= WORTHWHILE_BYTES) {
@@ -35,7 +66,10 @@ public final class Compression {
               PACKERS.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL));
       int size;
       try {
-        size = packer.compressByteArray(packed, 0, packed.length, raw, 0, length);
+        size =
+            length < LONG_BYTES
+                ? packer.compressByteArray(packed, 0, packed.length, raw, 0, length)
+                : offHeap(packer::compress, raw, 0, length, packed, packed.length);
       } finally {
         if (!PACKERS.offer(packer)) {
           packer.close();
@@ -74,9 +108,11 @@ public final class Compression {
       Decoder.require(
           size > 0 && Zstd.decompressedSize(packed, start, size) == length, "wrong length");
       byte[] raw = out.length(0).reserve(length);
-      Decoder.require(
-          unpacker.decompressByteArray(raw, 0, length, packed, start, size) == length,
-          "wrong length");
+      int got =
+          length < LONG_BYTES
+              ? unpacker.decompressByteArray(raw, 0, length, packed, start, size)
+              : offHeap(unpacker::decompress, packed, start, size, raw, length);
+      Decoder.require(got == length, "wrong length");
       return out.length(length);
     } catch (ZstdException e) {
       throw new MalformedException("does not decompress", e);

@@ -20,6 +20,14 @@ final class Holdings {
   private static final Logger LOG = LoggerFactory.getLogger(Holdings.class);
   private static final int MAX_WITHOUT_DISK = 8;
 
+  /**
+   * Such a delta would fill a host's link, and be over before the stream's delay had slowed it. So
+   * it comes a chunk at a time, unless that takes too long.
+   */
+  private static final long SMALL_DELTA_BYTES = 16 << 20;
+
+  private static final Duration ONE_AT_A_TIME = Duration.ofSeconds(1);
+
   /** Hears of chunks that come on offer or go. */
   interface Listener {
     void onScanned();
@@ -50,6 +58,7 @@ final class Holdings {
   private Chunks.@Nullable Fetch wantAll;
   private int meanChunkBytes;
   private long landingBytes;
+  private long oneAtATimeUntil = Long.MIN_VALUE;
   private boolean loaded;
 
   Holdings(SwarmHost site, ChunkId id, Listener listener) {
@@ -143,7 +152,9 @@ final class Holdings {
 
   /** Without a disk, whoever takes the chunks sets the pace. */
   boolean hasRoomBeside(int chunksUnderWay) {
-    return site.disk.works() || chunksUnderWay < MAX_WITHOUT_DISK;
+    return site.now() < oneAtATimeUntil
+        ? chunksUnderWay == 0
+        : site.disk.works() || chunksUnderWay < MAX_WITHOUT_DISK;
   }
 
   int chunksInMemory() {
@@ -156,7 +167,12 @@ final class Holdings {
 
   /** Takes the manifest from another node, once its hash has been checked. */
   void receiveManifest(byte[] bytes) {
-    hold(Manifest.fromBytes(bytes), bytes);
+    Manifest received = Manifest.fromBytes(bytes);
+    boolean delta = received.table() != null && received.table().base() != 0;
+    if (delta && received.bytes() <= SMALL_DELTA_BYTES && site.self.role() == Role.SUBSCRIBER) {
+      oneAtATimeUntil = site.now() + ONE_AT_A_TIME.toNanos();
+    }
+    hold(received, bytes);
     rescan();
     changed();
   }

@@ -1,6 +1,9 @@
 package io.tidemark.replica;
 
 import java.time.Duration;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * How many cores background work may use now. The share grows while the host has cores to spare,
@@ -18,6 +21,9 @@ final class CoreShare {
 
   private final double least;
   private final double most;
+  private final Lock lock = new ReentrantLock(true);
+  private final Condition room = lock.newCondition();
+  private int running;
   private volatile double cores;
   private long sinceNanos;
   private long ranNanos;
@@ -32,6 +38,33 @@ final class CoreShare {
 
   double cores() {
     return cores;
+  }
+
+  /**
+   * Runs a task once fewer are running than it has cores. More would wait for each other in cold
+   * code, which would pass for a crowded host and be paid for at the least share.
+   */
+  void runInTurn(Runnable task) {
+    lock.lock();
+    try {
+      while (running >= cores) {
+        room.awaitUninterruptibly();
+      }
+      running++;
+    } finally {
+      lock.unlock();
+    }
+    try {
+      task.run();
+    } finally {
+      lock.lock();
+      try {
+        running--;
+        room.signalAll();
+      } finally {
+        lock.unlock();
+      }
+    }
   }
 
   /** A task that needs only a core has run for one time, and waited for another. */

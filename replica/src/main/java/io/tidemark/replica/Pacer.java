@@ -92,15 +92,21 @@ final class Pacer {
   /** Runs a task that touches no disk on another thread now, and charges it. */
   void work(Runnable task) {
     Runnable billed = urgent ? task : charged(task, true);
+    boolean atOnce = urgent || unlimited();
     env.computers()
-        .execute(() -> {
-          processors.acquireUninterruptibly();
-          try {
-            billed.run();
-          } finally {
-            processors.release();
-          }
-        });
+        .execute(
+            atOnce
+                ? () -> onAProcessor(billed)
+                : () -> share.runInTurn(() -> onAProcessor(billed)));
+  }
+
+  private void onAProcessor(Runnable task) {
+    processors.acquireUninterruptibly();
+    try {
+      task.run();
+    } finally {
+      processors.release();
+    }
   }
 
   /** Runs the task on the loop as soon as the budget allows, behind whatever is waiting there. */

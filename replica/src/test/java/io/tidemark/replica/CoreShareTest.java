@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class CoreShareTest {
@@ -23,5 +24,20 @@ class CoreShareTest {
       share.note(60_000 * MS, 40 * MS, 40 * MS);
     }
     assertThat(share.cores()).isEqualTo(CoreShare.LEAST);
+  }
+
+  @Test
+  void atTheLeastShareASecondTaskWaitsForTheFirst() throws InterruptedException {
+    var ran = new AtomicBoolean();
+    var second = new Thread(() -> share.runInTurn(() -> ran.set(true)));
+    share.runInTurn(() -> {
+      second.start();
+      while (second.isAlive() && second.getState() != Thread.State.WAITING) {
+        Thread.onSpinWait();
+      }
+      assertThat(ran).isFalse();
+    });
+    second.join();
+    assertThat(ran).isTrue();
   }
 }

@@ -71,7 +71,7 @@ public final class OriginReplica {
     replica.aim(target);
   }
 
-  /** Loads its version's snapshot at once. It reads no log and serves nothing without a catalog. */
+  /** Starts on its version's chain at once. It serves nothing until there is a catalog. */
   public void startAhead() {
     Version version = pinned.served();
     replica

@@ -135,7 +135,7 @@ final class StageBuilder {
 
   /** Nothing is planned while a checkpoint loads, so it must not wait for a source. */
   private boolean replayToDelta(Stage staged, long position) {
-    if (parts.feed().catalog() == null) {
+    if (step.kind() == Step.Kind.CHECKPOINT && parts.feed().catalog() == null) {
       return false;
     }
     Decoder.require(

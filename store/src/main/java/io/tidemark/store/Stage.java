@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -397,7 +396,12 @@ public final class Stage {
 
   /** A shard in which staging has met damage, if there is one. */
   public OptionalInt damagedShard() {
-    return IntStream.range(0, Shards.COUNT).filter(number -> shards[number].damaged()).findFirst();
+    for (int number = 0; number < Shards.COUNT; number++) {
+      if (shards[number].damaged()) {
+        return OptionalInt.of(number);
+      }
+    }
+    return OptionalInt.empty();
   }
 
   /** As {@link Table#scrub}, of a staged shard. */

@@ -12,7 +12,7 @@ The longest runs of 0.4.0 had lasted minutes, and their faults ended most proces
 
 Two starts failed for want of processor time, with 12 JVMs on two cores. We guessed that the rate was to blame, but going from 150 changes a second to 24 left both cores full.
 Most of the cost is by the wake-up: ticks, frames and the rig's own reads. And on full cores, one node's stream starved the niced loads and builds of all the others.
-So a soak reads and writes a tenth as often, and in every run with namespaces each node and command has a session of its own, which the kernel gives its own share.
+So a soak reads and writes a tenth as often, and has `--fair-shares`: each node and command has a session of its own, which the kernel gives its own share.
 
 ## The simulated week
 

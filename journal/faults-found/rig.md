@@ -23,6 +23,7 @@ only if it *ended* in the time allowed, and a right table proves a repair only i
 
 Seeds 1, 2 and 4 had failed. In the first, the probe looked only when a listener was called, which a sweep does not do. In the second, the rig closed before the last dump.
 In the third, its niced commands starved. With those mended, these ran at `--rate 100`, with namespaces and every kind of fault.
+All had what is now `--fair-shares`, which is [milder](../changed-tests/soak.md) than the runs that had failed.
 
 | Seed | Flags | Rounds | Changes | Reads | Result |
 |---|---|---|---|---|---|
@@ -38,4 +39,4 @@ In the third, its niced commands starved. With those mended, these ran at `--rat
 | 12 | All five, with TLS | 8 | 71,166 | 191,861 | Passed |
 
 In the run that gave up, two publishes shared the driver's thirteenth of the cores, and took over 90 s. Some changes took 7 s, and no answer was wrong.
-Commands now have shares of their own, and no optimising compiler. That and the added cores came together, so we cannot say what each gained. Seeds, faults and limits are unchanged.
+In later runs commands had shares of their own, and no optimising compiler. That and the added cores came together, so we cannot say what each gained. Seeds, faults and limits are unchanged.

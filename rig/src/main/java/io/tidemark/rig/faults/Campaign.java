@@ -1,6 +1,5 @@
 package io.tidemark.rig.faults;
 
-import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.cluster.Network;
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Cores;
@@ -69,6 +68,7 @@ final class Campaign {
       boolean expiry,
       boolean attached,
       boolean tables,
+      boolean fairShares,
       @Nullable Duration soak) {
     /** A soak's disks can be flat only once the log is being dropped. */
     String retention() {
@@ -141,8 +141,7 @@ final class Campaign {
                     "--scan-every=" + plan.thinning() + "s",
                     "--slices=" + plan.slices())),
             Stream.of(Kind.values()).collect(Collectors.toMap(kind -> kind, _ -> QUICK_JVM)),
-            // Or one node's stream would starve another's loads and builds, which are niced.
-            new Cores(null, null, /* fair= */ Isolation.inside()));
+            new Cores(null, null, plan.fairShares()));
     var settings =
         new Driver.Settings(workload, plan.rate(), 4, 0, 0, work.resolve("build"), plan.patience());
     var volumes = new ArrayList<Closeable>();
@@ -157,7 +156,8 @@ final class Campaign {
       }
       cluster.startServers();
       cluster.startSubscribers(Duration.ZERO);
-      try (var driver = new Driver(settings, cluster.target().atNormalPriority(), recorder);
+      try (var driver =
+              new Driver(settings, cluster.target().atNormalPriority(plan.fairShares()), recorder);
           var tables = new TableChurn(plan, cluster, out, work)) {
         new Campaign(plan, cluster, driver, tables, log, tally).run(soak);
       }

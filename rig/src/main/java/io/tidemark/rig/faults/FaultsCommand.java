@@ -99,6 +99,15 @@ public final class FaultsCommand implements Callable<Integer> {
               + " ended, and its memory, disk, threads and descriptors must stay flat.")
   private @Nullable Duration soak;
 
+  /**
+   * On too few cores, this keeps one node's stream from starving another's niced loads and builds.
+   * It is off because that makes rounds milder. See journal/soak.md.
+   */
+  @Option(
+      names = "--fair-shares",
+      description = "Share the cores by process, not by thread. A soak always does.")
+  private boolean fairShares;
+
   private final Tally tally = new Tally();
 
   @Override
@@ -126,6 +135,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 expiry,
                 attached,
                 tables,
+                fairShares || soak != null,
                 soak);
         pool.execute(() -> runAndCheck(plan, hosts, out.resolve("seed-" + plan.seed())));
       }

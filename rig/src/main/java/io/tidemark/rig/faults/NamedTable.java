@@ -51,7 +51,7 @@ final class NamedTable implements AutoCloseable {
     this.name = name;
     this.settings = settings;
     this.traces = traces;
-    Target target = cluster.target().atNormalPriority();
+    Target target = cluster.target().atNormalPriority(cluster.cores().fair());
     origins = new Origins(target.urls(), target.credentials());
     logId =
         ask(Call.post(TableList.PATH + "/" + name).query("id", UUID.randomUUID()))

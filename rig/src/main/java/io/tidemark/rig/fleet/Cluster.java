@@ -114,7 +114,7 @@ public final class Cluster implements AutoCloseable {
     return network;
   }
 
-  Cores cores() {
+  public Cores cores() {
     return cores;
   }
 

@@ -5,7 +5,6 @@ import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.cluster.Commands;
-import io.tidemark.rig.cluster.Isolation;
 import io.tidemark.rig.cluster.Jvms;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,24 +16,22 @@ import tools.jackson.databind.JsonNode;
 /**
  * How to reach a table of the cluster under test.
  *
- * @param niced whether commands yield the processor to the nodes, as they stand for a pipeline on
- *     another machine
+ * @param prefix what goes before a command. By default commands yield the processor to the nodes,
+ *     as they stand for a pipeline on another machine
  */
 public record Target(
-    List<String> urls, @Nullable Path credentialsFolder, TableName table, boolean niced) {
+    List<String> urls, @Nullable Path credentialsFolder, TableName table, List<String> prefix) {
   public Target(List<String> urls, @Nullable Path credentialsFolder) {
-    this(urls, credentialsFolder, TableName.DEFAULT, true);
+    this(urls, credentialsFolder, TableName.DEFAULT, List.of("nice"));
   }
 
   public Target of(TableName other) {
-    return new Target(urls, credentialsFolder, other, niced);
+    return new Target(urls, credentialsFolder, other, prefix);
   }
 
-  /**
-   * For a run with small tables that may fill its cores, where a niced JVM takes minutes to start.
-   */
-  public Target atNormalPriority() {
-    return new Target(urls, credentialsFolder, table, false);
+  /** For a run that may fill its cores, where a niced JVM takes minutes to start. */
+  public Target atNormalPriority(boolean fairShares) {
+    return new Target(urls, credentialsFolder, table, fairShares ? List.of("setsid") : List.of());
   }
 
   public @Nullable Credentials credentials() throws IOException {
@@ -63,11 +60,8 @@ public record Target(
     var all = new ArrayList<>(arguments);
     all.addAll(flags());
     all.add("--json");
-    String kind = niced && arguments.getFirst().equals("publish") ? "transfer" : "command";
-    var command = new ArrayList<String>(niced ? List.of("nice") : List.of());
-    if (!niced && Isolation.inside()) {
-      command.add("setsid"); // It gets a share of the cores, as each node does.
-    }
+    String kind = arguments.getFirst().equals("publish") ? "transfer" : "command";
+    var command = new ArrayList<>(prefix);
     command.addAll(Jvms.tidemark(Jvms.flags(kind), all));
     return Json.mapper().readTree(Commands.run(command, ""));
   }

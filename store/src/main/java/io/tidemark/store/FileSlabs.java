@@ -39,7 +39,7 @@ final class FileSlabs implements SlabSource {
   private volatile long wantedSpareBytes;
 
   /**
-   * The file is on huge pages up to here, if the system had them. Belongs to whoever is helping.
+   * Huge pages have been asked for up to here.
    */
   private volatile long collapsedBytes;
 
@@ -146,26 +146,37 @@ final class FileSlabs implements SlabSource {
     }
   }
 
+  /** Any number of threads may, as a load waits for little else. */
   @Override
   public void fillSpares() {
-    if (helping.compareAndSet(false, true)) {
-      help();
-    }
-  }
-
-  @SuppressWarnings("NonAtomicVolatileUpdate")
-  private void help() {
     try {
-      while (wantedSpareBytes > 0
-          && (collapsedBytes < file.bytes() || spareBytes() < wantedSpareBytes)) {
-        if (collapsedBytes == file.bytes()) {
-          file.grow();
-        }
-        file.collapse(collapsedBytes);
-        collapsedBytes += Space.UNIT_BYTES;
+      for (long offset; (offset = claimToCollapse()) >= 0; ) {
+        file.collapse(offset);
       }
     } catch (IOException e) {
       // The writer reports that, if it comes to need the memory.
+    }
+  }
+
+  /** The offset of the next huge page to ask for, or -1. */
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  private synchronized long claimToCollapse() throws IOException {
+    if (wantedSpareBytes == 0) {
+      return -1;
+    }
+    if (collapsedBytes == file.bytes()) {
+      if (spareBytes() >= wantedSpareBytes) {
+        return -1;
+      }
+      file.growUntouched();
+    }
+    collapsedBytes += Space.UNIT_BYTES;
+    return collapsedBytes - Space.UNIT_BYTES;
+  }
+
+  private void help() {
+    try {
+      fillSpares();
     } finally {
       helping.set(false);
     }

@@ -101,21 +101,33 @@ final class MappedFile implements AutoCloseable {
 
   /** Adds a huge page's worth, whose memory is then certain. */
   synchronized void grow() throws IOException {
+    growUntouched();
+    touch(bytes - Space.UNIT_BYTES);
+  }
+
+  /** The same, for a caller that will {@link #collapse} it. */
+  synchronized void growUntouched() throws IOException {
     if (closed || bytes + Space.UNIT_BYTES > limitBytes) {
       throw new IOException(closed ? "it is closed" : "that is its largest size");
     }
-    long before = bytes;
-    Libc.call("fallocate", descriptor, 0, before, Space.UNIT_BYTES);
+    Libc.call("fallocate", descriptor, 0, bytes, Space.UNIT_BYTES);
     mapAll();
-    Libc.attempt(
-        "madvise", Space.pointer(origin + before), Space.UNIT_BYTES, Libc.MADV_POPULATE_WRITE);
   }
 
   /** Asks for a huge page at this offset, also for readers. Takes up to some milliseconds. */
   void collapse(long offset) {
     if (!closed) {
-      Libc.attempt("madvise", Space.pointer(origin + offset), Space.UNIT_BYTES, Libc.MADV_COLLAPSE);
+      try {
+        Libc.call("madvise", Space.pointer(origin + offset), Space.UNIT_BYTES, Libc.MADV_COLLAPSE);
+      } catch (IOException e) {
+        touch(offset);
+      }
     }
+  }
+
+  private void touch(long offset) {
+    Libc.attempt(
+        "madvise", Space.pointer(origin + offset), Space.UNIT_BYTES, Libc.MADV_POPULATE_WRITE);
   }
 
   /** Leaves the file as it is. Its addresses read as zeros, until another file has them. */

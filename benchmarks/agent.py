@@ -20,8 +20,8 @@ from typing import Any
 
 PORT = int(os.environ.get("PORT_BASE", "7600"))
 ORIGIN = f"http://127.0.0.1:{PORT + 1}"
-# The earliest checkpoint follows a change for every 560 bytes, less a tenth.
-CHANGES_PER_BYTE = 0.88 / 560
+# The earliest checkpoint follows a change for every 530 bytes of the last, less a tenth.
+CHANGES_PER_BYTE = 0.88 / 530
 FILL_RATE = 80_000
 
 
@@ -76,7 +76,8 @@ class Site:
                 subprocess.run(f"bin/tidemark publish {table} --at 0 --origin {ORIGIN}".split(), check=True)
                 shutil.rmtree(table)
                 seconds_until((self.folder / "agent/checkpoint").exists)
-                changes = CHANGES_PER_BYTE * status(PORT + 2)["memory_bytes"]
+                stored = sum(file.stat().st_size for file in (self.folder / "agent/chunks").rglob("*"))
+                changes = CHANGES_PER_BYTE * stored
                 subprocess.run(self.writes(FILL_RATE, changes / FILL_RATE).split(), check=True)
                 seconds_until(lambda: status(PORT + 2)["position"] == status(PORT + 1)["head"])
                 time.sleep(2)  # Its log is on its way to the disk.

@@ -407,6 +407,10 @@ final class Checkpoints implements Keeper {
       var written =
           SnapshotWriter.checkpoint(
               parts.budget().paced(parts.env()), state, table.groups(), writer, cores());
+      var _ =
+          written.thenAcceptAsync(
+              snapshot -> parts.served().costs().stored(state.scan().rowBytes(), snapshot.bytes()),
+              parts.env().loop());
       keep(
           written.thenApply(snapshot -> List.of(snapshot.manifest())),
           table.position(),
@@ -471,7 +475,6 @@ final class Checkpoints implements Keeper {
         || replaysTooLong(0.8 + 0.2 * factor);
   }
 
-  /** Whether a restart would take longer to replay the log than to load the table. */
   private boolean replaysTooLong(double factor) {
     long changes = (long) ((table.position() - position) / factor);
     return position != Health.NONE

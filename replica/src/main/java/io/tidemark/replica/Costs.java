@@ -17,12 +17,13 @@ final class Costs {
   private static final int PLACING_SHARE = 3;
 
   /** A shorter replay is not worth a checkpoint. */
-  private static final double LEAST_REPLAY_NANOS = 3e9;
+  private static final double LEAST_REPLAY_NANOS = 2e9;
 
-  /** At 2,000 changes a second, this keeps a day's checkpoints under 100 GB. */
-  private static final int MOST_BYTES_A_CHANGE = 560;
+  /** At 2,000 changes a second, this keeps a day's checkpoints and log under 100 GB. */
+  private static final int MOST_BYTES_A_CHANGE = 530;
 
   private double loadNanosPerByte = LOAD_NANOS_A_BYTE;
+  private double storedShare = 1;
   private double replayNanos = GUESS_CHANGES * NANOS_A_CHANGE;
   private double replayedChanges = GUESS_CHANGES;
 
@@ -36,6 +37,11 @@ final class Costs {
     }
   }
 
+  /** A snapshot or checkpoint of rows of this size took so much of the disk. */
+  void stored(long rowBytes, long storedBytes) {
+    storedShare = rowBytes < LEAST_LOAD_BYTES ? 1 : (double) storedBytes / (double) rowBytes;
+  }
+
   /** The loop has applied changes of a backlog in this processor time. */
   void replayed(long changes, long nanos) {
     double kept = Math.min(1, 10 * GUESS_CHANGES / replayedChanges);
@@ -43,10 +49,10 @@ final class Costs {
     replayedChanges = replayedChanges * kept + (double) changes;
   }
 
-  /** Whether a restart would take longer to replay so many changes than to load the table. */
+  /** Whether replaying so many changes would take half as long as loading the table. After a restart, in cold code, it takes up to twice that. */
   boolean isWorthACheckpoint(long changes, long rowBytes, long memoryBytes) {
-    return changes * MOST_BYTES_A_CHANGE > Math.min(rowBytes, memoryBytes)
-        && replayNanos(changes) > Math.max(LEAST_REPLAY_NANOS, loadNanos(rowBytes));
+    return changes * MOST_BYTES_A_CHANGE > Math.min((long) (storedShare * (double) rowBytes), memoryBytes)
+        && replayNanos(changes) > Math.max(LEAST_REPLAY_NANOS, loadNanos(rowBytes) / 2);
   }
 
   double loadNanos(long rowBytes) {

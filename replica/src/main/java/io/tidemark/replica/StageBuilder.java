@@ -160,6 +160,8 @@ final class StageBuilder {
   private void finishLink(Stage staged, Manifest.Table to) {
     if (link == 0 && step.whole()) {
       parts.served().costs().loaded(to.rowBytes(), intake.workNanos());
+      List<Manifest.Chunk> chunks = download.manifests().resultNow().getFirst().chunks();
+      parts.served().costs().stored(to.rowBytes(), chunks.stream().mapToLong(Manifest.Chunk::bytes).sum());
     }
     loaded = link == step.deltas().size();
     staged.awaitDeltas(!loaded);

@@ -51,12 +51,22 @@ class CheckpointByCostTest {
   }
 
   @Test
-  void aHostThatLoadsSlowlyLetsTheReplayTakeAsLong() {
+  void checkpointsThatProveSmallerComeSooner() {
+    var costs = new Costs();
+    costs.replayed(1_000_000, ofSeconds(1000).toNanos());
+    costs.stored(TEXT_BYTES, PACKED_BYTES / 2);
+
+    assertThat(2000L * 86_400 / changesUntilDue(costs) * PACKED_BYTES / 2)
+        .isBetween(90_000_000_000L, 100_000_000_000L);
+  }
+
+  @Test
+  void aHostThatLoadsSlowlyLetsTheReplayTakeHalfAsLong() {
     var costs = new Costs();
     costs.loaded(TEXT_BYTES, Duration.ofMinutes(5).toNanos());
 
     assertThat(costs.replayNanos(changesUntilDue(costs)) / costs.loadNanos(TEXT_BYTES))
-        .isBetween(1.0, 1.01);
+        .isBetween(0.5, 0.505);
   }
 
   private static long changesUntilDue(Costs costs) {

@@ -211,6 +211,12 @@ final class Allocator {
     return slab != null && slab.wants(block);
   }
 
+  /** Loads a block's place in the books, with no branch on it. The caller keeps the result. */
+  long readAhead(long block) {
+    Slab slab = unit(block) < slabsByUnit.length ? slabsByUnit[unit(block)] : null;
+    return slab == null ? 0 : slab.readAhead(block);
+  }
+
   /** The cell in which an address lies, or 0. */
   long blockAround(long address) {
     Slab slab = unit(address) < slabsByUnit.length ? slabsByUnit[unit(address)] : null;

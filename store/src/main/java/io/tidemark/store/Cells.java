@@ -46,7 +46,11 @@ final class Cells {
 
   /** For any number, as a rotted address may lie past the last cell. */
   boolean wanted(int cell) {
-    return at(cell, WANTED) < bits.length && (bits[at(cell, WANTED)] >>> cell & 1) != 0;
+    return (wordOf(cell) >>> cell & 1) != 0;
+  }
+
+  long wordOf(int cell) {
+    return at(cell, WANTED) < bits.length ? bits[at(cell, WANTED)] : 0;
   }
 
   void unwant(int cell) {

@@ -79,12 +79,16 @@ final class Lookahead {
     try {
       int from = claimed.getAndAdd(SHARE);
       if (from < rows.size()) {
-        workOut(tools, rows.subList(from, Math.min(from + SHARE, rows.size())));
+        workOut(tools, shareAt(from, rows));
       }
       return from < rows.size();
     } finally {
       leave();
     }
+  }
+
+  static <T> List<T> shareAt(int first, List<T> all) {
+    return all.subList(first, Math.min(first + SHARE, all.size()));
   }
 
   private void workOut(Tools tools, List<RowChanges> share) {

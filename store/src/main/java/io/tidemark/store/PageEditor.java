@@ -104,7 +104,7 @@ final class PageEditor {
     }
     if (place % 2 == 1) {
       long page = Pages.page(list, place / 2);
-      Decoder.require(shards.genuinePage(page), "a page is damaged");
+      Decoder.require(shards.inUse(page), "a page is damaged");
       reader.readPage(page, out, first ? firstParts : null);
     }
     return new Touched(out, RowDraft.of(out.array(), out.length()));

@@ -24,9 +24,44 @@ final class Prefetch {
   void rows(List<RowChanges> rows, Shard[] shards) {
     long read = 0;
     for (long image : images(rows, shards)) {
-      read += allocator.inUse(image) ? 1 : 0;
+      read += allocator.readAhead(image);
     }
     Block.keep(read + twins(rows, shards));
+  }
+
+  /** The same for rows that other threads have worked out, whose images it need not read. */
+  void workedOut(List<RowChanges> rows, Shard[] shards) {
+    long read = 0;
+    for (RowChanges row : rows) {
+      NextImage next = row.served;
+      read += shards[row.shard()].index() + (next == null ? 0 : next.previous());
+    }
+    for (RowChanges row : rows) {
+      NextImage next = row.served;
+      read += Block.near(Index.homeAddress(shards[row.shard()].index(), row.keyHash), 0);
+      if (next != null && next.length() > 0) {
+        read += next.row()[0] + next.row()[next.length() / 2] + next.row()[next.length() - 1];
+      }
+    }
+    for (RowChanges row : rows) {
+      NextImage next = row.served;
+      read += next == null ? 0 : allocator.readAhead(Slot.block(next.previous()));
+    }
+    Block.keep(read + twins(rows, shards));
+  }
+
+  /** What linking reads. A large step has pushed it out of the cache since it was drafted. */
+  void links(List<Draft> drafts) {
+    long read = 0;
+    for (Draft draft : drafts) {
+      read += draft.shard().index() + Block.near(Slot.block(draft.previous()), Long.BYTES);
+      read += Block.near(Slot.block(draft.slot()), 2 * Long.BYTES) + draft.difference().rows();
+    }
+    for (Draft draft : drafts) {
+      read += Block.near(Index.homeAddress(draft.shard().index(), Slot.hash(draft.slot())), 0);
+      read += allocator.readAhead(Slot.block(draft.previous()));
+    }
+    Block.keep(read);
   }
 
   /** Returns where the images are likely to be. */

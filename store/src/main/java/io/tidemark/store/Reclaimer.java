@@ -146,12 +146,23 @@ final class Reclaimer {
         horizon = oldest.step;
         looked = false;
       }
+      if (oldest.blocks.size() % Lookahead.SHARE == 0) {
+        readAhead(oldest.blocks);
+      }
       left -= release(oldest.blocks.pop(), oldest.step);
       if (oldest.blocks.isEmpty()) {
         queue.remove();
       }
     }
     return left;
+  }
+
+  private void readAhead(Longs blocks) {
+    long read = 0;
+    for (int i = blocks.size() - Lookahead.SHARE; i < blocks.size(); i++) {
+      read += allocator.readAhead(blocks.get(i));
+    }
+    Block.keep(read);
   }
 
   private int unpark(int budget) {

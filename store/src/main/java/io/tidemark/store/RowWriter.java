@@ -43,6 +43,11 @@ final class RowWriter {
   Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer) {
     viewClock.atLeast(row.changes.getLast().time());
     try {
+      NextImage seen = row.served;
+      if (seen != null && isNewest(seen.previous(), shard) && row.after(seen.previous()) != null) {
+        // Another thread has checked the image, so the writer need not read it.
+        return draft(row, shard, sharer, seen);
+      }
       long previous = shard.find(row.keyHash, row.key);
       if (Slot.indexed(previous) != 0 && !shards.genuine(previous, shard.number)) {
         throw Block.damaged(shard.number);
@@ -64,6 +69,10 @@ final class RowWriter {
       markDamaged(shard, sharer);
       return new Draft(shard, sharer, 0, 0, false, Totals.NONE, 0);
     }
+  }
+
+  private boolean isNewest(long slot, Shard shard) {
+    return Slot.indexed(slot) != 0 && Index.holds(shard.index(), slot) && shards.inUse(Slot.block(slot));
   }
 
   private Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer, NextImage next) {
@@ -187,7 +196,7 @@ final class RowWriter {
   }
 
   private long write(long keyHash, NextImage next) {
-    return shards.newImage(keyHash, next.previous(), next.exists(), next.row(), 0, next.length());
+    return shards.newImage(keyHash, next.previous(), next.exists(), next.row(), 0, next.length(), next.sum());
   }
 
   /** Packs a canonical row to take a slot's place. Its bytes are valid until the next call. */

@@ -220,7 +220,7 @@ final class ShardWriter {
     return Block.soundImage(slot, shard) && allocator.inUse(Slot.block(slot));
   }
 
-  boolean genuinePage(long page) {
+  boolean inUse(long page) {
     return allocator.inUse(page);
   }
 
@@ -249,7 +249,7 @@ final class ShardWriter {
   }
 
   private void retirePage(long page) {
-    if (genuinePage(page)) {
+    if (inUse(page)) {
       reclaimer.retire(page);
     }
   }

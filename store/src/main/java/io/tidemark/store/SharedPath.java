@@ -103,6 +103,10 @@ final class SharedPath implements AutoCloseable {
     return file;
   }
 
+  boolean isDraft() {
+    return drafting;
+  }
+
   /** Puts a new file in place. */
   void putInPlace() {
     if (drafting) {

@@ -99,6 +99,8 @@ final class Sharing {
     floor.onPublished(state.step());
     if (shown) {
       path.putInPlace();
+    } else if (path.isDraft()) {
+      floor.raiseTo(state.step()); // No other process can have a view.
     }
   }
 

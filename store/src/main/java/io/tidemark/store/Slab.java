@@ -66,6 +66,10 @@ final class Slab {
     return offset % cellBytes == 0 && books.wanted(offset / cellBytes);
   }
 
+  long readAhead(long block) {
+    return books.wordOf(Math.max(0, (int) (block - address)) / cellBytes);
+  }
+
   void unwant(long block) {
     books.unwant((int) (block - address) / cellBytes);
   }

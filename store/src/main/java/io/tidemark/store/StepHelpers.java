@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Has other threads work out the rows of a large step while the writer drafts it. */
 final class StepHelpers implements AutoCloseable {
   /** Smaller steps come only while one thread keeps up, and are not worth waking another. */
-  private static final int LEAST_ROWS = 400;
+  static final int LEAST_ROWS = 400;
 
   /** With more, they would only wait for the writer. */
   private static final int MOST = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3);

@@ -316,16 +316,14 @@ public final class Table implements AutoCloseable {
     engine.dictionary.allowFor(engine.allocator.usedBytes());
     try (StepHelpers helpers =
         StepHelpers.start(engine, rows, shards, level == null ? shards : level.shards())) {
-      engine.prefetch.rows(rows, shards);
       engine.drafting.allOrNone(
           room,
           () -> {
-            for (RowChanges row : rows) {
-              if (helpers != null) {
-                helpers.joinUntil(row);
+            for (int first = 0; first < rows.size(); first += Lookahead.SHARE) {
+              for (RowChanges row : readAhead(Lookahead.shareAt(first, rows), helpers)) {
+                Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
+                drafts.add(engine.rows.draft(row, shards[row.shard()], sharer));
               }
-              Shard sharer = stage == null ? null : stage.draftOrShare(row, stageDrafts);
-              drafts.add(engine.rows.draft(row, shards[row.shard()], sharer));
             }
             var all = new ArrayList<>(drafts);
             all.addAll(stageDrafts);
@@ -337,7 +335,11 @@ public final class Table implements AutoCloseable {
     }
     steps.add(position, engine.reclaimer.step());
     indexes.forEach(engine.shards::replaceIndex);
-    for (Draft draft : drafts) {
+    for (int i = 0; i < drafts.size(); i++) {
+      if (i % Lookahead.SHARE == 0 && drafts.size() >= StepHelpers.LEAST_ROWS) {
+        engine.prefetch.links(Lookahead.shareAt(i, drafts));
+      }
+      Draft draft = drafts.get(i);
       midway.run();
       Totals difference = engine.rows.link(draft);
       anomalies += draft.anomalies();
@@ -359,6 +361,18 @@ public final class Table implements AutoCloseable {
     publish();
     midway.run();
     engine.reclaim(2 * rows.size() + 16);
+  }
+
+  private List<RowChanges> readAhead(List<RowChanges> share, @Nullable StepHelpers helpers) {
+    if (helpers != null) {
+      helpers.joinUntil(share.getLast());
+    }
+    if (share.getLast().served != null) {
+      engine.prefetch.workedOut(share, shards);
+    } else {
+      engine.prefetch.rows(share, shards);
+    }
+    return share;
   }
 
   /**

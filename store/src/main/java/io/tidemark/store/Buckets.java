@@ -76,10 +76,10 @@ final class Buckets {
     return (int) (entry >>> DISTANCE_BITS);
   }
 
-  /** What the first word of the bucket in this range must be. No other bucket can pass for it. */
-  private static long checksum(long buckets, int shard, int number, long start, long end) {
+  /** What the first word of a bucket must be whose rows have this sum. No other bucket can pass for it. */
+  private static long checksum(long buckets, int shard, int number, long sum) {
     long place = ((long) count(buckets) << Slot.HASH_BITS | number) << 16 | shard;
-    return Seal.mix(Seal.sum(start + Long.BYTES, end), place);
+    return Seal.mix(sum, place);
   }
 
   /** Gives a bucket that has been filled its checksum. */
@@ -87,12 +87,12 @@ final class Buckets {
     long entry = entry(buckets, number);
     long start = address(buckets, entry);
     MEMORY.set(
-        JAVA_LONG_UNALIGNED, start, checksum(buckets, shard, number, start, start + bytes(entry)));
+        JAVA_LONG_UNALIGNED, start, checksum(buckets, shard, number, Seal.sum(start + Long.BYTES, start + bytes(entry))));
   }
 
   /** Returns where a bucket's rows start, or throws {@link DivergedException}. */
-  private static long open(long buckets, int shard, int number, long start, long end) {
-    if (Block.near(start, 0) != checksum(buckets, shard, number, start, end)) {
+  private static long open(long buckets, int shard, int number, long start, long sum) {
+    if (Block.near(start, 0) != checksum(buckets, shard, number, sum)) {
       throw Block.damaged(shard);
     }
     return start + Long.BYTES;
@@ -118,7 +118,9 @@ final class Buckets {
     long start = address(buckets, entry);
     long end = start + bytes(entry);
     Block.keep(Block.readLines(start));
-    for (long at = open(buckets, shard, number, start, end); at < end; ) {
+    // Summed here, as one more call would put the loads past the depth that the compiler inlines.
+    long sum = Seal.sum(start + Long.BYTES, end);
+    for (long at = open(buckets, shard, number, start, sum); at < end; ) {
       int lengths = (int) Block.near(at, 0);
       if ((lengths >>> Byte.SIZE & 0xFF) == length && Block.equal(at + 2, key, offset, length)) {
         return at;
@@ -138,7 +140,8 @@ final class Buckets {
       long entry = entry(buckets, number);
       long start = address(buckets, entry);
       long end = start + bytes(entry);
-      for (long at = open(buckets, shard, number, start, end); at < end; at += 1 + Block.u8(at)) {
+      long sum = Seal.sum(start + Long.BYTES, end);
+      for (long at = open(buckets, shard, number, start, sum); at < end; at += 1 + Block.u8(at)) {
         visitor.accept(Slot.ofInline(at));
       }
     }

@@ -129,12 +129,12 @@ final class Block {
 
   /** Loads the cache lines of a usual row all at once. The caller keeps the result. */
   static long readLines(long block) {
-    return near(block, 0)
-        + near(block, 64)
-        + near(block, 128)
-        + near(block, 192)
-        + near(block, 256)
-        + near(block, 320);
+    // A loop, which is unrolled later: six accesses would use up what the compiler inlines.
+    long sum = 0;
+    for (int line = 0; line < 6; line++) {
+      sum += near(block, 64 * line);
+    }
+    return sum;
   }
 
   /** Java has no prefetch instruction. This keeps the loads that stand for one, with no store. */
@@ -229,9 +229,12 @@ final class Block {
     }
     // The mask changes nothing, but shows the compiler that the words are in bounds.
     int last = (length - Long.BYTES) & 31;
-    return difference(address, bytes, offset, 0) == 0
-        && difference(address, bytes, offset, last >>> 1) == 0
-        && difference(address, bytes, offset, last) == 0;
+    for (int word = 0; word < 3; word++) {
+      if (difference(address, bytes, offset, (word * last) >>> 1) != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static long difference(long address, byte[] bytes, int offset, int at) {

@@ -91,6 +91,8 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Attached readers in C, Go and Python](readers-in-c.md) | One C library hands out checked copies. The others bind to it |
 | [Small rows](small-rows.md) | They lie in buckets under the index. A short header is faster, but takes 52 bytes for 38 against 46 |
 | [Batched reads](batched-reads.md) | 1.2 times the rate, and 2.1 in batches. Both miss their targets |
+| [Two thousand kills of an agent](killed-agents.md) | A host that has missed versions takes their deltas in one step, and a stage waits for garbage to be freed |
+| [Scans by attached readers](attached-scans.md) | The agent holds the state, and sends it over a Unix socket |
 | [The shared file](shared-file.md) | Blocks hold distances, the file has no holes, and a successor counts as already serving |
 | [Compact rows](compact-rows.md) | Names as ids, numbers as bits, and a digest that is worked out from both. Whole rows as text and a restart miss their targets |
 | [Deadlines in rows](deadlines-in-rows.md) | A deadline is part of the canonical tag, and is packed as a number. Only changes that can empty a row drop the expired tags that they do not name |

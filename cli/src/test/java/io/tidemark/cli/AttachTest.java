@@ -1,4 +1,7 @@
 package io.tidemark.cli;
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.client.Review;
+import java.util.Optional;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -184,12 +187,18 @@ class AttachTest extends AgentStory {
             .collect(Collectors.joining());
     String build = others + "{'key': 'k', 'tags': {'v': '%s'}}";
     run("publish", lines(build.formatted("first")), "--at", 0);
-    try (Subscriber _ = ready(agent("default"))) {
+    var verdict = new CompletableFuture<Optional<String>>();
+    Review holdsTheRollback = view -> view.version() == 3 ? verdict.join() : Optional.empty();
+    try (Subscriber _ = ready(agent("default").review(holdsTheRollback))) {
       run("publish", lines(build.formatted("bad")), "--at", 0, "--wait");
       awaitValue("default", "bad");
-      reader.awaitPosition(write("default", List.of(Change.increment("count", "n", 1))), LIMIT);
+      run("rollback");
+      // Past the rollback's delta, no manifest can vouch for that version.
+      long position = write("default", List.of(Change.increment("count", "n", 1)));
+      await().atMost(LIMIT).until(() -> reader.status().health().position() == position);
+    } finally {
+      verdict.complete(Optional.empty());
     }
-    run("rollback", "--wait");
     run("publish", lines(build.formatted("second")), "--at", 0, "--wait");
     run("publish", lines(build.formatted("third")), "--at", 0, "--wait");
 

@@ -104,6 +104,27 @@ class ChainCommitsTest {
   }
 
   @Test
+  void smallDeltasAndARollbacksLinkOutlastTheirChainForHostsThatAreAway() {
+    Transfer second = extend();
+    extend();
+    Transfer empty = carried(2, second.position());
+    Transfer back = carried(3, story.head);
+    var terms = new Terms("", 2, false, true);
+    story.apply(
+        new Command.Commit(new NewVersion(4, empty, List.of(back), 5, 500, terms, 0, null)));
+    story.runUntil(() -> story.catalog().live() == 4);
+    for (int build = 0; build < 5; build++) {
+      extend();
+    }
+    story.run(Story.RETENTION);
+
+    assertThat(story.version(4).chain()).isNull();
+    Catalog.Version offered = story.catalog().version(4).orElseThrow();
+    assertThat(offered.deltas()).containsExactly(back, empty);
+    assertThat(offered.restores()).isEqualTo(2);
+  }
+
+  @Test
   void noChainPassesItsBound() {
     for (int build = 0; build < VersionChain.MAX_DELTAS; build++) {
       extend();

@@ -206,7 +206,7 @@ final class Edits {
     NextImage next = row.after(partialSlot);
     if (next == null || row.mergedFrom != servedSlot) {
       next =
-          Slot.live(servedSlot) ? merged(engine.rows, merger, row, partialSlot, servedSlot) : null;
+          Slot.live(servedSlot) || Slot.live(partialSlot) ? merged(engine.rows, merger, row, partialSlot, servedSlot) : null;
     }
     if (!emptied.isCertain(row, Slot.live(partialSlot), engine.viewClock.atLeast(0))) {
       doubtful |= hasNoTags(row, partialSlot, servedSlot);
@@ -216,19 +216,28 @@ final class Edits {
 
   private boolean hasNoTags(RowChanges row, long partialSlot, long servedSlot) {
     int keyBytes = merger.servedRow.length(0).bytes(row.key).length();
-    engine.rows.read(partialSlot, merger.partialRow);
+    return whole(engine.rows, merger, row, partialSlot, servedSlot).length() == keyBytes;
+  }
+
+  /**
+   * Also with no served row, only the edited names count. An increment of another has given the
+   * partial row a tag whose true deadline may have passed.
+   */
+  private static Encoder whole(
+      RowWriter rows, EditMerger merger, RowChanges row, long partialSlot, long servedSlot) {
+    rows.read(partialSlot, merger.partialRow);
     if (Slot.live(servedSlot)) {
-      engine.rows.read(servedSlot, merger.servedRow);
+      rows.read(servedSlot, merger.servedRow);
+    } else {
+      merger.servedRow.length(0).bytes(row.key);
     }
-    return merger.merge(row.key.length, row.names).length() == keyBytes;
+    return merger.merge(row.key.length, row.names);
   }
 
   /** Null if the row does not exist. */
   private static @Nullable NextImage merged(
       RowWriter rows, EditMerger merger, RowChanges row, long partialSlot, long servedSlot) {
-    rows.read(partialSlot, merger.partialRow);
-    rows.read(servedSlot, merger.servedRow);
-    Encoder whole = merger.merge(row.key.length, row.names);
+    Encoder whole = whole(rows, merger, row, partialSlot, servedSlot);
     // Expiry may have taken the partial row, but not the tags that it lacked.
     return Slot.live(partialSlot) || whole.length() > merger.partialRow.length()
         ? rows.pack(row.keyHash, partialSlot, whole.array(), whole.length())

@@ -111,6 +111,15 @@ class ExpiringEditsTest {
     assertThat(stages(old, next, List.of(SWEEP.at(150), SWEEP.at(250)))).isTrue();
   }
 
+  @Test
+  void anIncrementDoesNotOutliveItsTagInARowThatHasExpired() {
+    var old = Map.of("a", new Tag("1", 100), "b", new Tag("1", 200));
+    var next = Map.of("a", new Tag("1", 100), "b", new Tag("1", 200), "c", LASTING);
+    var increment =
+        new Change(Change.Op.INCREMENT, KEY, ExpiryModel.tags(Map.of("b", new Tag("", 900))), 1);
+    assertThat(stages(old, next, List.of(increment.at(50), SWEEP.at(250)))).isTrue();
+  }
+
   private static Change change(SplittableRandom random, long now) {
     return switch (random.nextInt(24)) {
       case 0 -> Change.delete(KEY);

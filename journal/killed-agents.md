@@ -45,3 +45,5 @@ Staleness was unknown in 23% of the views. Agents here are often left behind a v
 ## The unit and the DaemonSet
 
 With no systemd or container engine running, we gave each one's exact command, environment, user, groups, capabilities, umask and read-only mounts to `setpriv`, in private namespaces with a TLS origin.
+Both became ready, were killed, took their tables over, and left cleanly on SIGTERM. Another user of the readers' group read from C and Java, and scanned, through a read-only mount. A user outside the group was refused.
+The seccomp filters and the probes of a real kubelet were not tried.

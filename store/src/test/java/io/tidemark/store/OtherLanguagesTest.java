@@ -337,7 +337,7 @@ class OtherLanguagesTest {
   void theExamplePrintsARow() throws IOException {
     apply(table, Change.put("user-17", Map.of("age", "34", "city", "Oslo")));
     ProcessBuilder example = language.build(built, "example");
-    example.command().addAll(List.of(folder.toString(), "user-17"));
+    example.command().addAll(List.of(folder.toString(), "default", "user-17"));
     assertThat(ReaderProcess.run(example)).isEqualTo("may be stale\nage=34\ncity=Oslo\n");
   }
 

@@ -142,6 +142,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Watching rows](watching.md) | The writer copies packed rows into a queue. Whatever cannot be told row by row is found by comparing two scans |
 | [Slices](slices.md) | Rows are filtered in the store, digests are split only where held slices end, and a wider slice is a repair |
 | [A secure cluster](secure-cluster-trial.md) | A trial of the first release from its manual alone |
+| [A bidder from the manual](bidder-trial.md) | No read was wrong, but backups and recovery broke where the default table was unused |
 
 ## Faults found
 

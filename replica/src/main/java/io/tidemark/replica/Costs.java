@@ -49,9 +49,13 @@ final class Costs {
     replayedChanges = replayedChanges * kept + (double) changes;
   }
 
-  /** Whether replaying so many changes would take half as long as loading the table. After a restart, in cold code, it takes up to twice that. */
+  /**
+   * Whether replaying so many changes would take half as long as loading the table. After a
+   * restart, in cold code, it takes up to twice that.
+   */
   boolean isWorthACheckpoint(long changes, long rowBytes, long memoryBytes) {
-    return changes * MOST_BYTES_A_CHANGE > Math.min((long) (storedShare * (double) rowBytes), memoryBytes)
+    return changes * MOST_BYTES_A_CHANGE
+            > Math.min((long) (storedShare * (double) rowBytes), memoryBytes)
         && replayNanos(changes) > Math.max(LEAST_REPLAY_NANOS, loadNanos(rowBytes) / 2);
   }
 

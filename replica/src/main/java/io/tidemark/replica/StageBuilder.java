@@ -161,7 +161,10 @@ final class StageBuilder {
     if (link == 0 && step.whole()) {
       parts.served().costs().loaded(to.rowBytes(), intake.workNanos());
       List<Manifest.Chunk> chunks = download.manifests().resultNow().getFirst().chunks();
-      parts.served().costs().stored(to.rowBytes(), chunks.stream().mapToLong(Manifest.Chunk::bytes).sum());
+      parts
+          .served()
+          .costs()
+          .stored(to.rowBytes(), chunks.stream().mapToLong(Manifest.Chunk::bytes).sum());
     }
     loaded = link == step.deltas().size();
     staged.awaitDeltas(!loaded);

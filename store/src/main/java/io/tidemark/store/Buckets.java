@@ -76,7 +76,10 @@ final class Buckets {
     return (int) (entry >>> DISTANCE_BITS);
   }
 
-  /** What the first word of a bucket must be whose rows have this sum. No other bucket can pass for it. */
+  /**
+   * What the first word of a bucket must be whose rows have this sum. No other bucket can pass for
+   * it.
+   */
   private static long checksum(long buckets, int shard, int number, long sum) {
     long place = ((long) count(buckets) << Slot.HASH_BITS | number) << 16 | shard;
     return Seal.mix(sum, place);
@@ -87,7 +90,9 @@ final class Buckets {
     long entry = entry(buckets, number);
     long start = address(buckets, entry);
     MEMORY.set(
-        JAVA_LONG_UNALIGNED, start, checksum(buckets, shard, number, Seal.sum(start + Long.BYTES, start + bytes(entry))));
+        JAVA_LONG_UNALIGNED,
+        start,
+        checksum(buckets, shard, number, Seal.sum(start + Long.BYTES, start + bytes(entry))));
   }
 
   /** Returns where a bucket's rows start, or throws {@link DivergedException}. */

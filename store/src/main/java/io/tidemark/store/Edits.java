@@ -206,7 +206,9 @@ final class Edits {
     NextImage next = row.after(partialSlot);
     if (next == null || row.mergedFrom != servedSlot) {
       next =
-          Slot.live(servedSlot) || Slot.live(partialSlot) ? merged(engine.rows, merger, row, partialSlot, servedSlot) : null;
+          Slot.live(servedSlot) || Slot.live(partialSlot)
+              ? merged(engine.rows, merger, row, partialSlot, servedSlot)
+              : null;
     }
     if (!emptied.isCertain(row, Slot.live(partialSlot), engine.viewClock.atLeast(0))) {
       doubtful |= hasNoTags(row, partialSlot, servedSlot);

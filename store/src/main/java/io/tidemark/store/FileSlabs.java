@@ -38,9 +38,7 @@ final class FileSlabs implements SlabSource {
   private volatile long takenBytes;
   private volatile long wantedSpareBytes;
 
-  /**
-   * Huge pages have been asked for up to here.
-   */
+  /** Huge pages have been asked for up to here. */
   private volatile long collapsedBytes;
 
   FileSlabs(MappedFile file) {

@@ -9,8 +9,15 @@ import java.util.Arrays;
  * @param length 0 if the row stays absent
  */
 record NextImage(
-    long previous, boolean exists, byte[] row, int length, Totals difference, int anomalies, long sum) {
-  NextImage(long previous, boolean exists, byte[] row, int length, Totals difference, int anomalies) {
+    long previous,
+    boolean exists,
+    byte[] row,
+    int length,
+    Totals difference,
+    int anomalies,
+    long sum) {
+  NextImage(
+      long previous, boolean exists, byte[] row, int length, Totals difference, int anomalies) {
     this(previous, exists, row, length, difference, anomalies, Seal.sumOf(row, 0, length));
   }
 

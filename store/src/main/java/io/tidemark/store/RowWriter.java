@@ -72,7 +72,9 @@ final class RowWriter {
   }
 
   private boolean isNewest(long slot, Shard shard) {
-    return Slot.indexed(slot) != 0 && Index.holds(shard.index(), slot) && shards.inUse(Slot.block(slot));
+    return Slot.indexed(slot) != 0
+        && Index.holds(shard.index(), slot)
+        && shards.inUse(Slot.block(slot));
   }
 
   private Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer, NextImage next) {
@@ -196,7 +198,8 @@ final class RowWriter {
   }
 
   private long write(long keyHash, NextImage next) {
-    return shards.newImage(keyHash, next.previous(), next.exists(), next.row(), 0, next.length(), next.sum());
+    return shards.newImage(
+        keyHash, next.previous(), next.exists(), next.row(), 0, next.length(), next.sum());
   }
 
   /** Packs a canonical row to take a slot's place. Its bytes are valid until the next call. */

@@ -356,8 +356,12 @@ final class Staging implements StageBuilder.Owner {
       return false;
     }
     if (parts.integrity().emptied()) {
+      boolean viewed = table.isHeldByViews();
       if (table.work(StageBuilder.FILL_PIECE)) {
         return true; // The dropped rows are still being freed.
+      }
+      if (viewed) {
+        return false; // Only a try with all the room shows whether it fits.
       }
       table.expireScans();
     } else if (step.kind() == Step.Kind.SNAPSHOT && !hasRoom()) {

@@ -74,8 +74,7 @@ final class WayBack {
       due = true;
     } else if (parts.integrity().emptied()
         && end instanceof Staging.Cramped
-        && staging.step().whole()
-        && !table.isHeldByViews()) { // Views will let go of the dropped rows, and it may fit then.
+        && staging.step().whole()) {
       due = true;
       overflowed = staging.step().manifests();
       Manifest snapshot = staging.download().forecast();

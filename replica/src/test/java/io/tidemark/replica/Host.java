@@ -9,6 +9,10 @@ import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
+import io.tidemark.store.SharedTables;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -34,6 +38,9 @@ final class Host implements AutoCloseable {
   Groups groups = Groups.ALL;
   Replica replica;
 
+  /** Makes it an agent. */
+  Path sharedFile;
+
   /** Where the log that its disk must keep begins. */
   long keepsLogAfter = -1;
 
@@ -49,7 +56,7 @@ final class Host implements AutoCloseable {
       sim.runUntil(replica.close()::isDone, ofSeconds(5));
     }
     Env env = versions.env;
-    var rows = new Table(table, env.clock());
+    Table rows = open(env.clock());
     rows.holdGroups(groups);
     replica =
         new Replica(
@@ -69,6 +76,16 @@ final class Host implements AutoCloseable {
                     after -> keepsLogAfter = after,
                     () -> CompletableFuture.completedFuture(null)));
     sim.runUntil(replica::ready, ofSeconds(60));
+  }
+
+  private Table open(Clock clock) {
+    try {
+      return sharedFile == null
+          ? new Table(table, clock)
+          : SharedTables.open(sharedFile, groups.bits(), table, clock, _ -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Env costly(Env env, Supplier<Duration> cost) {

@@ -1,0 +1,50 @@
+package io.tidemark.replica;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Change;
+import io.tidemark.simkit.Simulation;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WayBackTest {
+  private static final Map<String, String> BLOB = Map.of("blob", "x".repeat(500_000));
+
+  private final Simulation sim = new Simulation(Long.getLong("seed", 1));
+  private final Versions versions = new Versions(sim.host("origin"), sim.random());
+
+  @ParameterizedTest(name = "as an agent: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRollbackThatOverflowsInItsReplayCostsOneTryAndNotTheTable(
+      boolean shares, @TempDir Path folder) {
+    versions.publish(rows -> rows.putAll(Map.of("a", BLOB, "b", BLOB, "c", BLOB, "d", BLOB)));
+    versions.cutSnapshot();
+    versions.publish(rows -> rows.values().removeIf(BLOB::equals));
+    versions.cutSnapshot();
+    versions.feed.onDisk = true;
+    try (var host = new Host(sim, versions)) {
+      host.table = host.table.withMemoryCapBytes(12 << 20);
+      host.sharedFile = shares ? folder.resolve("table") : null;
+      host.start();
+      host.assertLevel();
+      for (int row = 0; row < 25; row++) {
+        versions.save(Change.put("more" + row, BLOB), Change.increment("seen", "n", 1));
+        sim.runFor(ofMillis(100));
+      }
+      sim.runUntil(() -> host.replica.health().reason().contains("memory cap"), ofSeconds(30));
+
+      versions.rollBack(2);
+      sim.runUntil(() -> !host.replica.ready(), ofSeconds(90));
+      sim.runUntil(host.replica::ready, ofSeconds(60));
+      sim.tryUntil(() -> !host.replica.ready(), ofSeconds(40));
+
+      assertThat(host.replica.ready()).as("%s", host.replica.health()).isTrue();
+      assertThat(host.replica.table().version()).isEqualTo(3);
+    }
+  }
+}

@@ -106,6 +106,28 @@ class SubscriberNightsTest {
     }
   }
 
+  @Test
+  void aRollbackThatWaitsForAStuckCanaryGetsAFreshSnapshotOnceTheTableHasShrunk() throws Exception {
+    try (var cluster = new LiveCluster(dir, 0)) {
+      String wide = "x".repeat(1000);
+      cluster.run("publish", cluster.file(table(3000, wide)), "--at", "0");
+      var sidecar = new Sidecar(cluster, "small", "--memory-cap", CAP_BYTES + "B");
+      sidecar.awaitServing(1, 0);
+      List<String> more = IntStream.range(3000, 30_000).mapToObj(key -> "u" + key).toList();
+      write(cluster, more.stream().map(key -> Change.put(key, Map.of("n", wide))).toList());
+      sidecar.until(status -> status.path("reason").asString("").contains("memory cap"));
+      cluster.run("rollback", "--to", "1");
+
+      long head = write(cluster, more.stream().map(Change::delete).toList());
+
+      // An origin rests for 30 s after the live version's snapshot.
+      await()
+          .atMost(Duration.ofMinutes(5))
+          .until(sidecar::status, status -> status.path("version").asLong(0) == 2);
+      sidecar.awaitServing(2, head);
+    }
+  }
+
   private static Map<String, Map<String, String>> table(int rows, String night) {
     var table = new HashMap<String, Map<String, String>>();
     for (int key = 0; key < rows; key++) {

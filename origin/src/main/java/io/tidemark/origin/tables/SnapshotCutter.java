@@ -137,7 +137,7 @@ public final class SnapshotCutter {
     boolean old = snapshot.position() < oldThrough || versions.holdsErased(snapshot);
     if (version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING) {
       return old
-          || snapshot.position() < shrunkAt(version)
+          || snapshot.position() < shrunkAt()
           || versions.hasLostChain(version.number())
           || outgrown(chain);
     }
@@ -148,11 +148,9 @@ public final class SnapshotCutter {
                 .equals(Optional.of(version)));
   }
 
-  private long shrunkAt(Published version) {
-    return versions
-        .tables()
-        .each(Table::shrunkAt)
-        .getOrDefault(Long.toString(version.number()), 0L);
+  /** Every version replays the same log, though a staged one does not notice its peak. */
+  private long shrunkAt() {
+    return versions.tables().each(Table::shrunkAt).values().stream().reduce(0L, Math::max);
   }
 
   private boolean outgrown(VersionChain chain) {

@@ -150,6 +150,7 @@ class SliceStoriesTest {
 
     untilAllServe(3);
     assertThat(replica().counts().snapshotLoads()).isZero();
+    assertThat(replica().counts().repairs()).as("no row was corrupt").isZero();
     assertThat(host.subscription().bulk().bytesReceived()).isLessThan(before.bytes() / 4);
   }
 

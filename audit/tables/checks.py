@@ -9,6 +9,7 @@ from ..check_time import FRESH_S, OF_ONE_NODE, ROUNDING_S
 from ..history import brief
 from ..model import MARK, Change
 from ..record import Event
+from ..scenarios import SCENARIOS
 from .fleet import WHOLE
 from .history import EARLY_S, History, log_of
 from .model import holds, row_of
@@ -190,13 +191,22 @@ def right_refusals(history: History) -> Iterator[str]:
         if "origin" in refusal["node"]:
             if error == "no_such_table" and lasts:
                 yield f"the table exists: {show(refusal)}"
-        elif error == "diverged" and history.has_had("rot", refusal):
+        elif error == "diverged" and (
+            history.has_had("rot", refusal) or (refusal["via"] in ATTACHED and history.is_swollen(refusal))
+        ):
             pass
         elif error not in ("not_held", "not_ready", "unavailable", "expired"):
             yield f"an unexpected error: {show(refusal)}"
         elif error == "not_held" and lasts:
             if all(part and holds(part, key) for part in history.slices(refusal) for key in refusal["keys"]):
                 yield f"the keys are held: {show(refusal)}"
+
+
+def _may_be_unready(history: History, refusal: Event) -> bool:
+    """The manual has two cases: a table that outgrew its cap, and an embedded agent's own views as it reloads."""
+    agents = SCENARIOS[history.events["run"][0]["scenario"]].traits.agents
+    reloads = refusal["via"] == "view" and refusal["node"] in agents and history.is_recovering("exhaust_heap", refusal)
+    return reloads or history.is_swollen(refusal)
 
 
 def stays_ready(history: History) -> Iterator[str]:
@@ -208,7 +218,7 @@ def stays_ready(history: History) -> Iterator[str]:
             since.setdefault(tuple(map(read.get, fields)), read["t1"])
     for refusal in history.events["refusal"]:
         if since.get(tuple(map(refusal.get, fields)), math.inf) < refusal["t0"] and len({*history.slices(refusal)}) < 2:
-            if refusal["error"] == "not_ready":
+            if refusal["error"] == "not_ready" and not _may_be_unready(history, refusal):
                 yield f"it had been ready: {show(refusal)}"
             if refusal["error"] == "expired" and refusal["t1"] - refusal["t0"] < 0.9:
                 yield f"a view lasted under a second: {show(refusal)}"

@@ -72,6 +72,7 @@ class Caps(Watched):
     def round(self) -> None:
         rng = self.faults.rng
         table, keys = rng.choice(["default", "spend"]), [f"u{number}" for number in rng.sample(range(1000), 260)]
+        self.record.add("swell", table=table)
         for some in (keys[start::13] for start in range(13)):
             fat = {"op": "set_tags", "tags": {"t1": FAT, "t2": FAT}, "ttl": f"{rng.choice([4, 60, 60])}s"}
             self.save(table, [fat | {"key": key} for key in some])

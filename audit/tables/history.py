@@ -6,6 +6,7 @@ from collections import defaultdict
 
 from ..model import MARK, Change
 from ..record import Event, Events
+from ..scenarios import RECOVERY_S
 from .model import Row, changed, visible
 
 EARLY_S = 0.1
@@ -98,15 +99,26 @@ class History:
             return float(max(read["t0"], min(read["t1"], read["time"] - self.unix(0) - EARLY_S)))
         return float(read.get("asked", read["t0"]))
 
-    def has_had(self, fault: str, event: Event) -> bool:
+    def last_level(self, time: float) -> float:
+        return float(max((level["t0"] for level in self.events["level"] if level["t1"] < time), default=0))
+
+    def has_had(self, fault: str, event: Event, since: float = 0) -> bool:
         faults = (each for each in self.events["fault"] if each["fault"] == fault)
-        return any(each["node"] == event["node"] and each["t1"] < event["t1"] for each in faults)
+        return any(each["node"] == event["node"] and since < each["t1"] < event["t1"] for each in faults)
+
+    def is_recovering(self, fault: str, event: Event) -> bool:
+        return self.has_had(fault, event, event["t0"] - RECOVERY_S)
+
+    def is_swollen(self, event: Event) -> bool:
+        """Whether its table has outgrown the caps since all hosts were last level."""
+        swells = (each for each in self.events["swell"] if each["table"] == event["table"])
+        return any(self.last_level(event["t0"]) < each["t1"] < event["t1"] for each in swells)
 
     def slices(self, event: Event) -> list[str | None]:
         """What the host may have held of the table. Attached readers keep a slice until an agent serves the next."""
         node, table, since = event["node"], event["table"], event["t0"]
         if event["via"] not in ("http", "dump", "view"):
-            since = max((level["t0"] for level in self.events["level"] if level["t1"] < since), default=0)
+            since = self.last_level(since)
         starts = [start for start in self.events["holding"] if start["node"] == node and start["t1"] < event["t1"]]
         first = max(0, sum(start["t1"] < since for start in starts) - 1)
         return [start["tables"].get(table) for start in starts[first:]]

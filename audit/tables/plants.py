@@ -29,7 +29,8 @@ def plants(events: Events) -> Iterator[tuple[str, Callable[[History], Iterator[s
 
     few: Events = events | {"read": [read for read in events["read"][::10] if "lines" not in read], "export": []}
     log, end = History(events).logs["ids"], events["end"][0]["t1"]
-    read = pick("read", lambda r: BUILD in r["rows"] and r["version"] > 1, node="sidecar-1", via="c", table="ids")
+    oldest = log.row(1, 0, 0, BUILD)
+    read = pick("read", lambda r: r["rows"].get(BUILD, oldest) != oldest, node="sidecar-1", via="c", table="ids")
     late = read | {"t0": end, "asked": end, "t1": end}
     dump = pick("read", node="sidecar-2", via="dump", table="ids")
     outside = next(key for key in log.keys if not holds(dump["slice"], key))

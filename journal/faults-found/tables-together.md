@@ -43,8 +43,69 @@ No write was lost or doubled, and no staleness was understated.
 - In seed 8 the audit waited for `temp.table.new` to go after a drop. Both agents kept one, presumably for the next table of that name. Its contents were not looked at, and only `temp.table` is now waited for.
 - Drawn faults did not send readers back in seed 5. That took two chosen faults at one agent, after reading when a takeover is refused.
 
+## Watchers, caps and damage
+
+A second tester, who wrote none of the product, took up what the first had not tried. The new `watched` scenarios have an embedded bidder with three Java watches of each table,
+traffic that is silent and floods by turns, and a Java `Writer`. The watches' code was read first, to choose sizes that make them rescan and start over.
+
+All of a run shared 4 cores of a busy machine, with `-XX:TieredStopAtLevel=1`. So it saved only 100 to 400 changes a second on average, and the pacing of batches was met only in short floods.
+**No write was lost, doubled or reordered, no read or watcher had a wrong row, and no staleness was understated.**
+
+### The promises
+
+[The audit's page](../../audit/tables/README.md#promises) says where each is stated.
+
+| Promise | Check | Outcome |
+|---|---|---|
+| A saved change is never lost or doubled, and keeps its deadlines | `saved_once` | Held |
+| A `Writer` keeps its order through pacing, a rate limit and lost leaders | `in_order` | Held |
+| A read is one version at the end of one write, in every language and slice | `whole_states` | Held |
+| A small build replaces just its rows, and a rollback keeps every change and erasure | `whole_states`, `published_once` | Held |
+| At each `Synced` a watcher equals a view, through builds, rollbacks, expiry, reloads and repairs | `whole_states`, `watches_join_up` | Held |
+| A listener hears each change of its slice once | `heard_once` | Held |
+| No process goes back | `never_back` | Held |
+| Staleness is never understated: of views, attached readers, watches, and on an old version | `honest_staleness`, `honest_old_version` | Held |
+| With one node at fault, the others show a change in 5 s | `goes_on` | Held, in the few rounds with one fault |
+| No tag expires early | `true_time` | Held |
+| A tag stays only briefly after its deadline | `true_time` | **Missed** the audit's 1 s in seed 9107 |
+| No version is served unreviewed or vetoed | `serves_reviewed` | Held |
+| Damaged memory fails reads, and is repaired | `whole_states`, `recovers` | Held |
+| Only damage is called damage | `right_refusals`, `never_diverges` | **Broken** twice |
+| A host stays ready | `stays_ready` | **Broken** by an embedded agent out of heap |
+| A host at its cap recovers, and gets its table back if the next does not fit | `recovers` | **Broken** twice |
+| A rollback within an hour downloads nothing | None: seen in a host's log | **Broken** |
+| A certificate reaches only its tables, and a dropped table leaves every disk | `keeps_to_grants`, `recovers` | Held |
+
+### What they found
+
+| What | Cause | Outcome |
+|---|---|---|
+| An agent dropped its rows for a rollback that did not fit after all, and stayed unready | A failed try did not count while views held memory. In a shared file they always seem to, for a second after a replay | Mended: the try waits for the dropped rows, and then always counts. `WayBackTest` |
+| That rollback never got a snapshot that would fit, though the table had shrunk | Only a served table notices its peak, and a rolling version is a stage | Mended: any version's peak makes all due. `SubscriberNightsTest` |
+| A rollback to the served rows failed, and was downloaded | A batch came between opening the stage and its next slice. The stage did not yet follow the table, and knew no hash chain | Mended. `PreviousVersionTest` |
+| A wider slice counted as a repair of corrupt memory | It is loaded as a repair is | Mended. `SliceStoriesTest` |
+| An embedded agent refused its own reads for about a second after running out of heap | Its reload takes the shared file over, so the old table is freed first | Not mended. In the manual and [known issues](../../docs/known-issues.md) |
+| Attached readers say `diverged`, and not `not_ready`, while their agent has dropped its rows | The file has one mark for a shard that refuses reads | Not mended. In the manual and known issues |
+
+The first three all needed a rollback to meet something else. The third passed every check, and showed only in a tally of the nodes' warnings, which is worth reading after any run.
+
+### Their runs
+
+| Commit | Scenario, seed | Faults | Changes | Result |
+|---|---|---|---|---|
+| 2f448ee6 | `watched-calm` 9101 | 0 | 12,484 | **Failed** by the recorder's own mistake: it kept a dropped table's `Synced` for the next watch. All 42 plants are found in its record |
+| | `watched-hosts` 9102 | 24 | 35,684 | Passed. The heap was not full for long enough to fail anything, and now is |
+| | `watched-rot` 9103 | 28 | 24,031 | Passed. 36 reads were refused, and watches started over 8 times |
+| | `watched-vetoes` 9104, then with three origins | 11 | 33,855 | Passed, with 4 vetoes |
+| | `watched-leaders` 9105 | 6 | 26,787 | Passed. A build beside it made each restart take 20 to 35 s |
+| | `watched-short-log` 9106 | 18 | 41,586 | Passed |
+| | `watched-power` 9107 | 5 | 15,213 | **Failed:** just after a blackout, 46 reads were up to 1.8 s late in their time. Their ticks took 1.4 to 3.7 s, as their staleness said. The manual allows a path's delay, and the check does not. Neither was changed |
+| 877e0d14 | `watched-caps` 9109 | 1 | 29,955 | **Failed:** the first two finds, and the last |
+| | `watched-vetoes` 9110 | 56 | 62,324 | **Failed:** the fourth and fifth |
+| | `watched-hosts` 9111 | 36 | 52,198 | Passed |
+| | `watched-alone` 9108 | 12 | 40,053 | **Failed:** the fifth |
+
 ## Not tried
 
-A short log retention, power cuts, vetoes and halts, changes of origins, memory and rate caps, Redis, Kafka, backups, standbys and upgrades, each with these features.
-Nor embedded subscribers of several tables, a full chain of 32 deltas, damage to a shared file, grants between nodes, or clocks that are behind.
-No run has the changes to leaders and refreshes that came after ec5af280.
+Changes of origins, Redis, Kafka, backups, standbys and upgrades, each with these features. Nor a watch of changes only, a watcher that stops for a minute, `adopt` under a watcher,
+a full chain of 32 deltas, grants between nodes, or clocks that are behind.

@@ -46,11 +46,13 @@ public final class Model {
     operations = log.operations();
     firstChange = new int[workload.keys()];
     nextChange = new int[operations.length];
+    var keys = new int[operations.length];
+    Arrays.parallelSetAll(keys, position -> workload.operation(operations[position]).key());
     for (int position = operations.length - 1; position > 0; position--) {
       if (log.isSweep(position)) {
         continue;
       }
-      int key = workload.operation(operations[position]).key();
+      int key = keys[position];
       nextChange[position] = firstChange[key];
       firstChange[key] = position;
     }

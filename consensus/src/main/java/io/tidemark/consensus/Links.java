@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * that name. What cannot be sent is dropped.
  *
  * <p>A far peer also gets a {@link StripedLink}, which takes the first one's place while it is up.
- * Messages may pass each other as it does, which Raft allows.
+ * Messages may pass each other as it does, which Raft allows. With a region lost, every member that is left may be needed. So an election, and the first messages after it, go on two connections.
  *
  * <p>A third link carries nothing. It is a {@linkplain Link#becomeTripwire tripwire}, whose end
  * tells the peer that this process may have died.
@@ -140,6 +140,10 @@ final class Links {
       Outgoing wide = striped.get(to);
       Outgoing inLine = wide != null && wide.isUp() ? wide : pair.inLine;
       (envelope.message() instanceof Message.InLine ? inLine : pair.prompt).send(envelope);
+      if (envelope.message() instanceof Message.OfElection && inLine.link instanceof StripedLink far) {
+        far.hedge();
+        inLine.send(envelope);
+      }
     }
   }
 
@@ -280,8 +284,8 @@ final class Links {
         link =
             new StripedLink(
                 this,
-                (stripe, receiver) ->
-                    connect(receiver, out -> out.uint(4, bundle).uint(5, stripe)));
+                receiver ->
+                    connect(receiver, out -> out.uint(4, bundle)));
       } else {
         link = connect(this, _ -> {});
       }
@@ -383,13 +387,13 @@ final class Links {
     private final Link link;
     private @Nullable String from;
 
-    /** What the stripes of one link have in common, and which of them this is. */
+    /** What the stripes of one link have in common. */
     private long bundle;
 
     private boolean isTripwire;
 
     private StripedLink.@Nullable Assembler assembler;
-    private int stripe;
+    
     private long heardAt = env.clock().nanos();
 
     Incoming(Link link) {
@@ -404,7 +408,7 @@ final class Links {
       if (from == null) {
         greet(new Decoder(frame).format("Raft message", FORMAT).fields());
       } else if (frame.length > 0) {
-        for (byte[] whole : assembler == null ? List.of(frame) : assembler.add(stripe, frame)) {
+        for (byte[] whole : assembler == null ? List.of(frame) : assembler.add(frame)) {
           // Raft itself tells guests from members, by the log id in each message.
           Envelope envelope = Envelope.decode(whole);
           if (envelope != null) {
@@ -431,7 +435,7 @@ final class Links {
       }
       isTripwire = in.bool(6);
       bundle = in.uint(4);
-      stripe = in.upTo(5, StripedLink.STRIPES - 1);
+      
       if (bundle != 0) {
         assembler =
             incoming.stream()

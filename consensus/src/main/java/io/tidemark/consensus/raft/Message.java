@@ -16,7 +16,10 @@ public sealed interface Message {
     long term();
   }
 
-  /** Only a leader sends it. */
+  /** Part of an election. */
+sealed interface OfElection extends Message {}
+
+/** Only a leader sends it. */
   sealed interface FromLeader extends InTerm {}
 
   /** The safe start's question. {@code life} tells the asking process from all others. */
@@ -69,14 +72,14 @@ public sealed interface Message {
       implements Message {}
 
   /** Asks whether a vote could be had in {@code nextTerm}. It changes nobody's term. */
-  record PreVote(long nextTerm, long poll, EntryId last) implements Message {}
+  record PreVote(long nextTerm, long poll, EntryId last) implements OfElection {}
 
-  record PreVoteGranted(long poll, EntryId committed) implements Message {}
+  record PreVoteGranted(long poll, EntryId committed) implements OfElection {}
 
-  record AskVote(long term, long round, EntryId last) implements InTerm {}
+  record AskVote(long term, long round, EntryId last) implements InTerm, OfElection {}
 
   /** It counts only for a log that holds {@code committed}, as one of another history may not. */
-  record Vote(long term, long round, EntryId committed) implements InTerm {}
+  record Vote(long term, long round, EntryId committed) implements InTerm, OfElection {}
 
   /** The answer to anything from an earlier term. */
   record Stale(long term) implements InTerm {}

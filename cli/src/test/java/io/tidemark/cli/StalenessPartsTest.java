@@ -1,5 +1,10 @@
 package io.tidemark.cli;
 
+import io.tidemark.net.Address;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Properties;
+import java.net.InetAddress;
+import java.net.Socket;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +70,15 @@ class StalenessPartsTest {
         assertThat(said.get("state").asString()).isEqualTo("live");
         assertThat(said.get("staleness_ms").asLong()).isGreaterThan(5000);
         assertThat(said.get("log_staleness_ms").asLong()).isLessThan(5000);
+      }
+
+      int port = Address.parse(subscriber.status().get("resp").asString()).port();
+      try (var redis = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        redis.getOutputStream().write("INFO\r\nQUIT\r\n".getBytes(UTF_8));
+        var info = new Properties();
+        info.load(redis.getInputStream());
+        assertThat(Long.parseLong(info.getProperty("staleness_ms"))).isGreaterThan(5000);
+        assertThat(Long.parseLong(info.getProperty("log_staleness_ms"))).isLessThan(5000);
       }
 
       // A feed that stays behind still proves how far it has come.

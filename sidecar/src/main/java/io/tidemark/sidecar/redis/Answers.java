@@ -1,5 +1,6 @@
 package io.tidemark.sidecar.redis;
 
+import io.tidemark.core.Health;
 import io.tidemark.client.Status;
 import io.tidemark.client.View;
 import io.tidemark.core.Deadlines;
@@ -302,11 +303,18 @@ final class Answers {
         "state:" + status.health().state().word(),
         "version:" + (ready ? String.valueOf(view().version()) : "unknown"),
         "position:" + (ready ? String.valueOf(view().position()) : "unknown"),
-        "staleness_ms:"
-            + (ready && view().staleness().known()
-                ? String.valueOf(view().staleness().millis())
-                : "unknown"),
+        "staleness_ms:" + millis(ready ? view().staleness().millis() : Health.NONE),
+"log_staleness_ms:" + millis(ready ? logStalenessMillis(status.health()) : Health.NONE),
         "outdated:" + (status.health().outdated() ? 1 : 0));
+  }
+
+  /** The node's own figure holds only for a view that shows as much as the node did. */
+  private long logStalenessMillis(Health node) {
+    return view().position() >= node.position() ? node.logStalenessMillis() : view().staleness().millis();
+  }
+
+  private static String millis(long millis) {
+    return millis == Health.NONE ? "unknown" : String.valueOf(millis);
   }
 
   /** Clients ask before they choose a table, so it answers for one that cannot be read too. */

@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -14,6 +15,18 @@ public final class Failures {
   public static Throwable cause(Throwable error) {
     boolean wrapper = error instanceof CompletionException || error instanceof ExecutionException;
     return wrapper && error.getCause() != null ? cause(error.getCause()) : error;
+  }
+
+  /** Waits for work on another thread, and throws what that threw. */
+  public static <T> T join(CompletableFuture<T> work) {
+    try {
+      return work.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw e.getCause() instanceof RuntimeException thrown ? thrown : e;
+    }
   }
 
   /** Closes and removes each in turn, going on past any that fails. */

@@ -135,7 +135,9 @@ public final class RowJson {
 
   /** Writes encoded tags. */
   public static void writeTags(JsonGenerator out, byte[] tags, int offset, int length) {
-    var tag = new TagCursor().reset(tags, offset, length);
+    String plain = PlainTags.json(tags, offset, length);
+if (plain != null) { out.writeRawValue(plain); return; }
+var tag = new TagCursor().reset(tags, offset, length);
     while (tag.next()) {
       if (!BytesJson.isText(tags, tag.nameOffset(), tag.nameLength())) {
         writePairs(out, tag.reset(tags, offset, length));

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.core.Failures;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.kafka.Locator.Located;
@@ -177,7 +178,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
       feed.topic()
           .leadersOf(paused, layout)
           .forEach((id, leader) ->
-              locating.put(id, aside(() -> locator.locate(Topic.await(leader), standings))));
+              locating.put(id, aside(() -> locator.locate(Failures.join(leader), standings))));
     }
   }
 
@@ -326,7 +327,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   /** Null after a failure that locating the partition again will mend. */
   private <T> @Nullable T outcome(CompletableFuture<T> work) {
     try {
-      return Topic.await(work);
+      return Failures.join(work);
     } catch (UnavailableException | RetriableException e) {
       retrying(e);
     } catch (RefusedException e) {

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.core.Failures;
 import io.tidemark.api.write.Epochs;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -115,7 +116,7 @@ record Leader(
     }
     var offsets = new HashMap<Integer, ListOffsetsPartitionResponse>();
     for (var answer : answers) {
-      for (var partition : Topic.await(answer).topics().getFirst().partitions()) {
+      for (var partition : Failures.join(answer).topics().getFirst().partitions()) {
         Errors.forCode(partition.errorCode()).maybeThrow();
         offsets.put(partition.partitionIndex(), partition);
       }
@@ -137,7 +138,7 @@ record Leader(
     topics.add(new OffsetForLeaderTopic().setTopic(id.topic()).setPartitions(List.of(partition)));
     var request = OffsetsForLeaderEpochRequest.Builder.forConsumer(topics);
     try {
-      var answer = Topic.await(brokers.ask(node, request, OffsetsForLeaderEpochResponse.class));
+      var answer = Failures.join(brokers.ask(node, request, OffsetsForLeaderEpochResponse.class));
       EpochEndOffset end = answer.data().topics().find(id.topic()).partitions().getFirst();
       Errors.forCode(end.errorCode()).maybeThrow();
       return end;
@@ -184,7 +185,7 @@ record Leader(
     var request =
         FetchRequest.Builder.forConsumer(version, 0, 0, Map.of(id, from))
             .isolationLevel(IsolationLevel.READ_COMMITTED);
-    FetchResponse answer = Topic.await(brokers.ask(node, request, FetchResponse.class));
+    FetchResponse answer = Failures.join(brokers.ask(node, request, FetchResponse.class));
     answer.error().maybeThrow();
     if (answer.data().responses().isEmpty()) {
       return null;

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.core.Failures;
 import io.tidemark.api.write.Epochs;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.upload.StampFile;
@@ -63,7 +64,7 @@ public final class Placing {
     for (TopicPartition id : all) {
       SourceStanding standing = standings.get(feed.source(id));
       if (standing == null || standing.adrift() || feed.overtaker(id, standings).isPresent()) {
-        Leader leader = Topic.await(Objects.requireNonNull(leaders.get(id))).sure();
+        Leader leader = Failures.join(Objects.requireNonNull(leaders.get(id))).sure();
         long offset = offset(feed, group, leader, named);
         chosen.put(leader, new Place(offset, Epochs.placed(leader.starts(), offset)));
       }

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.core.Failures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ final class SharedQuestion<T> {
 
   /** The answer to a question that was put after this call began. */
   T ask() {
-    return Topic.await(next());
+    return Failures.join(next());
   }
 
   private synchronized CompletableFuture<T> next() {

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.core.Failures;
 import io.tidemark.transfer.Failure;
 import java.time.Duration;
 import java.util.Collection;
@@ -131,7 +132,7 @@ public final class Topic {
     Layout now = confirm();
     var found = leaders.find(now.all(), now.replicas());
     List<Leader> all =
-        now.all().stream().map(found::get).map(Topic::await).map(Leader::sure).toList();
+        now.all().stream().map(found::get).map(Failures::join).map(Leader::sure).toList();
     if (leaders.partitions() > all.size()) {
       throw new LeaderNotAvailableException("the topic has just grown");
     }
@@ -167,7 +168,7 @@ public final class Topic {
           .completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS)
           .join();
     }
-    return await(answer);
+    return Failures.join(answer);
   }
 
   /** The last offset that a group's connectors have reported as saved. */
@@ -182,7 +183,7 @@ public final class Topic {
 
   private Map<TopicPartition, OffsetAndMetadata> offsetsOf(String group) {
     var options = new ListConsumerGroupOffsetsOptions().timeoutMs(Brokers.LIMIT_MILLIS);
-    return await(
+    return Failures.join(
         future(admin.listConsumerGroupOffsets(group, options).partitionsToOffsetAndMetadata()));
   }
 
@@ -199,12 +200,5 @@ public final class Topic {
     return answer.toCompletionStage().toCompletableFuture();
   }
 
-  /** Throws what the future failed with. */
-  static <T> T await(CompletableFuture<T> future) {
-    try {
-      return future.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException known ? known : e;
-    }
-  }
+  
 }

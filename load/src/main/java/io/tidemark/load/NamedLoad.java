@@ -1,5 +1,6 @@
 package io.tidemark.load;
 
+import java.util.function.Supplier;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
@@ -46,7 +47,7 @@ public final class NamedLoad {
     this.progress = progress;
     this.sender =
         new Sender(
-            this::savePiece,
+            this::piece,
             input.fitsOneWrite(),
             "; the same command, run again, goes on from what was saved");
   }
@@ -162,13 +163,13 @@ public final class NamedLoad {
   }
 
   /** A retry with --again must find the load unfinished if the last answer was lost. */
-  private Saved savePiece(List<Change> changes, long line) {
-    return move(line == input.lastLine() && choice != Choice.AGAIN, changes);
-  }
+  private Supplier<Saved> piece(List<Change> changes, long line) {
+String next = note(line == input.lastLine() && choice != Choice.AGAIN);
+return () -> bookmark.move(next, changes); }
 
   private void finish() {
     try {
-      move(true, List.of());
+      bookmark.move(note(true), List.of());
     } catch (UnavailableException | RefusedException e) {
       progress.accept(
           "all is saved, but the load could not be marked as finished, so the next --again may save nothing: "
@@ -176,8 +177,5 @@ public final class NamedLoad {
     }
   }
 
-  private Saved move(boolean finished, List<Change> changes) {
-    return bookmark.move(
-        new LoadNote(attempt, input.id(), hasher.prefix(), finished).toText(), changes);
-  }
+  private String note(boolean finished) { return new LoadNote(attempt, input.id(), hasher.prefix(), finished).toText(); }
 }

@@ -20,7 +20,7 @@ public final class PipeFollower {
 
   /** Saves every line, and records nothing. Returns what was saved. */
   public static Sender follow(InputStream in, Writer writer) throws IOException {
-    var sender = new Sender((changes, _) -> writer.write(changes).join(), false, "");
+    var sender = new Sender((changes, _) -> () -> writer.write(changes).join(), false, "");
     read(in, sender, sender::add);
     return sender;
   }
@@ -36,7 +36,7 @@ public final class PipeFollower {
         finished -> new LoadNote(start.attempt(), PIPE, hasher.prefix(), finished).toText();
     var sender =
         new Sender(
-            (changes, _) -> bookmark.move(note.apply(false), changes),
+            (changes, _) -> { String next = note.apply(false); return () -> bookmark.move(next, changes); },
             false,
             "; the same input, with --resume, goes on from what was saved");
     sender.skipThrough(saved.line());

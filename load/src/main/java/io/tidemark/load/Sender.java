@@ -1,5 +1,8 @@
 package io.tidemark.load;
 
+import java.util.function.Supplier;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
@@ -14,18 +17,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends lines as writes, each only after the one before is saved. So whatever goes wrong, what is
- * saved is the start of the input, and the error says where it ends.
+ * saved is the start of the input, and the error says where it ends. The next write's lines are gathered meanwhile.
  */
 public final class Sender {
   /** Small enough that the fleet's other changes are not held up behind one write. */
   static final int PIECE_BYTES = 512 << 10;
 
-  /** Saves one write, which ends with this line. */
+  /** Makes one write, which ends with this line. What it returns saves it, on any thread. */
   public interface Sink {
-    Saved save(List<Change> changes, long lastLine);
+    Supplier<Saved> prepare(List<Change> changes, long lastLine);
   }
 
   record Line(long number, Change change) {}
+
+private record Flight(List<Line> lines, CompletableFuture<Saved> saved) {}
 
   private final Sink sink;
   private final boolean oneWrite;
@@ -35,6 +40,7 @@ public final class Sender {
   private long count;
   private long savedThroughLine;
   private @Nullable Saved range;
+private @Nullable Flight flight;
 
   /**
    * @param advice added to the message when the origins give no answer
@@ -54,31 +60,47 @@ public final class Sender {
 
   public void add(long line, Change change) {
     if (line > savedThroughLine) {
-      if (!oneWrite && bytes + change.size() > PIECE_BYTES) {
-        flush();
-      }
+      if (!oneWrite && bytes + change.size() > PIECE_BYTES) { send(Thread::startVirtualThread); }
       lines.add(new Line(line, change));
       bytes += change.size();
     }
   }
 
+  /** Returns once every line so far is saved. */
   public void flush() {
-    if (lines.isEmpty()) {
+    send(Runnable::run);
+    land();
+  }
+
+  private void send(Executor thread) {
+    land();
+    if (!lines.isEmpty()) {
+      Supplier<Saved> write = sink.prepare(lines.stream().map(Line::change).toList(), lines.getLast().number());
+      flight = new Flight(List.copyOf(lines), CompletableFuture.supplyAsync(write, thread));
+      lines.clear();
+      bytes = 0;
+    }
+  }
+
+  private void land() {
+    Flight sent = flight;
+    if (sent == null) {
       return;
     }
+    flight = null;
     try {
-      Saved saved = sink.save(lines.stream().map(Line::change).toList(), lines.getLast().number());
+      Saved saved = Failures.join(sent.saved);
       // Positions start again after a restore.
       long first = range == null ? saved.first() : Math.min(range.first(), saved.first());
       range = new Saved(first, saved.last());
     } catch (CompletionException | RefusedException | UnavailableException e) {
-      throw new Failure(explain(Failures.cause(e)), e);
+      throw new Failure(explain(sent.lines, Failures.cause(e)), e);
     }
-    count += lines.size();
-    skipThrough(lines.getLast().number());
+    count += sent.lines.size();
+    savedThroughLine = sent.lines.getLast().number();
   }
 
-  private String explain(Throwable failure) {
+  private String explain(List<Line> lines, Throwable failure) {
     if (!(failure instanceof RefusedException refusal)) {
       return "lines %d to %d: %s%s%s"
           .formatted(

@@ -1,5 +1,11 @@
 package io.tidemark.load;
 
+import io.tidemark.core.Failures;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
@@ -35,7 +41,12 @@ public final class Spool implements Closeable {
     void change(long line, Change change);
   }
 
-  private final FileChannel file;
+  private record Parsing(int bytes, CompletableFuture<List<Sender.Line>> lines) {}
+
+private static final int BLOCK_BYTES = 256 << 10;
+private static final int AHEAD_BYTES = 8 * BLOCK_BYTES;
+
+private final FileChannel file;
   private final DataOutputStream out;
   private final Encoder encoded = new Encoder();
   private final WriteSize size = new WriteSize();
@@ -64,7 +75,7 @@ public final class Spool implements Closeable {
   public void fill(InputStream in) throws IOException {
     try {
       var hashed = new DigestInputStream(in, MessageDigest.getInstance("SHA-256"));
-      parse(hashed, this::add);
+      parseAhead(new Lines(hashed, BLOCK_BYTES));
       digest = hashed.getMessageDigest().digest();
     } catch (FormatException e) {
       throw new Failure(e.getMessage() + "; nothing was saved", e);
@@ -73,11 +84,43 @@ public final class Spool implements Closeable {
     }
   }
 
+  /** Parses on several cores. Of several faults, it throws the first. */
+  private void parseAhead(Lines input) throws IOException {
+    var ahead = new ArrayDeque<Parsing>();
+    while (true) {
+      Lines.Block block;
+      try {
+        block = input.next();
+      } catch (FormatException e) {
+        addParsed(ahead, 0);
+        throw e;
+      }
+      if (block == null) {
+        addParsed(ahead, 0);
+        return;
+      }
+      ahead.add(new Parsing(block.length(), CompletableFuture.supplyAsync(() -> parse(block))));
+      addParsed(ahead, AHEAD_BYTES);
+    }
+  }
+
+  private void addParsed(Queue<Parsing> ahead, long bytesToLeave) {
+    while (ahead.stream().mapToLong(Parsing::bytes).sum() > bytesToLeave) {
+      Failures.join(ahead.remove().lines).forEach(line -> add(line.number(), line.change()));
+    }
+  }
+
+  private static List<Sender.Line> parse(Lines.Block block) {
+    var lines = new ArrayList<Sender.Line>();
+    block.forEach(parsing((line, change) -> lines.add(new Sender.Line(line, change))));
+    return lines;
+  }
+
   static void parse(InputStream in, Visitor visitor) throws IOException {
-    Lines.forEach(
-        in,
-        (line, bytes, offset, length) ->
-            visitor.change(line, ChangeJson.parse(bytes, offset, length)));
+    Lines.forEach(in, parsing(visitor)); }
+
+private static Lines.Visitor parsing(Visitor visitor) {
+return (line, bytes, offset, length) -> visitor.change(line, ChangeJson.parse(bytes, offset, length));
   }
 
   /** The SHA-256 of the input's bytes. */

@@ -20,7 +20,7 @@ public final class UnnamedLoad {
     BookmarkClient bookmark = bookmarks.open(Bookmark.OF_RUN + bookmarks.id(input.digest()));
     var sender =
         new Sender(
-            (changes, line) ->
+            (changes, line) -> () ->
                 bookmark.move(
                     line == input.lastLine() ? Bookmark.FINISHED : Long.toString(line), changes),
             input.fitsOneWrite(),

@@ -1,5 +1,7 @@
 package io.tidemark.sidecar;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import static io.tidemark.node.Figures.known;
 
 import io.tidemark.client.Capture;
@@ -93,15 +95,22 @@ final class HttpReads {
           try (scan) {
             stream.write(Json.bytes(header));
             JsonGenerator out = JsonStreams.generator(stream);
-            for (RowChunk chunk = scan.next(); chunk != null; chunk = scan.next()) {
-              for (var row = chunk.cursor(); row.next(); ) {
-                RowJson.writeRow(out, chunk.entries(), row.rowOffset(), row.rowLength());
-                out.writeRaw('\n');
-              }
+            for (RowChunk chunk = scan.next(); chunk != null; ) {
+              // Unpacking takes as long as printing and sending. More threads would crowd the host.
+              var next = CompletableFuture.supplyAsync(() -> Optional.ofNullable(scan.next()), Thread::startVirtualThread);
+              print(chunk, out);
+              chunk = Failures.join(next).orElse(null);
             }
             out.flush();
           }
         });
+  }
+
+  private static void print(RowChunk chunk, JsonGenerator out) {
+    for (var row = chunk.cursor(); row.next(); ) {
+      RowJson.writeRow(out, chunk.entries(), row.rowOffset(), row.rowLength());
+      out.writeRaw('\n');
+    }
   }
 
   /** A backup goes by its position's time, so that later changes can be applied to it. */

@@ -218,7 +218,7 @@ public final class WriteCommand extends TablesAction {
   private Sender saveInOneWrite(Spool input, TableName table) throws IOException {
     try (Writer writer = writer(table)) {
       String advice = input.hasIncrements() ? "; only a write with --name is safe to repeat" : "";
-      var sender = new Sender((changes, _) -> writer.write(changes).join(), true, advice);
+      var sender = new Sender((changes, _) -> () -> writer.write(changes).join(), true, advice);
       input.replay(sender::add);
       sender.flush();
       return sender;

@@ -23,8 +23,25 @@ record CommandTimes(Sheet sheet, Site site, Inputs inputs) {
     time("write, one wide row", "write wide.jsonl");
   }
 
+  /** The follower never ends, so this waits for the origins to have its last line. */
+  void followedFile() throws IOException {
+    sheet.time("write --follow FILE", run -> {
+      long end = site.head() + inputs.changes();
+      long start = System.nanoTime();
+      try (var _ = site.startCommand("write --follow changes.jsonl --again --name follower-" + run)) {
+        site.await("/v1/status", status -> status.path("head").asLong() >= end);
+        return (System.nanoTime() - start) / 1e6;
+      }
+    });
+  }
+
+  void erasure() throws IOException {
+    Files.writeString(site.file("erase.jsonl"), "{\"op\":\"erase\",\"key\":\"erased\"}\n");
+    time("write --all-tables, an erasure", "write erase.jsonl --all-tables");
+  }
+
   void reads() throws IOException {
-    for (String words : List.of("--version", "--help", "versions", "sources", "set-aside")) {
+    for (String words : List.of("--version", "--help", "versions", "sources")) {
       time(words, words);
     }
     time("credentials", "credentials --out pki");

@@ -75,9 +75,9 @@ record IngestTimes(Sheet sheet, Site site, Inputs inputs, String broker) {
           String ingest = "ingest kafka --bootstrap-server " + broker + " --topic " + topic + flags;
           sheet.add("ingest kafka --dry-run", site.tidemark(ingest + " --dry-run"));
           sheet.add("ingest kafka --start-at", site.tidemark(ingest + " --start-at earliest"));
-          long before = head();
+          long before = site.head();
           double millis = site.tidemark(ingest + " --until-end");
-          return expect(millis, head() - before, inputs.changes());
+          return expect(millis, site.head() - before, inputs.changes());
         });
   }
 
@@ -139,8 +139,5 @@ record IngestTimes(Sheet sheet, Site site, Inputs inputs, String broker) {
     }
   }
 
-  private long head() throws IOException {
-    site.http("origin-1", "POST", "/v1/read", "{\"keys\":[\"a\"]}");
-    return site.json().path("position").asLong();
-  }
+  
 }

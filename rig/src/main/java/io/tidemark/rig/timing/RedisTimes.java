@@ -27,19 +27,22 @@ final class RedisTimes implements AutoCloseable {
 
   void all(Inputs inputs) throws IOException {
     for (String command :
-        "PING,ECHO a,HELLO 2,SELECT 0,CLIENT SETNAME a,COMMAND,CONFIG GET save,INFO,DBSIZE,READONLY"
+        "PING,ECHO a,HELLO 2,SELECT 0,CLIENT SETNAME a,COMMAND,CONFIG GET save,INFO,DBSIZE,READONLY,TM.MAXSTALENESS"
             .split(",", -1)) {
       time(command, List.of(command));
     }
-    for (String command : List.of("TYPE", "HLEN", "HKEYS", "HVALS", "HGETALL")) {
+    for (String command : List.of("TYPE", "HLEN", "HKEYS", "HVALS", "HGETALL", "TM.HGETALL")) {
       time(command, List.of(command + " " + Inputs.WIDE_KEY));
     }
     for (String command : List.of("HGET", "HEXISTS")) {
       time(command, List.of(command + " " + Inputs.WIDE_KEY + " " + inputs.tagNames().getLast()));
     }
+    for (String command : List.of("HTTL", "HEXPIRETIME")) {
+      time(command, List.of(command + " " + Inputs.WIDE_KEY + " FIELDS 1 " + inputs.tagNames().getLast()));
+    }
     String everyTag = Inputs.WIDE_KEY + " " + String.join(" ", inputs.tagNames());
     time("HMGET, every tag", List.of("HMGET " + everyTag));
-    time("EXISTS, many keys", List.of("EXISTS " + String.join(" ", inputs.keys())));
+    time("TM.HMGET, every tag", List.of("TM.HMGET " + everyTag));time("EXISTS, many keys", List.of("EXISTS " + String.join(" ", inputs.keys())));
     var transaction = new ArrayList<>(List.of("MULTI"));
     inputs.keys().forEach(key -> transaction.add("HGETALL " + key));
     transaction.add("EXEC");

@@ -25,10 +25,10 @@ import tools.jackson.databind.JsonNode;
 /** A local cluster's folder, and the means to run commands and requests against it. */
 final class Site {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
-  private static final int STANDBY_PORTS = 100;
+  static final int STANDBY_PORTS = 100;
   private static final int SPARE_PORTS = 190;
 
-  /** A node that closing stops. */
+  /** A process that closing stops. */
   record Spare(Process process) implements AutoCloseable {
     @Override
     public void close() {
@@ -118,6 +118,17 @@ final class Site {
         }
       }
     }
+  }
+
+  /** Starts a command that does not end by itself. */
+  Spare startCommand(String words) throws IOException {
+    String access = secure ? " --credentials " + credentials("admin") : "";
+    return new Spare(start("spare.log", List.of((words + access).split(" ", -1))));
+  }
+
+  long head() throws IOException {
+    http("origin-1", "POST", "/v1/read", "{\"keys\":[\"a\"]}");
+    return json().path("position").asLong();
   }
 
   /** How many rows the sidecar has. */

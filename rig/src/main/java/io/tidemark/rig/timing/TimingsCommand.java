@@ -19,15 +19,15 @@ import picocli.CommandLine.Option;
     name = "timings",
     description = "Times every command and endpoint on small and large inputs. Needs curl.")
 public final class TimingsCommand implements Callable<Integer> {
-  private enum Group {
+  private enum Size {SMALL, LARGE}
+
+private enum Group {
     READS,
     PORTS,
     BUILDS,
     TABLES,
     NODES,
-    S3,
-    KAFKA
-  }
+    S3, KAFKA, FEEDS, DEMO }
 
   @Option(names = "--rows", description = "Rows in the large table, and changes in the large file.")
   private int rows = 1_000_000;
@@ -50,6 +50,9 @@ public final class TimingsCommand implements Callable<Integer> {
   @Option(names = "--only", split = ",", description = "Some of ${COMPLETION-CANDIDATES}.")
   private Set<Group> only = EnumSet.allOf(Group.class);
 
+  @Option(names = "--sizes", split = ",", description = "One or both of ${COMPLETION-CANDIDATES}.")
+  private Set<Size> sizes = EnumSet.allOf(Size.class);
+
   @Option(names = "--port-base", description = "The first of 200 ports on loopback.")
   private int portBase = 21_000;
 
@@ -63,8 +66,8 @@ public final class TimingsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var sheet = new Sheet(runs);
     try {
-      measure(sheet, "Small", new Inputs(100, 1, 1, 1), subscribers);
-      measure(sheet, "Large", new Inputs(rows, rows, Math.min(rows, 100_000), 10_000), 0);
+      if (sizes.contains(Size.SMALL)) {measure(sheet, "Small", new Inputs(100, 1, 1, 1), subscribers);}
+      if (sizes.contains(Size.LARGE)) {measure(sheet, "Large", new Inputs(rows, rows, Math.min(rows, 100_000), 10_000), 0);}
     } finally {
       System.out.print(sheet.table());
     }
@@ -132,6 +135,16 @@ public final class TimingsCommand implements Callable<Integer> {
         nodes.hosts();
         commands.restarts();
         nodes.origins();
+      }
+      case FEEDS -> {
+        new FeedTimes(sheet, site, inputs).all();
+        commands.followedFile();
+        commands.erasure();
+      }
+      case DEMO -> {
+        if (inputs.changes() == 1) { // It has only one size.
+          sheet.time("demo", _ -> site.tidemark("demo --port-base " + (portBase + Site.STANDBY_PORTS) + (tls ? " --secure" : "")));
+        }
       }
       case S3 -> {
         if (s3 != null) {

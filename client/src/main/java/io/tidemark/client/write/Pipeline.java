@@ -28,6 +28,7 @@ public final class Pipeline {
 
   private final Carrier carrier;
   private final Outbox outbox;
+private final LoadShedder shedder;
   private final Duration timeout;
   private final Erased erased;
   private final UnheardFailures unheard = new UnheardFailures();
@@ -59,6 +60,7 @@ public final class Pipeline {
             queueBytes, timeout.toNanos() / SPANS_PER_TIMEOUT, carrier::nanos, System::nanoTime);
     carrier.onNewLog(losses::moved);
     this.timeout = timeout;
+shedder = new LoadShedder(carrier, timeout);
     callbacks = new CallbackRunner(outbox, losses, unheard, threads);
     try {
       callbacks.start();
@@ -127,7 +129,7 @@ public final class Pipeline {
     Session used = null;
     try {
       Losses.Confirmed before = losses.confirmed();
-      if (carrier.nanos() - flight.deadlineNanos() >= 0) {
+      if (carrier.nanos() - flight.deadlineNanos() >= 0 || isShed(flight)) {
         throw new UnavailableException("no origin took the writes before this one in time", null);
       }
       used = session(flight.deadlineNanos());
@@ -141,6 +143,15 @@ public final class Pipeline {
       flight.failedToSend(e);
       callbacks.wake();
     }
+  }
+
+  private boolean isShed(Flight flight) {
+    if (session == null || sessionSpent) {
+      return shedder.sheds(flight.deadlineNanos());
+    } else if (session.hasSaved()) {
+      shedder.reset();
+    }
+    return false;
   }
 
   private Session session(long deadlineNanos) {

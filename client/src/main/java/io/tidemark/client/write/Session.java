@@ -65,7 +65,7 @@ final class Session {
       Carrier carrier, long deadlineNanos, Confirmation.@Nullable Place kept, Runnable onWentBack) {
     this.onWentBack = onWentBack;
     this.carrier = carrier;
-    Call call = Call.post("/v1/writers");
+    Call call = opening();
     call = kept == null ? call : call.body(Submission.CONTENT_TYPE, kept.toBytes());
     byte[] answer = carrier.deliver(call, deadlineNanos, () -> {});
     try (var in = new JsonFactory().createParser(ObjectReadContext.empty(), answer)) {
@@ -77,7 +77,10 @@ final class Session {
     }
   }
 
-  /** Of the place that it was opened with. */
+  /** Asks for an id. */
+static Call opening() { return Call.post("/v1/writers"); }
+
+/** Of the place that it was opened with. */
   Fate fateOfPlace() {
     return fateOfPlace;
   }

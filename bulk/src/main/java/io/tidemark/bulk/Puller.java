@@ -1,5 +1,6 @@
 package io.tidemark.bulk;
 
+import io.tidemark.core.Node;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Role;
 import java.time.Duration;
@@ -115,13 +116,16 @@ final class Puller {
 
   /** The first of a region's origins by name fetches for the rest, for as long as it delivers. */
   private boolean leavesCrossingToAnother() {
-    return site.self.role() == Role.ORIGIN
-        && site.awakeNanos() - nearAwaitedSince < Crossing.PATIENCE.toNanos()
-        && site.tree().stream()
-            .anyMatch(node ->
-                node.role() == Role.ORIGIN
-                    && node.sameRegion(site.self)
-                    && node.name().compareTo(site.self.name()) < 0);
+    if (site.self.role() != Role.ORIGIN || site.tree().stream().noneMatch(this::crossesFirst)) {
+      return false;
+    }
+    // One that has joined is known to be fetching, and is waited for as long as its link is.
+    boolean joined = sources.stream().anyMatch(source -> crossesFirst(source.node));
+    return site.awakeNanos() - nearAwaitedSince < (joined ? Neighbour.SILENCE : Crossing.PATIENCE).toNanos();
+  }
+
+  private boolean crossesFirst(Node node) {
+    return node.role() == Role.ORIGIN && node.sameRegion(site.self) && node.name().compareTo(site.self.name()) < 0;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tidemark.bulk;
 
+import java.util.stream.Stream;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import java.time.Duration;
@@ -105,10 +106,10 @@ final class SwarmParents {
       }
     }
     List<Candidate> live = linked.stream().filter(candidate -> !candidate.idle).toList();
-    if (live.size() >= WANTED || now < dialAt || !swarm.mayDial()) {
+    if (now < dialAt || !swarm.mayDial()) {
       return;
     }
-    Candidate next = live.isEmpty() ? best(now) : standby(now);
+    Candidate next = live.isEmpty() ? best(now) : live.size() < WANTED ? standby(now) : nearOrigin(now);
     if (next != null) {
       if (linked.size() >= MAX) {
         Candidate oldest =
@@ -172,6 +173,9 @@ final class SwarmParents {
     }
     candidate.usefulAt = site.awakeNanos();
     candidate.asker = new Asker(site, swarm, link);
+if (link.isWide()) {
+// They had nothing to give before, and may now have the manifest too.
+fellowOrigins().forEach(fellow -> fellow.notBefore = 0); }
   }
 
   void onRefuse(Neighbour link, Message.Refuse refusal) {
@@ -260,6 +264,18 @@ final class SwarmParents {
         .filter(candidate -> candidate.notBefore <= now && isFree(candidate))
         .min(Comparator.comparingInt(Candidate::score))
         .orElse(null);
+  }
+
+  /** An origin with only far sources must still find the one that fetches for its region. */
+  private @Nullable Candidate nearOrigin(long now) {
+    if (linked.size() >= MAX || linked.stream().anyMatch(candidate -> isNear(candidate.source.node()))) {
+      return null;
+    }
+    return fellowOrigins().filter(candidate -> candidate.notBefore <= now && isFree(candidate)).findFirst().orElse(null);
+  }
+
+  private Stream<Candidate> fellowOrigins() {
+    return site.self.role() == Role.ORIGIN ? candidates.values().stream().filter(candidate -> isNear(candidate.source.node())) : Stream.empty();
   }
 
   /** While such a parent is left, it is for that one to fetch from another region. */

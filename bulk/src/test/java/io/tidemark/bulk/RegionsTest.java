@@ -276,6 +276,24 @@ class RegionsTest {
     assertThat(copiesAcross(table)).isLessThan(1.2);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theSecondOriginInTheRegionWaitsForAFirstThatIsSlow(long seed) {
+    startHome(seed);
+    List<Member> pair = far(Role.ORIGIN, 2, 2);
+    Table table = fleet.table(20, 330_000);
+    origins.forEach(origin -> origin.write(table));
+    fleet.announce(table);
+    var loads = fleet.load(pair, table);
+    fleet.sim.runUntil(() -> copiesAcross(table) > 0.1, Duration.ofSeconds(10));
+    pair.getFirst().host.pause();
+    fleet.sim.runFor(Duration.ofSeconds(4));
+    pair.getFirst().host.resume();
+
+    fleet.finish(loads);
+    assertThat(copiesAcross(table)).isLessThan(1.3);
+  }
+
   @Test
   void theSecondOriginInTheRegionFetchesIfTheFirstDoesNot() {
     Member second = far(Role.ORIGIN, 2, 2).getLast();

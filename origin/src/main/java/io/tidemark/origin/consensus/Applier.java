@@ -306,8 +306,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return switch (claim) {
       case IdempotencyKey.Numbered numbered -> numbered.seq() <= ledger.lastSeq(numbered.writer());
       case IdempotencyKey.Offsets offsets ->
-          ledger.sources().stream()
-              .anyMatch(at -> at.name().equals(offsets.source()) && at.offset() > offsets.after());
+          ledger.offset(offsets.source()) > offsets.after();
       case IdempotencyKey.Marked marked -> marked.seq() <= ledger.bookmarkSeq(marked.name());
       case IdempotencyKey.Resolve _, IdempotencyKey.Copied _ -> false;
     };

@@ -58,6 +58,10 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final HttpLimits limits;
   private final MemoryBudget budget;
   private final BooleanSupplier admitted;
+
+/** Made now, as linking it takes a millisecond, and it is first needed in an election. */
+private final Runnable announcement = this::sendNews;
+
   private CompletableFuture<?> handedOver = CompletableFuture.completedFuture(null);
   private @Nullable Call arriving;
   private long heardNanos = System.nanoTime();
@@ -187,12 +191,9 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /** Safe on any thread. */
   void announce() {
-    onLoop(() -> {
-      if (greeted && channel.isWritable()) {
-        sendStanding();
-      }
-    });
-  }
+    onLoop(announcement); }
+
+private void sendNews() { if (greeted && channel.isWritable()) { sendStanding(); } }
 
   private void sendStanding() {
     announcedNanos = System.nanoTime();

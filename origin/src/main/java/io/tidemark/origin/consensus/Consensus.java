@@ -186,6 +186,18 @@ public final class Consensus {
         : caps.submit(save, limits, queues::submit);
   }
 
+  /**
+   * Runs what a new leader would otherwise link while the fleet waits, and a {@link
+   * io.tidemark.origin.writes.WarmUp} does not reach. The write is only looked at.
+   */
+  public void rehearse(Proposal.Save save) {
+    var _ = applier.isSpent(save.claim());
+    var _ = applier.isNext(save.claim());
+    var _ = applier.keptRefusal(save);
+    var _ = applier.shortOfDisk();
+    env.loop().execute(group::rehearse);
+  }
+
   public RateLimits limits() {
     return replication.directory().limitsOf(number);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.core.FieldReader;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.FieldWriter;
@@ -243,6 +244,16 @@ public final class RaftGroup {
             : Optional.ofNullable(tables.get(forward.table())).map(Consensus::forwarder);
     return to.map(table -> table.receive(forward.proposal(), forward.applied()))
         .orElseGet(() -> CompletableFuture.completedFuture(Router.NO_LEADER));
+  }
+
+  /** Takes a tick of its own as if a peer had forwarded it, which only a leader would save. */
+  void rehearse() {
+    replication.rehearse();
+    var _ = wallClocks.readings();
+    PeerRequest sent = new PeerRequest.Forward(TableDefinition.DEFAULT, beat(defaultTable().digests()).toBytes(), replication.applied());
+    PeerRequest read = FieldReader.of(FieldWriter.toBytes(sent::write)).oneOf(PeerRequest::read);
+    answer(Objects.requireNonNull(read)).thenAccept(FieldWriter::toBytes);
+    var _ = FieldWriter.toBytes(new Outcome.Answered(0, new byte[0])::write);
   }
 
   private void tick() {

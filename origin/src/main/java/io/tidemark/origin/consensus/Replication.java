@@ -23,6 +23,7 @@ import io.tidemark.origin.writes.LeaderClock;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -283,10 +284,18 @@ final class Replication implements Machine {
 
   private void levelIfLeading() {
     Status now = status;
-    if (now.leading()) {
-      slots.forEach(
-          (number, slot) -> slot.level(now.term(), this::mayLead, () -> listener.onLevel(number)));
-    }
+    if (now.leading()) { level(slots, now.term()); } }
+
+  private void level(Map<Long, TableSlot> tables, long term) {
+    tables.forEach((number, slot) -> slot.level(term, this::mayLead, () -> listener.onLevel(number)));
+  }
+
+  /** Runs a new leader's first steps on a table that is never opened, and a window of its own. */
+  void rehearse() {
+    level(Map.of(TableDefinition.DEFAULT, new TableSlot(null)), 0);
+    var unused = new FlightWindow(env.clock(), () -> 0);
+    unused.onAppended(0, TableDefinition.DEFAULT, 1);
+    unused.onCommitted(0);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import java.util.Collections;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Limits;
 import io.tidemark.net.MemoryBudget;
@@ -181,6 +182,6 @@ final class RecentWrites {
     for (; write != null; write = write.replaces() ? null : write.older) {
       found.add(write);
     }
-    return found.reversed();
+    Collections.reverse(found); return found;
   }
 }

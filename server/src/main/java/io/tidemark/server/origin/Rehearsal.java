@@ -1,5 +1,9 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.ledger.Proposal;
+import io.tidemark.origin.ledger.Outcome;
+import java.util.concurrent.CompletableFuture;
 import io.tidemark.api.write.Submission;
 import io.tidemark.consensus.raft.MockElection;
 import io.tidemark.core.Batch;
@@ -26,7 +30,10 @@ final class Rehearsal implements Chores.Chore {
   /** Enough for the JVM to compile what each write runs. */
   private static final int WRITES = 500;
 
-  private static final int CHANGES_A_WRITE = 8;
+  /** Those of one {@link #play}. */
+private static final int KINDS = 3;
+
+private static final int CHANGES_A_WRITE = 8;
   private static final String NAME = "rehearsal";
 
   /** A larger batch is passed over, as its check could hold up real ones. */
@@ -34,16 +41,18 @@ final class Rehearsal implements Chores.Chore {
 
   private final OriginFeed feed;
   private final WarmUp warmUp;
+private final Consensus member;
   private final BooleanSupplier ready;
   private final BooleanSupplier hasTable;
   private boolean hadTable;
   private long after = -1;
   private int writes;
+private int played;
 
-  Rehearsal(OriginFeed feed, WarmUp warmUp, BooleanSupplier ready, BooleanSupplier hasTable) {
+  Rehearsal(OriginFeed feed, WarmUp warmUp, Consensus member, BooleanSupplier ready, BooleanSupplier hasTable) {
     this.hasTable = hasTable;
     this.feed = feed;
-    this.warmUp = warmUp;
+    this.warmUp = warmUp;this.member = member;
     this.ready = ready;
   }
 
@@ -79,13 +88,20 @@ final class Rehearsal implements Chores.Chore {
 
   /** As a {@code Writer} sends them, and as a connector does. */
   private void play(List<Change> changes) throws Exception {
-    var intake = new WriteIntake(warmUp::rehearse);
+    var intake = new WriteIntake(this::rehearse);
     List<List<Change>> parts = changes.stream().map(List::of).toList();
-    WriteRoutes.submission(new Submission(NAME, writes, parts).toBytes(), _ -> {}, intake).get();
+    // After an election, a writer's requests come all at once.
+var first = WriteRoutes.submission(new Submission(NAME, 1, parts).toBytes(), _ -> {}, intake);
+WriteRoutes.submission(new Submission(NAME, 2, parts).toBytes(), _ -> {}, intake).get();
+first.get();
     WriteRoutes.json(fromSource(changes), _ -> {}, intake).get();
   }
 
-  private static byte[] fromSource(List<Change> changes) {
+  private CompletableFuture<Outcome> rehearse(Proposal.Save save) {
+if (played++ < KINDS) { member.rehearse(save); }
+return warmUp.rehearse(save); }
+
+private static byte[] fromSource(List<Change> changes) {
     var bytes = new ByteArrayOutputStream();
     try (var out = JsonStreams.generator(bytes)) {
       out.writeStartObject().writeStringProperty("source", NAME);

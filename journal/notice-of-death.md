@@ -62,7 +62,23 @@ Three fleets at once on 32 cores, in turn with 0.3.0, before retries waited asid
 
 A frozen leader cost **no less** in those runs. Nor did it once retries waited aside and writers stayed with the new leader: with the machine to itself, 11dd042f took
 147, 144 and 144 ms against 145, 126 and 137. The longer gap between batches takes back part of the shorter patience. In one trace on a busy machine, the new leader's first checks
-and commit took 35 ms, against 3 in calm. We suspect code that was compiled for a follower, but have not shown it.
+and commit took 35 ms, against 3 in calm. We suspected code that was compiled for a follower.
+
+## Where a new leader's time went
+
+A trace beside `-Xlog:class+load,deoptimization=debug` showed both that and a larger cause. The new leader linked about 25 lambdas and pattern switches, at up to a millisecond each, on Raft's loop:
+for forwarded proposals, the ledger's checks, the peers' clocks and the window of entries. The rehearsal had stand-ins for all of those. It now runs the real ones too, and two were left.
+
+One trace of each, with a whole fleet on four busy cores, in ms from standing:
+
+| | Won | Its first entry committed | First proposal | Saved |
+|---|---|---|---|---|
+| Before | 9 | 16 | 34 | 53 |
+| After | 6 | 10 | 29 | 35 |
+
+The JVM could link all of them ahead, but in Java 25 not with ZGC. About 25 deoptimisations remain.
+
+In both traces the first unanswered request left 80 ms before the follower stood, and its oldest change had waited 10 ms for its batch. Three syncs and the way to the hosts bring the floor to about 110 ms.
 
 ## The regression since 0.3.0
 

@@ -69,7 +69,22 @@ is always open and carries no writes. The run at 2,000 changes/s has not been re
 A run with that link failed at 2.32 s. But the host had stated at 1.57 s that it was current. The check went only by reads of its status, and made none from 1.35 to 2.31 s.
 It now [counts every read](changed-tests/pacing-and-failover.md), and the same record passes. The earlier 2.13 s may have been that too.
 
-By arithmetic, a packet that is lost on an idle stripe adds 400 to 600 ms, in about one election of 25. Sending a new leader's first entries twice might remove that, and is not built.
+## The 2.44 s, and lost packets
+
+Our guess was a lost packet, as a commit needs all three members that are left. The record does not bear that out. The other host, which was 100 ms further from the new leader,
+stated at 1.88 s that it was current, so the commit was done. The host in question was not asked for its status from 1.30 to 2.43 s, as the recorder was starved. Its 13 reads in between gave only the whole staleness,
+which a feed in the lost region kept high. So we do not know when it was current. Only `/v1/status` told a current host from one with a late feed, and now `INFO` does too. The audit is unchanged.
+
+Lost packets do use up the margin, though: the far host's 1.57 s leave room for two round trips. An election's messages, and the 64 KiB after them, now go on two connections.
+`ThreeRegionsTest` with five members, 200 changes/s, and the loss raised to 2% as the region is cut off, in four sets of seven runs:
+
+| Until writes go on, ms | Before | Sent twice |
+|---|---|---|
+| Medians | 1,566 to 1,726 | 1,297, which is the floor |
+| The worst | 1,943 | 1,385 |
+
+At 2,000 changes/s the new leader's backlog is larger than what is sent twice, and one set's median fell only from 1,603 to 1,497. Sending all of it twice would overflow the new connections' windows,
+and sending everything twice for good would double the traffic between regions.
 
 ## Limits
 

@@ -60,6 +60,14 @@ So most of it was counting: Linux caches a long write as one large page, and cha
 `fsync` also commits the file's times through the file system's journal. An [earlier trial](origin-speed.md#the-processor) of `fdatasync` had looked only at processor time.
 An idle origin is now charged 0.13 MB/s. A busy one was charged 1.6 in a window of 10 s that held a new spare file of 8 MiB. The floor is one block for each sync.
 
+## Ten minutes at 200,000 changes a second
+
+One run on 2f448ee6, with three origins, three relays, four subscribers and TLS on 32 cores. All 120.8 million changes and 24,142 reads agreed with the model, and the leader stayed.
+The median second had 64 ms. Two seconds of the 600 passed the target of 250, with 320 and 273, and they were neighbours. The next worst had 205.
+
+In the worst, saving alone took 242 ms. The hypervisor stole up to 39% of the cores' time then, and an origin's thread waited 255 ms for a core, while the disk's pressure was 4%.
+So we put the miss down to the shared host, but it is a miss, and the run was not repeated. Nothing grew: an origin took 143 to 155% of a core and 2.2 to 2.4 GB in each quarter of the run. Its disk ended at 4.8 GB.
+
 ## Large writes
 
 A large write was encoded on a follower's Raft loop, decoded on the leader's, and encoded there again, while every table's commits waited.

@@ -50,7 +50,7 @@ class StalenessPartsTest {
   }
 
   @Test
-  void aLateFeedIsInEveryReadAndRaisesOneAlarmUntilItIsRetired() {
+  void aLateFeedIsInEveryReadAndRaisesOneAlarmUntilItIsRetired() throws IOException {
     try (var feed = new OffsetFeed(cluster, "tags", 300)) {
       subscriber.awaitFresh();
       await().untilAsserted(() -> assertThat(problems()).isEmpty());

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.core.Failures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,8 +34,8 @@ class BrokersTest {
       var late = brokers.ask(at(throttling), request, ApiVersionsResponse.class);
       var never = brokers.ask(at(silent), request, ApiVersionsResponse.class);
 
-      assertThatThrownBy(() -> Topic.await(never)).isInstanceOf(RetriableException.class);
-      assertThat(Topic.await(late).throttleTimeMs()).isGreaterThan(Brokers.LIMIT_MILLIS);
+      assertThatThrownBy(() -> Failures.join(never)).isInstanceOf(RetriableException.class);
+      assertThat(Failures.join(late).throttleTimeMs()).isGreaterThan(Brokers.LIMIT_MILLIS);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Node;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,11 +121,14 @@ final class Puller {
     }
     // One that has joined is known to be fetching, and is waited for as long as its link is.
     boolean joined = sources.stream().anyMatch(source -> crossesFirst(source.node));
-    return site.awakeNanos() - nearAwaitedSince < (joined ? Neighbour.SILENCE : Crossing.PATIENCE).toNanos();
+    return site.awakeNanos() - nearAwaitedSince
+        < (joined ? Neighbour.SILENCE : Crossing.PATIENCE).toNanos();
   }
 
   private boolean crossesFirst(Node node) {
-    return node.role() == Role.ORIGIN && node.sameRegion(site.self) && node.name().compareTo(site.self.name()) < 0;
+    return node.role() == Role.ORIGIN
+        && node.sameRegion(site.self)
+        && node.name().compareTo(site.self.name()) < 0;
   }
 
   /**

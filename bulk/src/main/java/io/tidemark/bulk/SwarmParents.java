@@ -1,6 +1,5 @@
 package io.tidemark.bulk;
 
-import java.util.stream.Stream;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,7 +109,8 @@ final class SwarmParents {
     if (now < dialAt || !swarm.mayDial()) {
       return;
     }
-    Candidate next = live.isEmpty() ? best(now) : live.size() < WANTED ? standby(now) : nearOrigin(now);
+    Candidate next =
+        live.isEmpty() ? best(now) : live.size() < WANTED ? standby(now) : nearOrigin(now);
     if (next != null) {
       if (linked.size() >= MAX) {
         Candidate oldest =
@@ -173,9 +174,10 @@ final class SwarmParents {
     }
     candidate.usefulAt = site.awakeNanos();
     candidate.asker = new Asker(site, swarm, link);
-if (link.isWide()) {
-// They had nothing to give before, and may now have the manifest too.
-fellowOrigins().forEach(fellow -> fellow.notBefore = 0); }
+    if (link.isWide()) {
+      // They had nothing to give before, and may now have the manifest too.
+      fellowOrigins().forEach(fellow -> fellow.notBefore = 0);
+    }
   }
 
   void onRefuse(Neighbour link, Message.Refuse refusal) {
@@ -268,14 +270,20 @@ fellowOrigins().forEach(fellow -> fellow.notBefore = 0); }
 
   /** An origin with only far sources must still find the one that fetches for its region. */
   private @Nullable Candidate nearOrigin(long now) {
-    if (linked.size() >= MAX || linked.stream().anyMatch(candidate -> isNear(candidate.source.node()))) {
+    if (linked.size() >= MAX
+        || linked.stream().anyMatch(candidate -> isNear(candidate.source.node()))) {
       return null;
     }
-    return fellowOrigins().filter(candidate -> candidate.notBefore <= now && isFree(candidate)).findFirst().orElse(null);
+    return fellowOrigins()
+        .filter(candidate -> candidate.notBefore <= now && isFree(candidate))
+        .findFirst()
+        .orElse(null);
   }
 
   private Stream<Candidate> fellowOrigins() {
-    return site.self.role() == Role.ORIGIN ? candidates.values().stream().filter(candidate -> isNear(candidate.source.node())) : Stream.empty();
+    return site.self.role() == Role.ORIGIN
+        ? candidates.values().stream().filter(candidate -> isNear(candidate.source.node()))
+        : Stream.empty();
   }
 
   /** While such a parent is left, it is for that one to fetch from another region. */

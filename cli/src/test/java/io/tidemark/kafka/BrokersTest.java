@@ -1,9 +1,9 @@
 package io.tidemark.kafka;
 
-import io.tidemark.core.Failures;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Failures;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

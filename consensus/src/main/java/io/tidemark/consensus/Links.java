@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * that name. What cannot be sent is dropped.
  *
  * <p>A far peer also gets a {@link StripedLink}, which takes the first one's place while it is up.
- * Messages may pass each other as it does, which Raft allows. With a region lost, every member that is left may be needed. So an election, and the first messages after it, go on two connections.
+ * Messages may pass each other as it does, which Raft allows. With a region lost, every member that
+ * is left may be needed. So an election, and the first messages after it, go on two connections.
  *
  * <p>A third link carries nothing. It is a {@linkplain Link#becomeTripwire tripwire}, whose end
  * tells the peer that this process may have died.
@@ -140,7 +141,8 @@ final class Links {
       Outgoing wide = striped.get(to);
       Outgoing inLine = wide != null && wide.isUp() ? wide : pair.inLine;
       (envelope.message() instanceof Message.InLine ? inLine : pair.prompt).send(envelope);
-      if (envelope.message() instanceof Message.OfElection && inLine.link instanceof StripedLink far) {
+      if (envelope.message() instanceof Message.OfElection
+          && inLine.link instanceof StripedLink far) {
         far.hedge();
         inLine.send(envelope);
       }
@@ -281,11 +283,7 @@ final class Links {
       answered = false;
       if (equals(striped.get(peer))) {
         long bundle = env.random().nextLong(1, Long.MAX_VALUE);
-        link =
-            new StripedLink(
-                this,
-                receiver ->
-                    connect(receiver, out -> out.uint(4, bundle)));
+        link = new StripedLink(this, receiver -> connect(receiver, out -> out.uint(4, bundle)));
       } else {
         link = connect(this, _ -> {});
       }
@@ -393,7 +391,7 @@ final class Links {
     private boolean isTripwire;
 
     private StripedLink.@Nullable Assembler assembler;
-    
+
     private long heardAt = env.clock().nanos();
 
     Incoming(Link link) {
@@ -435,7 +433,7 @@ final class Links {
       }
       isTripwire = in.bool(6);
       bundle = in.uint(4);
-      
+
       if (bundle != 0) {
         assembler =
             incoming.stream()

@@ -1,27 +1,24 @@
 package io.tidemark.consensus;
 
-import java.util.function.Function;
 import io.tidemark.core.Decoder;
-import java.util.HashMap;
-import java.util.Map;
-import java.nio.ByteBuffer;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Link;
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.BiFunction;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.function.Function;
 
 /**
  * One ordered link over several connections, for sending only. On a long path, one TCP connection
  * starts with ten packets a round trip, and rare losses keep it to about fifty.
  *
- * <p>Frames are cut into pieces, which go to the connections in turn. A piece ends in its number, and in whether it ends its frame. The link fails as a whole, and answers a ping once all connections
- * have.
+ * <p>Frames are cut into pieces, which go to the connections in turn. A piece ends in its number,
+ * and in whether it ends its frame. The link fails as a whole, and answers a ping once all
+ * connections have.
  */
 final class StripedLink implements Link {
   static final int STRIPES = 16;
@@ -37,13 +34,13 @@ final class StripedLink implements Link {
   private final List<Link> stripes = new ArrayList<>();
   private final BitSet answered = new BitSet();
   private final Receiver receiver;
-private int next;
-private int toHedge;
+  private int next;
+  private int toHedge;
 
   StripedLink(Receiver receiver, Function<Receiver, Link> connect) {
     this.receiver = receiver;
     for (int stripe = 0; stripe < STRIPES; stripe++) {
-      stripes.add(connect.apply( new Answers(stripe)));
+      stripes.add(connect.apply(new Answers(stripe)));
     }
   }
 
@@ -54,7 +51,12 @@ private int toHedge;
     }
     for (int from = 0; from < frame.length; from += PIECE_BYTES) {
       int to = Math.min(from + PIECE_BYTES, frame.length);
-      byte[] piece = ByteBuffer.allocate(to - from + TRAILER_BYTES).put(frame, from, to - from).putInt(next).put(to == frame.length ? LAST : MORE).array();
+      byte[] piece =
+          ByteBuffer.allocate(to - from + TRAILER_BYTES)
+              .put(frame, from, to - from)
+              .putInt(next)
+              .put(to == frame.length ? LAST : MORE)
+              .array();
       stripes.get(Math.floorMod(next, STRIPES)).send(piece);
       if (toHedge > 0) {
         toHedge -= piece.length;
@@ -120,12 +122,14 @@ private int toHedge;
 
     /** Returns the frames that are now whole. */
     List<byte[]> add(byte[] arrived) {
-Decoder.require(arrived.length > TRAILER_BYTES, "a piece is cut off");
-int number = ByteBuffer.wrap(arrived).getInt(arrived.length - TRAILER_BYTES);
-if (number - next >= 0) { // Numbers wrap round.
-waiting.put(number, arrived); }
+      Decoder.require(arrived.length > TRAILER_BYTES, "a piece is cut off");
+      int number = ByteBuffer.wrap(arrived).getInt(arrived.length - TRAILER_BYTES);
+      if (number - next >= 0) { // Numbers wrap round.
+        waiting.put(number, arrived);
+      }
       var whole = new ArrayList<byte[]>();
-      for (byte[] piece; (piece = waiting.remove(next)) != null; next++) { frame.write(piece, 0, piece.length - TRAILER_BYTES);
+      for (byte[] piece; (piece = waiting.remove(next)) != null; next++) {
+        frame.write(piece, 0, piece.length - TRAILER_BYTES);
         if (piece[piece.length - 1] == LAST) {
           whole.add(frame.toByteArray());
           frame = new ByteArrayOutputStream();

@@ -1,6 +1,5 @@
 package io.tidemark.consensus;
 
-import java.util.function.Consumer;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -10,6 +9,7 @@ import io.tidemark.consensus.Fleet.Origin;
 import io.tidemark.simkit.SimHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,22 +58,33 @@ class ThreeRegionsTest {
   @ParameterizedTest
   @CsvSource({"3, true", "3, false", "5, true", "5, false"})
   void writesGoOnWithinTwoSecondsOfLosingTheLeadersRegion(int size, boolean killed) {
-    assertThat(waitsForLostRegions(size, killed, SOAK ? 100 : 3, _ -> {}).getLast()).isLessThan(1900);
+    assertThat(waitsForLostRegions(size, killed, SOAK ? 100 : 3, _ -> {}).getLast())
+        .isLessThan(1900);
   }
 
   /** With no loss the wait is 1.3 s, and each round trip that a loss costs adds 0.2. */
   @Test
   void aLostPacketSeldomHoldsAnElectionUp() {
-    List<Long> waits = waitsForLostRegions(5, false, SOAK ? 100 : 7, fleet -> {fleet.writeBytes /= 10; fleet.sim.network().longPaths((a, b) -> fleet.region(a) != fleet.region(b), 0.02);});
+    List<Long> waits =
+        waitsForLostRegions(
+            5,
+            false,
+            SOAK ? 100 : 7,
+            fleet -> {
+              fleet.writeBytes /= 10;
+              fleet.sim.network().longPaths((a, b) -> fleet.region(a) != fleet.region(b), 0.02);
+            });
     assertThat(waits.get(waits.size() / 2)).isLessThan(1450);
   }
 
-  private List<Long> waitsForLostRegions(int size, boolean killed, int runs, Consumer<Fleet> beforehand) {
+  private List<Long> waitsForLostRegions(
+      int size, boolean killed, int runs, Consumer<Fleet> beforehand) {
     var waits = new ArrayList<Long>();
     for (int run = 0; run < runs; run++) {
       Fleet fleet = spread(seed + run, size, 200);
       fleet.sim.runFor(ofSeconds(3));
-      beforehand.accept(fleet);int home = fleet.region(fleet.leader().host);
+      beforehand.accept(fleet);
+      int home = fleet.region(fleet.leader().host);
       List<SimHost> lost =
           fleet.sim.hosts().stream().filter(host -> fleet.region(host) == home).toList();
       if (killed) {
@@ -85,7 +96,12 @@ class ThreeRegionsTest {
     }
     waits.sort(null);
     System.out.printf(
-        "%d, killed %b: median %d ms, 95%% %d ms, worst %d ms%n", size, killed, waits.get(waits.size() / 2), waits.get(waits.size() * 95 / 100), waits.getLast());
+        "%d, killed %b: median %d ms, 95%% %d ms, worst %d ms%n",
+        size,
+        killed,
+        waits.get(waits.size() / 2),
+        waits.get(waits.size() * 95 / 100),
+        waits.getLast());
     return waits;
   }
 

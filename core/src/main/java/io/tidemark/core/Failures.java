@@ -1,8 +1,8 @@
 package io.tidemark.core;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;

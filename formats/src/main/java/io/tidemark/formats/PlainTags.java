@@ -24,7 +24,9 @@ final class PlainTags {
 
   /** Encoded tags as a JSON object, or null unless they are of that kind. */
   static @Nullable String json(byte[] tags, int offset, int length) {
-    return length == 0 || length > WIDEST_BYTES ? null : new PlainTags(tags, offset, length).print();
+    return length == 0 || length > WIDEST_BYTES
+        ? null
+        : new PlainTags(tags, offset, length).print();
   }
 
   private @Nullable String print() {
@@ -44,7 +46,10 @@ final class PlainTags {
     for (int done = 0; done < count; done += Long.BYTES) {
       long word = ByteWords.at(tags, offset + done);
       ByteWords.put(text, start + done, word);
-      long marks = ByteWords.unprintable(word) | ByteWords.equalTo(word, '"') | ByteWords.equalTo(word, '\\');
+      long marks =
+          ByteWords.unprintable(word)
+              | ByteWords.equalTo(word, '"')
+              | ByteWords.equalTo(word, '\\');
       escaped |= marks << (Byte.SIZE * Math.max(0, done + Long.BYTES - count));
     }
     text[start + count] = '"';

@@ -136,8 +136,11 @@ public final class RowJson {
   /** Writes encoded tags. */
   public static void writeTags(JsonGenerator out, byte[] tags, int offset, int length) {
     String plain = PlainTags.json(tags, offset, length);
-if (plain != null) { out.writeRawValue(plain); return; }
-var tag = new TagCursor().reset(tags, offset, length);
+    if (plain != null) {
+      out.writeRawValue(plain);
+      return;
+    }
+    var tag = new TagCursor().reset(tags, offset, length);
     while (tag.next()) {
       if (!BytesJson.isText(tags, tag.nameOffset(), tag.nameLength())) {
         writePairs(out, tag.reset(tags, offset, length));

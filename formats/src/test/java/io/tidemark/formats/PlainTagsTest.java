@@ -16,8 +16,11 @@ class PlainTagsTest {
 
   private String text(int shortest) {
     var text = new StringBuilder();
-    for (int left = random.nextInt(shortest, random.nextInt(20) == 0 ? 200 : 19); left > 0; left--) {
-      text.append((char) (random.nextInt(40) == 0 ? random.nextInt(200) : random.nextInt('a', 'z')));
+    for (int left = random.nextInt(shortest, random.nextInt(20) == 0 ? 200 : 19);
+        left > 0;
+        left--) {
+      text.append(
+          (char) (random.nextInt(40) == 0 ? random.nextInt(200) : random.nextInt('a', 'z')));
     }
     return text.toString();
   }

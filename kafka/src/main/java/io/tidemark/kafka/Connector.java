@@ -1,8 +1,8 @@
 package io.tidemark.kafka;
 
-import io.tidemark.core.Failures;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
+import io.tidemark.core.Failures;
 import io.tidemark.kafka.Locator.Located;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package io.tidemark.kafka;
 
-import io.tidemark.core.Failures;
 import io.tidemark.api.write.Epochs;
+import io.tidemark.core.Failures;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

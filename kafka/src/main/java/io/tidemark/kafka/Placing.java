@@ -1,7 +1,7 @@
 package io.tidemark.kafka;
 
-import io.tidemark.core.Failures;
 import io.tidemark.api.write.Epochs;
+import io.tidemark.core.Failures;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.upload.StampFile;
 import java.io.IOException;

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -199,6 +198,4 @@ public final class Topic {
   private static <T> CompletableFuture<T> future(KafkaFuture<T> answer) {
     return answer.toCompletionStage().toCompletableFuture();
   }
-
-  
 }

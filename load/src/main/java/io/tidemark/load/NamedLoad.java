@@ -1,6 +1,5 @@
 package io.tidemark.load;
 
-import java.util.function.Supplier;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,8 +164,9 @@ public final class NamedLoad {
 
   /** A retry with --again must find the load unfinished if the last answer was lost. */
   private Supplier<Saved> piece(List<Change> changes, long line) {
-String next = note(line == input.lastLine() && choice != Choice.AGAIN);
-return () -> bookmark.move(next, changes); }
+    String next = note(line == input.lastLine() && choice != Choice.AGAIN);
+    return () -> bookmark.move(next, changes);
+  }
 
   private void finish() {
     try {
@@ -177,5 +178,7 @@ return () -> bookmark.move(next, changes); }
     }
   }
 
-  private String note(boolean finished) { return new LoadNote(attempt, input.id(), hasher.prefix(), finished).toText(); }
+  private String note(boolean finished) {
+    return new LoadNote(attempt, input.id(), hasher.prefix(), finished).toText();
+  }
 }

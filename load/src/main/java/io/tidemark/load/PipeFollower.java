@@ -36,7 +36,10 @@ public final class PipeFollower {
         finished -> new LoadNote(start.attempt(), PIPE, hasher.prefix(), finished).toText();
     var sender =
         new Sender(
-            (changes, _) -> { String next = note.apply(false); return () -> bookmark.move(next, changes); },
+            (changes, _) -> {
+              String next = note.apply(false);
+              return () -> bookmark.move(next, changes);
+            },
             false,
             "; the same input, with --resume, goes on from what was saved");
     sender.skipThrough(saved.line());

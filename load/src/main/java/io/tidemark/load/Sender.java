@@ -1,8 +1,5 @@
 package io.tidemark.load;
 
-import java.util.function.Supplier;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
@@ -12,12 +9,16 @@ import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends lines as writes, each only after the one before is saved. So whatever goes wrong, what is
- * saved is the start of the input, and the error says where it ends. The next write's lines are gathered meanwhile.
+ * saved is the start of the input, and the error says where it ends. The next write's lines are
+ * gathered meanwhile.
  */
 public final class Sender {
   /** Small enough that the fleet's other changes are not held up behind one write. */
@@ -30,7 +31,7 @@ public final class Sender {
 
   record Line(long number, Change change) {}
 
-private record Flight(List<Line> lines, CompletableFuture<Saved> saved) {}
+  private record Flight(List<Line> lines, CompletableFuture<Saved> saved) {}
 
   private final Sink sink;
   private final boolean oneWrite;
@@ -40,7 +41,7 @@ private record Flight(List<Line> lines, CompletableFuture<Saved> saved) {}
   private long count;
   private long savedThroughLine;
   private @Nullable Saved range;
-private @Nullable Flight flight;
+  private @Nullable Flight flight;
 
   /**
    * @param advice added to the message when the origins give no answer
@@ -60,7 +61,9 @@ private @Nullable Flight flight;
 
   public void add(long line, Change change) {
     if (line > savedThroughLine) {
-      if (!oneWrite && bytes + change.size() > PIECE_BYTES) { send(Thread::startVirtualThread); }
+      if (!oneWrite && bytes + change.size() > PIECE_BYTES) {
+        send(Thread::startVirtualThread);
+      }
       lines.add(new Line(line, change));
       bytes += change.size();
     }
@@ -75,7 +78,8 @@ private @Nullable Flight flight;
   private void send(Executor thread) {
     land();
     if (!lines.isEmpty()) {
-      Supplier<Saved> write = sink.prepare(lines.stream().map(Line::change).toList(), lines.getLast().number());
+      Supplier<Saved> write =
+          sink.prepare(lines.stream().map(Line::change).toList(), lines.getLast().number());
       flight = new Flight(List.copyOf(lines), CompletableFuture.supplyAsync(write, thread));
       lines.clear();
       bytes = 0;

@@ -1,15 +1,10 @@
 package io.tidemark.load;
 
-import io.tidemark.core.Failures;
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Failures;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Lines;
@@ -29,7 +24,12 @@ import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Holds parsed changes until the whole input is known to be good, which may be more than fits in
@@ -43,10 +43,10 @@ public final class Spool implements Closeable {
 
   private record Parsing(int bytes, CompletableFuture<List<Sender.Line>> lines) {}
 
-private static final int BLOCK_BYTES = 256 << 10;
-private static final int AHEAD_BYTES = 8 * BLOCK_BYTES;
+  private static final int BLOCK_BYTES = 256 << 10;
+  private static final int AHEAD_BYTES = 8 * BLOCK_BYTES;
 
-private final FileChannel file;
+  private final FileChannel file;
   private final DataOutputStream out;
   private final Encoder encoded = new Encoder();
   private final WriteSize size = new WriteSize();
@@ -117,10 +117,12 @@ private final FileChannel file;
   }
 
   static void parse(InputStream in, Visitor visitor) throws IOException {
-    Lines.forEach(in, parsing(visitor)); }
+    Lines.forEach(in, parsing(visitor));
+  }
 
-private static Lines.Visitor parsing(Visitor visitor) {
-return (line, bytes, offset, length) -> visitor.change(line, ChangeJson.parse(bytes, offset, length));
+  private static Lines.Visitor parsing(Visitor visitor) {
+    return (line, bytes, offset, length) ->
+        visitor.change(line, ChangeJson.parse(bytes, offset, length));
   }
 
   /** The SHA-256 of the input's bytes. */

@@ -363,7 +363,9 @@ final class Tail implements Closeable {
     files.set(index, new TrackedFile(after, before.file(), read.content));
     var sender =
         new Sender(
-            (changes, _) -> () -> record(changes), true, "; following again goes on from what was saved");
+            (changes, _) -> () -> record(changes),
+            true,
+            "; following again goes on from what was saved");
     LogFile file = before.file();
     String where = file == null || file.path().equals(folder.path) ? "" : file + ": ";
     sender.skipThrough(before.saved().line());

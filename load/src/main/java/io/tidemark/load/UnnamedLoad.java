@@ -20,9 +20,11 @@ public final class UnnamedLoad {
     BookmarkClient bookmark = bookmarks.open(Bookmark.OF_RUN + bookmarks.id(input.digest()));
     var sender =
         new Sender(
-            (changes, line) -> () ->
-                bookmark.move(
-                    line == input.lastLine() ? Bookmark.FINISHED : Long.toString(line), changes),
+            (changes, line) ->
+                () ->
+                    bookmark.move(
+                        line == input.lastLine() ? Bookmark.FINISHED : Long.toString(line),
+                        changes),
             input.fitsOneWrite(),
             "; the same input, written again, goes on from what was saved");
     long saved = savedLine(bookmark.read());

@@ -15,7 +15,10 @@ import org.junit.jupiter.api.Test;
 /** Input of many blocks, which are parsed side by side. */
 class SpoolTest {
   private final List<String> lines =
-      new ArrayList<>(IntStream.rangeClosed(1, 100_000).mapToObj("{\"op\":\"delete\",\"key\":\"%d\"}"::formatted).toList());
+      new ArrayList<>(
+          IntStream.rangeClosed(1, 100_000)
+              .mapToObj("{\"op\":\"delete\",\"key\":\"%d\"}"::formatted)
+              .toList());
 
   private void fill(Spool spool) throws IOException {
     spool.fill(new ByteArrayInputStream(String.join("\n", lines).getBytes(UTF_8)));
@@ -28,7 +31,11 @@ class SpoolTest {
       fill(spool);
       spool.replay((line, change) -> replayed.add(new Sender.Line(line, change)));
     }
-    assertThat(replayed).isEqualTo(IntStream.rangeClosed(1, lines.size()).mapToObj(line -> new Sender.Line(line, Change.delete(String.valueOf(line)))).toList());
+    assertThat(replayed)
+        .isEqualTo(
+            IntStream.rangeClosed(1, lines.size())
+                .mapToObj(line -> new Sender.Line(line, Change.delete(String.valueOf(line))))
+                .toList());
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.tidemark.sidecar;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import static io.tidemark.node.Figures.known;
 
 import io.tidemark.client.Capture;
@@ -26,6 +24,8 @@ import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
 import io.tidemark.store.ViewExpiredException;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
 
@@ -97,7 +97,9 @@ final class HttpReads {
             JsonGenerator out = JsonStreams.generator(stream);
             for (RowChunk chunk = scan.next(); chunk != null; ) {
               // Unpacking takes as long as printing and sending. More threads would crowd the host.
-              var next = CompletableFuture.supplyAsync(() -> Optional.ofNullable(scan.next()), Thread::startVirtualThread);
+              var next =
+                  CompletableFuture.supplyAsync(
+                      () -> Optional.ofNullable(scan.next()), Thread::startVirtualThread);
               print(chunk, out);
               chunk = Failures.join(next).orElse(null);
             }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Gives up writes that are too near their deadline to be saved. After a long outage the oldest
  * always are, if the origins are far away. Each would hold the next up until that was too.
  *
- * <p>Those writes get no answers, so it times requests of its own. For the {@link Pipeline}'s thread.
+ * <p>Those writes get no answers, so it times requests of its own. For the {@link Pipeline}'s
+ * thread.
  */
 final class LoadShedder {
   /** One for a new session, one for the write, and one to spare. */
@@ -39,7 +40,10 @@ final class LoadShedder {
       probe = null;
     }
     if (probe == null) {
-      probe = carrier.send(Session.opening(), now + timeoutNanos, () -> {}).thenApply(_ -> carrier.nanos() - now);
+      probe =
+          carrier
+              .send(Session.opening(), now + timeoutNanos, () -> {})
+              .thenApply(_ -> carrier.nanos() - now);
     }
     return deadlineNanos - now < neededNanos;
   }

@@ -28,7 +28,7 @@ public final class Pipeline {
 
   private final Carrier carrier;
   private final Outbox outbox;
-private final LoadShedder shedder;
+  private final LoadShedder shedder;
   private final Duration timeout;
   private final Erased erased;
   private final UnheardFailures unheard = new UnheardFailures();
@@ -60,7 +60,7 @@ private final LoadShedder shedder;
             queueBytes, timeout.toNanos() / SPANS_PER_TIMEOUT, carrier::nanos, System::nanoTime);
     carrier.onNewLog(losses::moved);
     this.timeout = timeout;
-shedder = new LoadShedder(carrier, timeout);
+    shedder = new LoadShedder(carrier, timeout);
     callbacks = new CallbackRunner(outbox, losses, unheard, threads);
     try {
       callbacks.start();

@@ -78,9 +78,11 @@ final class Session {
   }
 
   /** Asks for an id. */
-static Call opening() { return Call.post("/v1/writers"); }
+  static Call opening() {
+    return Call.post("/v1/writers");
+  }
 
-/** Of the place that it was opened with. */
+  /** Of the place that it was opened with. */
   Fate fateOfPlace() {
     return fateOfPlace;
   }

@@ -45,8 +45,12 @@ class FarOriginsTest {
         if (now >= each.deadline) {
           each.answer.completeExceptionally(Carrier.noAnswer());
         } else if (now >= each.due) {
-          origins.send(each.call, System.nanoTime() + 60_000 * MS, () -> {})
-              .handle((body, failure) -> failure == null ? each.answer.complete(body) : each.answer.completeExceptionally(failure))
+          origins
+              .send(each.call, System.nanoTime() + 60_000 * MS, () -> {})
+              .handle((body, failure) ->
+                  failure == null
+                      ? each.answer.complete(body)
+                      : each.answer.completeExceptionally(failure))
               .join();
         }
       }
@@ -63,7 +67,8 @@ class FarOriginsTest {
     boolean recovered = false;
     // A starved thread only makes the outage longer, so there is time for many recoveries.
     while (!recovered && writes.size() < 30_000) {
-      writes.add(pipeline.submit(List.of(Change.delete("k" + writes.size())), 1).exceptionally(_ -> null));
+      writes.add(
+          pipeline.submit(List.of(Change.delete("k" + writes.size())), 1).exceptionally(_ -> null));
       origins.pass(10 * MS);
       recovered = writes.size() > 600 && writes.get(writes.size() - 100).getNow(null) != null;
     }

@@ -17,9 +17,9 @@ public sealed interface Message {
   }
 
   /** Part of an election. */
-sealed interface OfElection extends Message {}
+  sealed interface OfElection extends Message {}
 
-/** Only a leader sends it. */
+  /** Only a leader sends it. */
   sealed interface FromLeader extends InTerm {}
 
   /** The safe start's question. {@code life} tells the asking process from all others. */

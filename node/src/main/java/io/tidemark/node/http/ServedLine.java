@@ -59,8 +59,8 @@ final class ServedLine extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final MemoryBudget budget;
   private final BooleanSupplier admitted;
 
-/** Made now, as linking it takes a millisecond, and it is first needed in an election. */
-private final Runnable announcement = this::sendNews;
+  /** Made now, as linking it takes a millisecond, and it is first needed in an election. */
+  private final Runnable announcement = this::sendNews;
 
   private CompletableFuture<?> handedOver = CompletableFuture.completedFuture(null);
   private @Nullable Call arriving;
@@ -191,9 +191,14 @@ private final Runnable announcement = this::sendNews;
 
   /** Safe on any thread. */
   void announce() {
-    onLoop(announcement); }
+    onLoop(announcement);
+  }
 
-private void sendNews() { if (greeted && channel.isWritable()) { sendStanding(); } }
+  private void sendNews() {
+    if (greeted && channel.isWritable()) {
+      sendStanding();
+    }
+  }
 
   private void sendStanding() {
     announcedNanos = System.nanoTime();

@@ -305,8 +305,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   public synchronized boolean isSpent(IdempotencyKey claim) {
     return switch (claim) {
       case IdempotencyKey.Numbered numbered -> numbered.seq() <= ledger.lastSeq(numbered.writer());
-      case IdempotencyKey.Offsets offsets ->
-          ledger.offset(offsets.source()) > offsets.after();
+      case IdempotencyKey.Offsets offsets -> ledger.offset(offsets.source()) > offsets.after();
       case IdempotencyKey.Marked marked -> marked.seq() <= ledger.bookmarkSeq(marked.name());
       case IdempotencyKey.Resolve _, IdempotencyKey.Copied _ -> false;
     };

@@ -1,8 +1,8 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.core.FieldReader;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Disk;
@@ -250,7 +250,11 @@ public final class RaftGroup {
   void rehearse() {
     replication.rehearse();
     var _ = wallClocks.readings();
-    PeerRequest sent = new PeerRequest.Forward(TableDefinition.DEFAULT, beat(defaultTable().digests()).toBytes(), replication.applied());
+    PeerRequest sent =
+        new PeerRequest.Forward(
+            TableDefinition.DEFAULT,
+            beat(defaultTable().digests()).toBytes(),
+            replication.applied());
     PeerRequest read = FieldReader.of(FieldWriter.toBytes(sent::write)).oneOf(PeerRequest::read);
     answer(Objects.requireNonNull(read)).thenAccept(FieldWriter::toBytes);
     var _ = FieldWriter.toBytes(new Outcome.Answered(0, new byte[0])::write);

@@ -284,10 +284,14 @@ final class Replication implements Machine {
 
   private void levelIfLeading() {
     Status now = status;
-    if (now.leading()) { level(slots, now.term()); } }
+    if (now.leading()) {
+      level(slots, now.term());
+    }
+  }
 
   private void level(Map<Long, TableSlot> tables, long term) {
-    tables.forEach((number, slot) -> slot.level(term, this::mayLead, () -> listener.onLevel(number)));
+    tables.forEach(
+        (number, slot) -> slot.level(term, this::mayLead, () -> listener.onLevel(number)));
   }
 
   /** Runs a new leader's first steps on a table that is never opened, and a window of its own. */

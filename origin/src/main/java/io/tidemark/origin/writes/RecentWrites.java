@@ -1,11 +1,11 @@
 package io.tidemark.origin.writes;
 
-import java.util.Collections;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Limits;
 import io.tidemark.net.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -182,6 +182,7 @@ final class RecentWrites {
     for (; write != null; write = write.replaces() ? null : write.older) {
       found.add(write);
     }
-    Collections.reverse(found); return found;
+    Collections.reverse(found);
+    return found;
   }
 }

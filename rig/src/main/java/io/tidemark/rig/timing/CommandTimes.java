@@ -25,14 +25,17 @@ record CommandTimes(Sheet sheet, Site site, Inputs inputs) {
 
   /** The follower never ends, so this waits for the origins to have its last line. */
   void followedFile() throws IOException {
-    sheet.time("write --follow FILE", run -> {
-      long end = site.head() + inputs.changes();
-      long start = System.nanoTime();
-      try (var _ = site.startCommand("write --follow changes.jsonl --again --name follower-" + run)) {
-        site.await("/v1/status", status -> status.path("head").asLong() >= end);
-        return (System.nanoTime() - start) / 1e6;
-      }
-    });
+    sheet.time(
+        "write --follow FILE",
+        run -> {
+          long end = site.head() + inputs.changes();
+          long start = System.nanoTime();
+          try (var _ =
+              site.startCommand("write --follow changes.jsonl --again --name follower-" + run)) {
+            site.await("/v1/status", status -> status.path("head").asLong() >= end);
+            return (System.nanoTime() - start) / 1e6;
+          }
+        });
   }
 
   void erasure() throws IOException {

@@ -48,12 +48,21 @@ record EndpointTimes(Sheet sheet, Site site, Inputs inputs) {
             "/v1/origins",
             "/v1/feeds",
             "/v1/set-aside",
-            "/v1/erasures", "/v1/log-id", "/v1/cursors", "/v1/runs", "/v1/following", "/v1/seed", "/v1/adopt", "/v1/chain?at=1",
+            "/v1/erasures",
+            "/v1/log-id",
+            "/v1/cursors",
+            "/v1/runs",
+            "/v1/following",
+            "/v1/seed",
+            "/v1/adopt",
+            "/v1/chain?at=1",
             "/v1/fleet/timeline")) {
       time(ORIGIN, "GET", path);
     }
     time(ORIGIN, "POST", "/v1/tickets");
-    sheet.time("origin: POST /v1/versions/search", _ -> site.http("origin-1", "POST", "/v1/versions/search", "{\"keys\":[\"absent\"]}"));
+    sheet.time(
+        "origin: POST /v1/versions/search",
+        _ -> site.http("origin-1", "POST", "/v1/versions/search", "{\"keys\":[\"absent\"]}"));
     sheet.time(
         "origin: DELETE /v1/cuts/CUT",
         _ -> {

@@ -26,13 +26,35 @@ record FeedTimes(Sheet sheet, Site site, Inputs inputs) {
   }
 
   private void setAside(String source, int records) throws IOException {
-    var unusable = IntStream.rangeClosed(1, records).mapToObj(offset -> Map.of("offset", offset, "error", "bad_change", "value", CHANGE)).toList();
-    post("/v1/changes", Map.of("source", source, "after", 0, "through", records, "changes", List.of(), "unusable", unusable));
+    var unusable =
+        IntStream.rangeClosed(1, records)
+            .mapToObj(offset -> Map.of("offset", offset, "error", "bad_change", "value", CHANGE))
+            .toList();
+    post(
+        "/v1/changes",
+        Map.of(
+            "source",
+            source,
+            "after",
+            0,
+            "through",
+            records,
+            "changes",
+            List.of(),
+            "unusable",
+            unusable));
   }
 
   private void prove(String source, int end) throws IOException {
     sheet.add("origin: POST /v1/feeds/token", site.http("origin-1", "POST", "/v1/feeds/token", ""));
-    var proof = Map.of("feed", source, "token", site.json().path("token").asString(), "ends", Map.of(source, end));
+    var proof =
+        Map.of(
+            "feed",
+            source,
+            "token",
+            site.json().path("token").asString(),
+            "ends",
+            Map.of(source, end));
     sheet.add("origin: POST /v1/feeds/proof", post("/v1/feeds/proof", proof));
     site.tidemark("sources retire " + source);
   }

@@ -138,6 +138,4 @@ record IngestTimes(Sheet sheet, Site site, Inputs inputs, String broker) {
       }
     }
   }
-
-  
 }

@@ -38,11 +38,14 @@ final class RedisTimes implements AutoCloseable {
       time(command, List.of(command + " " + Inputs.WIDE_KEY + " " + inputs.tagNames().getLast()));
     }
     for (String command : List.of("HTTL", "HEXPIRETIME")) {
-      time(command, List.of(command + " " + Inputs.WIDE_KEY + " FIELDS 1 " + inputs.tagNames().getLast()));
+      time(
+          command,
+          List.of(command + " " + Inputs.WIDE_KEY + " FIELDS 1 " + inputs.tagNames().getLast()));
     }
     String everyTag = Inputs.WIDE_KEY + " " + String.join(" ", inputs.tagNames());
     time("HMGET, every tag", List.of("HMGET " + everyTag));
-    time("TM.HMGET, every tag", List.of("TM.HMGET " + everyTag));time("EXISTS, many keys", List.of("EXISTS " + String.join(" ", inputs.keys())));
+    time("TM.HMGET, every tag", List.of("TM.HMGET " + everyTag));
+    time("EXISTS, many keys", List.of("EXISTS " + String.join(" ", inputs.keys())));
     var transaction = new ArrayList<>(List.of("MULTI"));
     inputs.keys().forEach(key -> transaction.add("HGETALL " + key));
     transaction.add("EXEC");

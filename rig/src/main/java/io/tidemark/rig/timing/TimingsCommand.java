@@ -19,15 +19,22 @@ import picocli.CommandLine.Option;
     name = "timings",
     description = "Times every command and endpoint on small and large inputs. Needs curl.")
 public final class TimingsCommand implements Callable<Integer> {
-  private enum Size {SMALL, LARGE}
+  private enum Size {
+    SMALL,
+    LARGE
+  }
 
-private enum Group {
+  private enum Group {
     READS,
     PORTS,
     BUILDS,
     TABLES,
     NODES,
-    S3, KAFKA, FEEDS, DEMO }
+    S3,
+    KAFKA,
+    FEEDS,
+    DEMO
+  }
 
   @Option(names = "--rows", description = "Rows in the large table, and changes in the large file.")
   private int rows = 1_000_000;
@@ -66,8 +73,12 @@ private enum Group {
   public Integer call() throws IOException {
     var sheet = new Sheet(runs);
     try {
-      if (sizes.contains(Size.SMALL)) {measure(sheet, "Small", new Inputs(100, 1, 1, 1), subscribers);}
-      if (sizes.contains(Size.LARGE)) {measure(sheet, "Large", new Inputs(rows, rows, Math.min(rows, 100_000), 10_000), 0);}
+      if (sizes.contains(Size.SMALL)) {
+        measure(sheet, "Small", new Inputs(100, 1, 1, 1), subscribers);
+      }
+      if (sizes.contains(Size.LARGE)) {
+        measure(sheet, "Large", new Inputs(rows, rows, Math.min(rows, 100_000), 10_000), 0);
+      }
     } finally {
       System.out.print(sheet.table());
     }
@@ -143,7 +154,13 @@ private enum Group {
       }
       case DEMO -> {
         if (inputs.changes() == 1) { // It has only one size.
-          sheet.time("demo", _ -> site.tidemark("demo --port-base " + (portBase + Site.STANDBY_PORTS) + (tls ? " --secure" : "")));
+          sheet.time(
+              "demo",
+              _ ->
+                  site.tidemark(
+                      "demo --port-base "
+                          + (portBase + Site.STANDBY_PORTS)
+                          + (tls ? " --secure" : "")));
         }
       }
       case S3 -> {

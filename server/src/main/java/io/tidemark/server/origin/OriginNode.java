@@ -204,7 +204,8 @@ public final class OriginNode implements RunningNode {
         "rehearse leading",
         new Rehearsal(
             origin.feed(),
-            warmUp, origin.consensus(),
+            warmUp,
+            origin.consensus(),
             () -> origin.member().whyNotReady() == null,
             () -> origin.tables().liveTable().isPresent()));
     chores.every(

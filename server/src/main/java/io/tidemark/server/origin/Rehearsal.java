@@ -1,15 +1,14 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.origin.consensus.Consensus;
-import io.tidemark.origin.ledger.Proposal;
-import io.tidemark.origin.ledger.Outcome;
-import java.util.concurrent.CompletableFuture;
 import io.tidemark.api.write.Submission;
 import io.tidemark.consensus.raft.MockElection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.JsonStreams;
+import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.ledger.Outcome;
+import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.member.Chores;
 import io.tidemark.origin.writes.WarmUp;
 import io.tidemark.server.routes.WriteIntake;
@@ -18,6 +17,7 @@ import io.tidemark.stream.OriginFeed;
 import java.io.ByteArrayOutputStream;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -31,9 +31,9 @@ final class Rehearsal implements Chores.Chore {
   private static final int WRITES = 500;
 
   /** Those of one {@link #play}. */
-private static final int KINDS = 3;
+  private static final int KINDS = 3;
 
-private static final int CHANGES_A_WRITE = 8;
+  private static final int CHANGES_A_WRITE = 8;
   private static final String NAME = "rehearsal";
 
   /** A larger batch is passed over, as its check could hold up real ones. */
@@ -41,18 +41,24 @@ private static final int CHANGES_A_WRITE = 8;
 
   private final OriginFeed feed;
   private final WarmUp warmUp;
-private final Consensus member;
+  private final Consensus member;
   private final BooleanSupplier ready;
   private final BooleanSupplier hasTable;
   private boolean hadTable;
   private long after = -1;
   private int writes;
-private int played;
+  private int played;
 
-  Rehearsal(OriginFeed feed, WarmUp warmUp, Consensus member, BooleanSupplier ready, BooleanSupplier hasTable) {
+  Rehearsal(
+      OriginFeed feed,
+      WarmUp warmUp,
+      Consensus member,
+      BooleanSupplier ready,
+      BooleanSupplier hasTable) {
     this.hasTable = hasTable;
     this.feed = feed;
-    this.warmUp = warmUp;this.member = member;
+    this.warmUp = warmUp;
+    this.member = member;
     this.ready = ready;
   }
 
@@ -91,17 +97,20 @@ private int played;
     var intake = new WriteIntake(this::rehearse);
     List<List<Change>> parts = changes.stream().map(List::of).toList();
     // After an election, a writer's requests come all at once.
-var first = WriteRoutes.submission(new Submission(NAME, 1, parts).toBytes(), _ -> {}, intake);
-WriteRoutes.submission(new Submission(NAME, 2, parts).toBytes(), _ -> {}, intake).get();
-first.get();
+    var first = WriteRoutes.submission(new Submission(NAME, 1, parts).toBytes(), _ -> {}, intake);
+    WriteRoutes.submission(new Submission(NAME, 2, parts).toBytes(), _ -> {}, intake).get();
+    first.get();
     WriteRoutes.json(fromSource(changes), _ -> {}, intake).get();
   }
 
   private CompletableFuture<Outcome> rehearse(Proposal.Save save) {
-if (played++ < KINDS) { member.rehearse(save); }
-return warmUp.rehearse(save); }
+    if (played++ < KINDS) {
+      member.rehearse(save);
+    }
+    return warmUp.rehearse(save);
+  }
 
-private static byte[] fromSource(List<Change> changes) {
+  private static byte[] fromSource(List<Change> changes) {
     var bytes = new ByteArrayOutputStream();
     try (var out = JsonStreams.generator(bytes)) {
       out.writeStartObject().writeStringProperty("source", NAME);

@@ -1,9 +1,9 @@
 package io.tidemark.sidecar.redis;
 
-import io.tidemark.core.Health;
 import io.tidemark.client.Status;
 import io.tidemark.client.View;
 import io.tidemark.core.Deadlines;
+import io.tidemark.core.Health;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.TagCursor;
 import io.tidemark.store.NotReadyException;
@@ -304,13 +304,15 @@ final class Answers {
         "version:" + (ready ? String.valueOf(view().version()) : "unknown"),
         "position:" + (ready ? String.valueOf(view().position()) : "unknown"),
         "staleness_ms:" + millis(ready ? view().staleness().millis() : Health.NONE),
-"log_staleness_ms:" + millis(ready ? logStalenessMillis(status.health()) : Health.NONE),
+        "log_staleness_ms:" + millis(ready ? logStalenessMillis(status.health()) : Health.NONE),
         "outdated:" + (status.health().outdated() ? 1 : 0));
   }
 
   /** The node's own figure holds only for a view that shows as much as the node did. */
   private long logStalenessMillis(Health node) {
-    return view().position() >= node.position() ? node.logStalenessMillis() : view().staleness().millis();
+    return view().position() >= node.position()
+        ? node.logStalenessMillis()
+        : view().staleness().millis();
   }
 
   private static String millis(long millis) {

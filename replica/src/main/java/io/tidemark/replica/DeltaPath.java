@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -66,6 +67,11 @@ record DeltaPath(List<Transfer> deltas, List<Long> positions) {
         empty
             ? positions
             : Stream.concat(positions.stream(), Stream.of(delta.position())).toList());
+  }
+
+  /** The versions on the way. */
+  LongStream through() {
+    return deltas.stream().skip(1).mapToLong(Transfer::base);
   }
 
   /** The position after which it needs the log. */

@@ -60,6 +60,7 @@ final class Needs {
             catalog.logAfter(),
             outcomes::usable,
             (version, delta) -> passable(catalog, version, delta),
+            outcomes::failedToFit,
             leftovers::bytesToFetch,
             (after, through) -> parts.served().logBytes(parts.feed().heldThrough(after), through));
     // With no source, the catalog on the disk may be older than what was last served.

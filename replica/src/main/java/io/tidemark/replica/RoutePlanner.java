@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param logAfter the origins hold the log after this position
  * @param usable whether a step of these transfers may be tried
  * @param link whether a way may lead through a version by this delta, which serves it for a while
+ * @param tooLarge whether a version has failed to fit
  * @param bytes what is left to download of a transfer
  * @param logBytes what is left to download of the log between two positions
  */
@@ -32,6 +34,7 @@ record RoutePlanner(
     long logAfter,
     Predicate<List<Transfer>> usable,
     BiPredicate<Version, Transfer> link,
+    LongPredicate tooLarge,
     ToLongFunction<Transfer> bytes,
     LongBinaryOperator logBytes) {
   private record Way(@Nullable Step first, long bytes) {
@@ -89,7 +92,7 @@ record RoutePlanner(
         .flatMap(target ->
             DeltaPath.all(versions, version, wanted).stream()
                 .filter(path -> path.from() >= Math.min(position, logAfter))
-                .filter(path -> usable.test(path.deltas()))
+                .filter(path -> usable.test(path.deltas()) && path.through().noneMatch(tooLarge))
                 .map(path ->
                     new Way(
                         Step.deltas(wanted, path.deltas())

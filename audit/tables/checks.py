@@ -70,6 +70,18 @@ def whole_states(history: History) -> Iterator[str]:
             yield f"{len(wrong)} rows, as {wrong[0]} is {rows.get(wrong[0])} and not {right[wrong[0]]}: {show(read)}"
 
 
+def _left_halted_version(history: History, old: Event, new: Event) -> bool:
+    """Whether an attached reader's agent started anew after it had served that version, which was halted."""
+    log, node = history.logs[log_of(old)], old["node"]
+    shown = min(
+        read["t0"]
+        for read in log.events["read"]
+        if read["via"] in ATTACHED and (read["node"], read["version"]) == (node, old["version"])
+    )
+    starts = [start["t1"] for start in history.events["holding"] if start["node"] == node]
+    return new["via"] in ATTACHED and old["version"] in log.halted and any(shown < time < new["t1"] for time in starts)
+
+
 def never_back(history: History) -> Iterator[str]:
     """An attached reader is one process through all its agents, but a new one may take it back from a halted version."""
     processes = defaultdict(list)
@@ -81,8 +93,8 @@ def never_back(history: History) -> Iterator[str]:
             if log_of(old) != log_of(new):
                 back = int(log_of(new).split("#")[1]) < int(log_of(old).split("#")[1])
             else:
-                excused = new["via"] in ATTACHED and old["version"] in history.logs[log_of(old)].halted
-                back = (new["version"] < old["version"] and not excused) or new["position"] < old["position"]
+                back = new["version"] < old["version"] and not _left_halted_version(history, old, new)
+                back |= new["position"] < old["position"]
             if back:
                 yield f"{show(old)} and then {show(new)}"
 

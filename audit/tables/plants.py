@@ -60,6 +60,10 @@ def plants(events: Events) -> Iterator[tuple[str, Callable[[History], Iterator[s
     fewer = dict(list(dump["rows"].items())[1:])
     yield "a slice that lacks a row", checks.whole_states, add(dump | {"rows": fewer, "lines": len(fewer)})
     yield "an attached reader that goes back", checks.never_back, add(late)
+    halt = listing | {"versions": [first | {"version": 999, "state": "halted"}]}
+    ahead = late | {"position": len(log.changes)}
+    left = add(ahead | {"version": 999}, ahead) | {"versions": [*few["versions"], halt]}
+    yield "a halted version left under one agent", checks.never_back, left
     yield "a dropped table that returns", checks.never_back, add(dropped)
     yield "staleness that stands still", checks.honest_staleness, add(late | {"staleness_ms": 50})
     yield "a dropped table called fresh", checks.honest_staleness, add(dropped)

@@ -93,7 +93,7 @@ The first three all needed a rollback to meet something else. The third passed e
 
 | Commit | Scenario, seed | Faults | Changes | Result |
 |---|---|---|---|---|
-| 2f448ee6 | `watched-calm` 9101 | 0 | 12,484 | **Failed** by the recorder's own mistake: it kept a dropped table's `Synced` for the next watch. All 42 plants are found in its record |
+| 2f448ee6 | `watched-calm` 9101 | 0 | 12,484 | **Failed** by the recorder's own mistake: it kept a dropped table's `Synced` for the next watch. All 43 plants are found in its record |
 | | `watched-hosts` 9102 | 24 | 35,684 | Passed. The heap was not full for long enough to fail anything, and now is |
 | | `watched-rot` 9103 | 28 | 24,031 | Passed. 36 reads were refused, and watches started over 8 times |
 | | `watched-vetoes` 9104, then with three origins | 11 | 33,855 | Passed, with 4 vetoes |

@@ -14,6 +14,36 @@ Two starts failed for want of processor time, with 12 JVMs on two cores. We gues
 Most of the cost is by the wake-up: ticks, frames and the rig's own reads. And on full cores, one node's stream starved the niced loads and builds of all the others.
 So a soak reads and writes a tenth as often, and has `--fair-shares`: each node and command has a session of its own, which the kernel gives its own share.
 
+Two cores bear only about 40 changes a second, and a round every 90 s. So this shows what leaks with time, builds, faults and dropped tables, and would miss a few bytes lost with each change.
+
+## The first run: 43 minutes
+
+It gave up after 26 rounds and 47 faults, for [a race in the rig](changed-tests/soak.md). None of its 180,640 reads was wrong, but 20 could not be judged, and the final tables were not checked. These are medians by quarter.
+
+| | Resident MiB | Disk, MiB | Threads | Descriptors |
+|---|---|---|---|---|
+| Origin | **340, 397, 537, 572** | 26, 35, 35, 34 | 55, 57, 60, 60 | 196, 206, 205, 204 |
+| Relay | **194, 219, 247, 247** | 2.1, 2.0, 2.4, 1.8 | 42, 44, 44, 45 | 156, 160, 159, 158 |
+| Agent | 388, 400, 412, 402 | 2.0, 1.2, 1.2, 1.1 | 40, 40, 42, 43 | 144, 149, 146, 146 |
+| Its attached reader | 86, 86, 87, 87 | | 13, 13, 13, 13 | 112, 112, 112, 112 |
+| Embedded subscriber | 335, 353, 350, 351 | 1.0, 0.6, 0.5, 0.5 | 29, 31, 33, 31 | 123, 125, 124, 124 |
+
+The origin's and the relay's memory were **not flat**. We counted live objects at minutes 22 and 35, which forces collections and may itself have touched memory.
+The origin's went from 40 to 47 MB, and the relay's from 20 to 25. The hosts' moved by 0.3 MB at most. No dropped table's objects piled up.
+
+| What grew | Its bound |
+|---|---|
+| The window of recent batches, by 0.4 MB a minute. That is most of the growth in live objects | 32 MiB for each table. At this rate it takes over an hour to fill |
+| The origin's record of freshness, the trail of digests and the list of epochs | An hour, 4,096 points and 256 epochs |
+| Compiled code, as these cores are slow to warm a JVM up | It was 32 MB at the origin after a quarter of an hour of the second run |
+| The part of the origin's heap that has been touched. In the second run that went from 108 to 246 MiB in 13 minutes | The heap [starts at 1 GiB](heap.md), and had not grown |
+
+Touching that heap at the start would flatten the line and save nothing. Every small origin would then take the whole gigabyte, so we left it.
+
+## The second run
+
+It has [the same command](../docs/internals/testing.md#a-soak), and no forced collections. It had not ended when this was written.
+
 ## The simulated week
 
 The growth was free cells. We gave the store alone the writes of `ExpiryWeekNightsTest` for two years: 2,200 live rows of 2 to 6 KB, none of whose keys returns.

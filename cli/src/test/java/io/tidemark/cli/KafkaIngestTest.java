@@ -349,9 +349,14 @@ class KafkaIngestTest extends WithKafka {
           new AlterConfigOp(
               new ConfigEntry("message.timestamp.after.max.ms", "" + Long.MAX_VALUE),
               AlterConfigOp.OpType.SET);
+      // Or the broker's next check of retention deletes the record that is 31 days old.
+      var forEver =
+          new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), AlterConfigOp.OpType.SET);
       admin
           .incrementalAlterConfigs(
-              Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "timed"), List.of(anyTime)))
+              Map.of(
+                  new ConfigResource(ConfigResource.Type.TOPIC, "timed"),
+                  List.of(anyTime, forEver)))
           .all()
           .get();
       Map.of("recent", now - day, "lapsed", now - 31 * day, "ahead", now + day)

@@ -41,3 +41,22 @@ Alternating in one JVM on a busy machine, a batched key went from 571 to 517 ns,
 ## What is left
 
 With its row in the cache, a lookup and match takes 250 ns, of which 85 is the lookup. Three times the old rate is 255 ns in all. So the batch is bound by the match's instructions, and by about 120 ns of misses that do not overlap, as Java has no prefetch instruction.
+
+At 10 million rows we measured 1.06 to 1.30, and 2.1 to 2.3 in batches. A profile at 2 million, on a busy machine, explains both.
+
+| | Waiting for the slot and the row | The checksum | Matching |
+|---|---|---|---|
+| A single read | 71%, in two misses of which the second needs the first. 0.3.0 has the same two | 4% | 12% |
+| A batch | 43% | 10% | 29% |
+
+## Rows with deadlines
+
+They were read up to 25% more slowly than rows without, for a target of 5%. They are 1.9 times the size, about 13 cache lines against 7, and the checksum reads them all.
+
+| Change | Effect |
+|---|---|
+| A batch loads the rest of each row once its header has come | 1,050 ns a key became 875 to 915, alternating in one JVM. Ordinary rows did not change |
+| A view reads the exact clock only once in a tick of the kernel, unless the second is about to end. Attached views no longer read it to time their look at the path | Not measured alone |
+
+Single reads now run at 0.83 to 0.96 and batches at 0.76 to 0.92, so the target is still missed, and the gain is within the earlier range. With every row in the cache the gap was as wide, which points at the bytes to check.
+Closing it needs smaller deadlines, or a checksum for each part of a row.

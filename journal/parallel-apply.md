@@ -46,3 +46,29 @@ A million rows and 1.6 million changes since the checkpoint, on twelve cores sha
 
 No checkpoint had been written in these runs, so the gain is that of the helpers, with unpacking and reading ahead. It is a third of the replay, and not the half that warm code shows. The ratio of 2.0 to 2.2 just misses the aim of 2.
 Steps of 4,000 changes for a late table came afterwards, and have not been measured. Nor has a restart at 10 million rows.
+
+## A reboot, profiled
+
+An agent with 10 million rows took 22 to 26 s on four cores, for a target of 20. We profiled one with 4 million rows and 2 million changes, without the start-up cache, on a machine where the same run took 31 to 48 s of processor.
+
+| Share of the processor | Work |
+|---|---|
+| 25% | The two compilers. Over a quarter of the replay's time was in code that they had yet to optimise |
+| 23% | Workers loading: 6 hashing, 7 reading and looking up each chunk's names, 5 renaming, 4 huge pages |
+| 18% | The writer replaying, which is the replay's critical path |
+| 15% | Its helpers |
+| 5% | The writer placing rows |
+
+| Change | Effect |
+|---|---|
+| Every worker asks for huge pages, and small ones are not touched first. One thread had taken 9 to 13 ms for each, nearly all of it the virtual machine's first touch | The load went from 8.4 and 7.4 s to 5.8 and 5.5, with the next two rows' changes also in place |
+| The writer does not read again an image that a helper has checked, and reads ahead 32 rows, not a whole step that overflows its cache | Its time in the replay went from 9.6 to 7.4 s in one pair of profiles. The replay's wall time showed no gain |
+| A file that no reader can see yet keeps no garbage for views | The file ends 5% smaller |
+| Checkpoints go by their stored size, which is 0.8 of the memory, at 530 bytes a change | A tenth fewer changes to replay in the benchmark |
+| A checkpoint is due at half a load and 2 s, as the measured rate is that of warm code | A late restart takes 1.4 to 1.8 times a fresh one, from 2.1 to 2.3, with all of the above. Small tables write up to half as many checkpoints again |
+| Allocating one small page and letting the collapse fill in the rest: dropped | 0.3 to 8 ms a page, but the file would have a hole for a moment |
+| Steps of 16,000 changes; a second optimising compiler; its default thresholds: dropped | Each seemed to gain, but within the noise |
+
+The reboot took 27.1, 20.2 and 19.8 s, with other measurements filling the other cores: still a miss. The replay takes about 2.3 µs a change, as before.
+A quarter of the writer's time now goes to helping its helpers, and another to cache misses in the allocator's books, which a shared file has for each 64 KiB. The helpers stand idle while it links and frees.
+Working out the next step meanwhile, or replaying each shard as it loads, would be the next designs. We built neither.

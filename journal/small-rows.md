@@ -30,3 +30,29 @@ A real subscriber with 5 million ids reports 1.20 times their text, or 46 bytes.
 - The first run gave 1.22 times the text. Each shard's last extent had a size of its own, and each size in use wastes half a huge page. Cutting those into one small size gave 1.20.
 - Sweeps walked only the index, so expired rows stayed in buckets. The model test missed it, as it gave background work too small a budget ever to repack.
 - The forecast of memory had a threshold on the number of rows. Near it, a host could have dropped its table for one that does not fit. It now counts the shards that are too thin for buckets.
+
+## Winning the speed back
+
+Against 0.3.0, a change took 3.5 to 4.1 µs where it had taken 1.5 to 2.0, and single reads ran at 0.85.
+
+A profile gave half of a change's time to repacking, which hashed each of a shard's rows, looked it up in the index and copied it three times, for the sake of one row in 32.
+The steps were timed on a busy machine, with a million rows, so only the two figures in a row compare.
+
+| Change | Before, µs | After |
+|---|---|---|
+| The number of buckets stays, so only those that change are rewritten; the new index has room until the next repacking | 4.2 | 2.9 |
+| That, with changes and passed slots read ahead, and no hash map for a step's new keys. 0.3.0 took 2.2 in the same JVM | 4.1 | 2.1 |
+
+A bucket that is copied keeps its checksum, so rot is still found. The larger index costs 0.6% more memory while rows change. Repacking half as often would have cost about 3%, by arithmetic.
+What remains of repacking, a quarter of a change, is mostly the copying.
+
+We had blamed the bucket's checksum for the reads. The compiler's log showed another cause. Each access to a `MemorySegment` is many nodes, and a search of both index and bucket passed `NodeCountInliningCutoff`, after which each load makes real calls.
+
+| Change | Before, ns | After |
+|---|---|---|
+| Loading the bucket's six lines at once | 717 | 678 |
+| Loading them before the index is searched: dropped | 678 | 706 |
+| The six lines, and with loops in place of repeated accesses, which the compiler unrolls later. 0.3.0 took 1,400 | 1,390 | 1,030 |
+| That, with the bucket's search behind a method handle, so that it is compiled apart: dropped | 1,030 | 1,360 |
+
+The log still shows some cut-offs. On a quiet machine a change is now level with 0.3.0, and reads are 1.03 to 1.13 times as fast, in 0.48 of the memory.

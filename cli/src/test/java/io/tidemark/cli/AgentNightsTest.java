@@ -117,8 +117,10 @@ class AgentNightsTest extends AgentStory {
         tasks.take().get();
       }
       System.out.printf("%s, and %d unharmed%n", progress(), spared.fileBytes());
+      // In a few versions, the spared agent may not have met its own peak.
+      long slack = Math.max(published < 10 ? 10 << 20 : 0, spared.fileBytes() / 5);
       for (KilledAgent agent : killed) {
-        assertThat(agent.fileBytes()).isLessThanOrEqualTo(spared.fileBytes() * 6 / 5);
+        assertThat(agent.fileBytes()).isLessThanOrEqualTo(spared.fileBytes() + slack);
       }
     } finally {
       over = true;

@@ -40,8 +40,15 @@ class WorkloadTest {
   }
 
   @Test
-  void smallRowsAverageAboutFortyBytes() {
-    assertThat(meanRowBytes(new Workload(7, 5000, Shape.SMALL))).isBetween(35L, 50L);
+  void smallRowsHaveThreeTagsAndAboutFortyBytes() {
+    var small = new Workload(7, 5000, Shape.SMALL);
+    for (int key = 0; key < small.rows(); key++) {
+      Map<String, String> row = small.initialRow(key);
+      assertThat(row).containsOnlyKeys("id", "seen", "clicks");
+      String text = small.key(key) + String.join("", row.keySet()) + String.join("", row.values());
+      assertThat(text).hasSizeBetween(30, 50);
+    }
+    assertThat(meanRowBytes(small)).isBetween(35L, 50L);
   }
 
   private static long meanRowBytes(Workload shaped) {

@@ -6,6 +6,7 @@ import io.tidemark.sidecar.SidecarNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The manual's recovery, in a cluster that leaves its default table unused. */
@@ -105,5 +106,20 @@ class NamedTablesRecoveryTest extends SharedTableStory {
                 .run("restore", "--from", backup, "--erasures", backup("other"), "--dry-run")
                 .err())
         .contains("users/erasures.bin is missing");
+  }
+
+  @Test
+  void erasuresFromBeforeTheFirstAreRefusedAsOlderThanTheBackupsOwn() throws IOException {
+    run("table", "create", "users");
+    Path unused = backup("unused");
+    run("publish", build("first"), "--at", 0, "--table", "users");
+    Path unerased = backup("unerased");
+    run("write", lines(ERASE), "--table", "users");
+    Path backup = backup("backup");
+
+    for (Path older : List.of(unused, unerased)) {
+      assertThat(origin.run("restore", "--from", backup, "--erasures", older, "--dry-run").err())
+          .contains("erasures of users are not known to be newer");
+    }
   }
 }

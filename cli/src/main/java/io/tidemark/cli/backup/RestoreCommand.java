@@ -137,11 +137,15 @@ public final class RestoreCommand extends TablesAction {
     ErasureList given =
         BackupFolder.readErasures(newer == null ? erasures : erasures.resolve(table), table);
     if (own != null && (!given.logId().equals(own.logId()) || given.position() < own.position())) {
-      throw new Failure(
-          "those erasures of %s are not known to be newer than the backup's own: restore that table without --erasures"
-              .formatted(table));
+      throw notNewer(table);
     }
     return Optional.of(given);
+  }
+
+  private static Failure notNewer(String table) {
+    return new Failure(
+        "those erasures of %s are not known to be newer than the backup's own: restore that table without --erasures"
+            .formatted(table));
   }
 
   private Result restoreErasures(TableSpec table, ErasureList list) throws IOException {
@@ -172,13 +176,14 @@ public final class RestoreCommand extends TablesAction {
   private static @Nullable ErasureList listIn(Path other, Backup backup) throws IOException {
     String table = backup.spec().name();
     BackupSet set = BackupSet.in(other).orElse(null);
-    if (set != null && !set.get(new TableName(table)).hasFolder()) {
-      return null;
-    }
     Path dir = set == null ? other : other.resolve(table);
-    return BackupFolder.hadErasedNothing(dir, backup.logId())
-        ? null
-        : BackupFolder.readErasures(dir, table);
+    boolean hasFolder = set == null || set.get(new TableName(table)).hasFolder();
+    if (hasFolder && !BackupFolder.hadErasedNothing(dir, backup.logId())) {
+      return BackupFolder.readErasures(dir, table);
+    } else if (backup.erasures() != null) {
+      throw notNewer(table);
+    }
+    return null;
   }
 
   private TableName target(TableSpec table) {

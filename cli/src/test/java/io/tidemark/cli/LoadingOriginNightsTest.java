@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.Writer;
 import io.tidemark.core.Change;
+import io.tidemark.net.FileTrees;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import java.nio.file.Files;
@@ -56,6 +57,7 @@ class LoadingOriginNightsTest {
         assertThatThrownBy(() -> givenUp.getNow(null)).hasMessageContaining("loading");
       }
 
+      FileTrees.delete(chunks); // The origin has noted its live version there.
       Files.move(aside, chunks);
       try (OneOrigin loaded = first.replacedBy(dir)) {
         waiting.get(30, TimeUnit.SECONDS);

@@ -183,7 +183,9 @@ class RetentionTest {
       story.run(Duration.ofSeconds(30));
       kept.add(story.control().retainedManifests().size());
     }
-    assertThat(kept.subList(4, 20)).containsOnly(3 + 4);
+    // Three snapshots, the live delta, and the nine retired ones that are smaller than a snapshot.
+    assertThat(kept.subList(4, 10)).containsExactly(7, 8, 9, 10, 11, 12);
+    assertThat(kept.subList(10, 20)).containsOnly(3 + 1 + 9);
     assertThat(story.control().history().inService()).hasSize(1);
   }
 

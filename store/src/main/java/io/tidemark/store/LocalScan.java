@@ -269,6 +269,14 @@ final class LocalScan extends Scan {
     return !closed && progress.get(shard) != PASSED;
   }
 
+  /** For a block that is older than its state, and may yet be of another version. */
+  boolean mayRead(long block) {
+    int shard = Block.shard(block) % Shards.COUNT;
+    return needs(shard)
+        && (!Block.isImage(block)
+            || Index.positionOf(contents[shard].index(), Block.previous(block), block) >= 0);
+  }
+
   /** It still needs every shard from this one on. */
   int needsAllFrom() {
     return closed ? Shards.COUNT : furthest.get();

@@ -192,7 +192,7 @@ final class Reclaimer {
       long scanned = hold.scan.step();
       if (scanned < retiredStep
           && Block.born(block) <= scanned
-          && hold.scan.needs(Block.shard(block) % Shards.COUNT)) {
+          && hold.scan.mayRead(block)) {
         Longs pairs =
             hold.parked.computeIfAbsent(Block.shard(block) % Shards.COUNT, _ -> new Longs());
         pairs.push(retiredStep);

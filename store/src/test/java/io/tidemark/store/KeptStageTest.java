@@ -1,4 +1,5 @@
 package io.tidemark.store;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,5 +71,31 @@ class KeptStageTest {
     }
 
     assertThat(memory.getLast() - memory.get(3)).isLessThan(300_000);
+  }
+
+  @Test
+  void aScanOfTheServedVersionHoldsNothingOfTheOneBefore() {
+    assertThatAScanHoldsOnly(rows(10_000, "b"), rows(10_000, "a"));
+  }
+
+  @Test
+  @ExpectedToFail("a scan holds pages and buckets by their age")
+  void norItsPages() {
+    assertThatAScanHoldsOnly(rows(300, "b".repeat(30)), rows(300, "a".repeat(30)));
+  }
+
+  private void assertThatAScanHoldsOnly(Model served, Model before) {
+    Fixtures.settle(Fixtures.load(table, before));
+    long oneVersion = table.engine().allocator.usedBytes();
+    Stage kept = switchTo(served);
+
+    try (Scan scan = table.scan()) {
+      kept.abandon();
+      Fixtures.settle(table);
+      assertThat(table.engine().allocator.usedBytes()).isLessThan(oneVersion * 11 / 10);
+      var found = new Model();
+      found.add(scan.read(0, Shards.COUNT));
+      assertThat(found.rows).isEqualTo(served.rows);
+    }
   }
 }

@@ -190,9 +190,7 @@ final class Reclaimer {
   private int release(long block, long retiredStep) {
     for (Hold hold : holds) {
       long scanned = hold.scan.step();
-      if (scanned < retiredStep
-          && Block.born(block) <= scanned
-          && hold.scan.mayRead(block)) {
+      if (scanned < retiredStep && Block.born(block) <= scanned && hold.scan.mayRead(block)) {
         Longs pairs =
             hold.parked.computeIfAbsent(Block.shard(block) % Shards.COUNT, _ -> new Longs());
         pairs.push(retiredStep);

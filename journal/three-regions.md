@@ -86,6 +86,16 @@ Lost packets do use up the margin, though: the far host's 1.57 s leave room for 
 At 2,000 changes/s the new leader's backlog is larger than what is sent twice, and one set's median fell only from 1,603 to 1,497. Sending all of it twice would overflow the new connections' windows,
 and sending everything twice for good would double the traffic between regions.
 
+Three more runs of `regions` 2 followed, each on other code or cores:
+
+| Run | Hosts current after, s | Result |
+|---|---|---|
+| With both changes, on four cores | 1.31 to 1.57 | **Failed:** [a region drew two copies](bugs/second-origin-drew-its-own-copy.md). And its [writer had saved almost nothing](bugs/far-writer-never-recovered.md), as in the run of 2.44 s |
+| With those mended, on four cores | 1.13 to **2.30** | **Failed.** With twenty times the writes, 13 JVMs were short of cores. The candidate stood after 0.87 s, where 0.6 is usual, and publishes ran out of time |
+| d838e032, on eight busy cores | 1.31 to 1.58 | Passed, with 1.04 copies a region and no needless election |
+
+Patience grows to 1 s for a leader that stalls, and at that length the steps add up to the whole 2 s. A lower cap would trade that for needless elections, so it stays a known issue.
+
 ## Limits
 
 - A writer's connection, and the one that forwards writes to the leader, are not striped. A writer far from the leader gets what one connection carries.

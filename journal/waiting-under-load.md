@@ -60,6 +60,13 @@ So most of it was counting: Linux caches a long write as one large page, and cha
 `fsync` also commits the file's times through the file system's journal. An [earlier trial](origin-speed.md#the-processor) of `fdatasync` had looked only at processor time.
 An idle origin is now charged 0.13 MB/s. A busy one was charged 1.6 in a window of 10 s that held a new spare file of 8 MiB. The floor is one block for each sync.
 
+## Behind Kafka
+
+A healthy second has 65 to 75 ms, against 31 to 49 from a `Writer`. The leader copied the list of all sources twice for each request, to find one, and now looks it up. That was not timed.
+
+One request for all partitions is **not built**. By reading alone, it would gain less than we had thought, since a poll's requests already share a connection, its flushes and mostly an entry.
+A likelier cause of the delay is that the consumer sends its next fetch as a poll returns. Its answer is a whole save old when the next poll takes it, so a record can wait three saves, not two. A second poll before each save would test that.
+
 ## Ten minutes at 200,000 changes a second
 
 One run on 2f448ee6, with three origins, three relays, four subscribers and TLS on 32 cores. All 120.8 million changes and 24,142 reads agreed with the model, and the leader stayed.

@@ -8,6 +8,7 @@ import io.tidemark.core.Change;
 import io.tidemark.simkit.Simulation;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +46,20 @@ class WayBackTest {
 
       assertThat(host.replica.ready()).as("%s", host.replica.health()).isTrue();
       assertThat(host.replica.table().version()).isEqualTo(3);
+    }
+  }
+
+  /** Making room waits for views, and an agent retires its note every few seconds. */
+  @Test
+  void anAgentsOwnGarbageIsNotTakenForAView(@TempDir Path folder) {
+    try (var host = new Host(sim, versions)) {
+      host.sharedFile = folder.resolve("table");
+      host.table = host.table.withMemoryCapBytes(64 << 20);
+      host.start();
+      versions.write();
+      host.assertLevel();
+
+      assertThat(host.replica.table().isHeldByViews()).isFalse();
     }
   }
 }

@@ -115,7 +115,7 @@ final class Reclaimer {
   }
 
   boolean isHeldByViews() {
-    return !queue.isEmpty() && Math.max(horizon, oldestViewed()) < queue.getLast().step;
+    return !queue.isEmpty() && Math.max(horizon, pins.oldest(step - 1)) < queue.getLast().step;
   }
 
   boolean isScanned() {

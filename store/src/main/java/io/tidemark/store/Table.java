@@ -120,7 +120,10 @@ public final class Table implements AutoCloseable {
     return torn;
   }
 
-  /** Whether a view keeps replaced rows from being freed. */
+  /**
+   * Whether a view of this process keeps replaced rows from being freed. For those of others, see
+   * {@link #awaitsAttachedViews}.
+   */
   public boolean isHeldByViews() {
     return engine.reclaimer.isHeldByViews();
   }

@@ -74,9 +74,12 @@ def _left_halted_version(history: History, old: Event, new: Event) -> bool:
     """Whether an attached reader's agent started anew after it had served that version, which was halted."""
     log, node = history.logs[log_of(old)], old["node"]
     shown = min(
-        read["t0"]
-        for read in log.events["read"]
-        if read["via"] in ATTACHED and (read["node"], read["version"]) == (node, old["version"])
+        (
+            read["t0"]
+            for read in log.events["read"]
+            if read["via"] in ATTACHED and (read["node"], read["version"]) == (node, old["version"])
+        ),
+        default=math.inf,
     )
     starts = [start["t1"] for start in history.events["holding"] if start["node"] == node]
     return new["via"] in ATTACHED and old["version"] in log.halted and any(shown < time < new["t1"] for time in starts)

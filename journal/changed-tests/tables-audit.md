@@ -20,3 +20,4 @@ No limit, workload or seed of the `tables` scenarios changed, and they gained fi
 | `diverged`, a repair, a mismatched stage or an unasked halt always failed | The first three pass at a node whose memory the recorder has damaged, and a halt if a review vetoed that version | No `tables` scenario does either |
 | An attached reader's version never went back | It may leave a halted or withdrawn version, if its agent has started anew since it showed that | The manual says so. This is looser for the `tables` scenarios too, whose rollbacks halt versions. A second reading found that the first form excused a living agent too, which a plant now guards |
 | A host that had been ready was never unready | It may be while its table has outgrown the cap, when its attached readers may say `diverged`. So may an embedded agent's own views, for 60 s after it ran out of heap | No `tables` scenario does either. The manual had the first. The other two were [found](../faults-found/tables-together.md#watchers-caps-and-damage), and are now in the manual |
+| The scenario `watched-regions` | None | It was added with the others, and never run. `tables-regions` is unchanged |

@@ -206,7 +206,11 @@ final class Needs {
   /** The origins keep no snapshot of a retired version, so a host that stays on one has its own. */
   private @Nullable Step fromCheckpoint(BitSet damaged) {
     VersionChain kept = keeper.checkpointOf(table.version());
-    return kept != null && outcomes.usable(kept.links()) && parts.integrity().digestsHold()
+    Integrity integrity = parts.integrity();
+    // A change that meets rot is dropped, so the digest may differ though the checkpoint is right.
+    boolean located =
+        !integrity.lacksGroups() && !integrity.searching() && !integrity.whollyDamaged();
+    return kept != null && outcomes.usable(kept.links()) && (integrity.digestsHold() || located)
         ? repairFrom(kept, damaged)
         : null;
   }

@@ -519,6 +519,9 @@ final class Staging implements StageBuilder.Owner {
         // one on the way to a lost version, as the table is then held short of any agreed digest.
         return lastServed.took(step) && (parts.recentTick() == null || leadsToLostVersion());
       }
+      if (step.kind() == Step.Kind.REPAIR) {
+        return integrity.digestsHold() || integrity.lacksGroups();
+      }
       return step.kind() != Step.Kind.DELTA || lastServed.took(step) || soundLink(to, staged);
     }
     if (comparison.matches()) {

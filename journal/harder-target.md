@@ -57,6 +57,74 @@ A host takes 0.37 of a core and 500 MB at this rate, so 32 cores hold a few doze
 2. **Do the swarm and the origins keep their times with 10 GB on 100 hosts,** on the reference network? Each host needs its own capped link, so its own machine,
    with room for two versions. Three origins have 8 cores each.
 
+The second has [its own entry](hundred-hosts.md).
+
+## A thousand hosts
+
+[The benchmarks](../docs/benchmarks.md#large-fleets) have both runs' figures. Each took about 1,070 cores for 12 minutes. The first was of e5af2615, and the second of 8919a637.
+
+```sh
+bin/rig harder --here ... --hosts 1000 --rows 100000 --rate 20000 --steady 20s --origin-flag=--wave-interval=5s \
+  --subscriber-flag=--read-every=2s --subscriber-flag=--usage-every=2s --may-lose 100 --patience 6m   # at first 10 and 4m
+```
+
+**The first run missed, in the region whose relay died:** in 15 seconds of 185, by up to 539 ms. Saving took under 100 ms in all of them, so the window's new floor held.
+
+We had sized the relays too tightly. A host takes 7.3 Mbit/s, so the four that were left needed 61% of their links on average. They sent 70 to 100%, of which tables were about a twentieth.
+Every 10 to 30 s a link filled. Its children then asked both standbys, whose budgets were for each table, and moved to whichever was ahead.
+
+| | First run | Second run |
+|---|---|---|
+| Relays left in that region | 4 | 5 |
+| A standby's budget for large answers | For each table | One for all |
+| Moves to a relay that is ahead | 37,800 in 150 s | 226 in 120 s |
+| The quiet table's worst second, ms | 894 | 252 |
+
+The second run also had a quicker replay and other machines, so each change's share is unknown. The relay alone probably sufficed: in the first run, the two regions that kept five met the target.
+Nothing yet keeps children from moving to a relay whose link is full.
+
+**Cold hosts are the next limit.** In the first run, about a quarter of the machines were saturated under a load that left others 60% idle. Over 50 cold hosts were still loading after two minutes, and the driver was going to give up.
+We put the last two faults into the timetable by hand, so they struck while those hosts caught up. No whole table was compared. Of 2.1 million reads, 15,830 came after the driver's record had ended and cannot be judged; the rest were right.
+
+We first guessed that the origins had cut no fresh snapshot. They had. But a host that starts in a rollout loads the old version, and when its wave comes it replays the log on both.
+In the second run the last host served the rewrite after 157 s. A table that nobody reads yet could stop at the new snapshot's position. That helps only while it is short of it, and was not built.
+
+The second run passed every check. Its report has 3.7 s for the row that ends the run, which we take for the rig's doing: a host whose slice lacks that row looks only at its next read.
+
+## The full size
+
+The simulator has the stream alone: one table, three origins in one region, and no processors. Each line is one seed of `bin/rig sim-tree`, from saved to 99%.
+
+| Flags | Result |
+|---|---|
+| `--subscribers 20000 --window-kib 1` | 24 ms, with a relay killed and another frozen at each level. Status brings an origin 1.1 MB/s |
+| `--subscribers 5000 --rate 20000 --per-relay 50 --window-kib 8` | 38 ms |
+| `--subscribers 200 --rate 20000 --per-relay 1 --window-kib 8`: the relays of 10,000 hosts | 37 ms |
+| The same with 400: those of 20,000 | **282 ms after one healthy second,** and then ever later |
+| `kill-all-relays --subscribers 5000 --seconds 10` | 870 ms |
+| `kill-all-relays --subscribers 3000 --rate 20000 --per-relay 50 --window-kib 2500 --seconds 15` | **36% are within a second after 5 s,** and 70% after 14, where we stopped it. The origins' links are full |
+| `kill-all-relays --subscribers 20000 --window-kib 250` | No result. In a heap of 13 GB, the outage's first second had not ended after seven minutes |
+
+What gives way at 20,000 changes/s on gigabit links, in order:
+
+| From about | What | How we know |
+|---|---|---|
+| 3,000 hosts | **With every relay lost, the 5 s.** An origin let in 290 hosts a second, and a third of the fleet turns to a region's lone origin. For 5,000 that is 5.7 s, before they catch up | Measured at 1,000, and extended |
+| 5,000 | In that outage, five origins' links | The simulator, at 1,000 hosts an origin |
+| 14,000 in a region with two origins and three zones; 7,000 in another | The feeders' links. Each relay takes three copies, so six feeders carry 270 relays of 50 hosts, and three half that | Arithmetic; the simulator for six |
+
+So by this reckoning the target itself holds for 5,000 hosts, with 100 relays, and is at its edge for 20,000 in three regions. The loss of every relay gives way first.
+
+The tables' size costs time and memory. These extend [the run of 10 GB](hundred-hosts.md) in a straight line, and none was measured:
+
+| | |
+|---|---|
+| An origin with 400 GB | 135 GB of memory, and a third of a table's text more for a rewrite |
+| A rewrite of 100 GB | 13 minutes until it is accepted |
+| A cold host with 40 GB | 7 minutes of download, and then 8 million changes to replay |
+| Five deploys a day | They need agents, as an embedded host loads its tables again |
+
 ## Not shown
 
-The region is killed and not cut off, its writers live on, and each region is one zone. Only Java readers attach.
+Large tables and a large fleet together. The region is killed and not cut off, its writers live on, and each region is one zone. No packets were dropped on purpose, and hosts' links were not capped.
+The cold hosts had machines of their own. Only Java readers attach. Far hosts' times are placed by round trips, which assumes that both ways are equally long.

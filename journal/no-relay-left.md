@@ -104,6 +104,7 @@ Frozen and cut-off relays were tried with three real subscribers in three region
 
 The simulator has no processors and no turnstile. **So 5 s for 5,000 real hosts is not shown:** the turnstile's 4.2 s would leave little to spare.
 Nor was a publish or a cold start without relays measured.
+Later, [1,000 real hosts at 20,000 changes/s](harder-target.md#a-thousand-hosts) took 2.7 and 1.4 s, and the first line above gave the same 870 ms on e5af2615.
 
 ## No origin left
 

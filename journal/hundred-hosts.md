@@ -1,6 +1,6 @@
 # 10 GB on 100 hosts
 
-[The question](harder-target.md#questions-for-more-machines) was whether the swarm and the origins keep their times. The swarm does, and the origins miss theirs.
+[The question](harder-target.md#questions-for-more-machines) was whether the swarm and the origins keep their times. The swarm is about as quick as with 20 hosts, but every refresh misses its target.
 [The benchmarks](../docs/benchmarks.md#a-table-of-10-gb) have the totals. This was one run of 74d89b33, on 344 cores for 25 minutes.
 
 ```sh

@@ -72,7 +72,7 @@ All of a run shared 4 cores of a busy machine, with `-XX:TieredStopAtLevel=1`. S
 | Damaged memory fails reads, and is repaired | `whole_states`, `recovers` | Held |
 | Only damage is called damage | `right_refusals`, `never_diverges` | **Broken** twice |
 | A host stays ready | `stays_ready` | **Broken** by an embedded agent out of heap |
-| A host at its cap recovers, and gets its table back if the next does not fit | `recovers` | **Broken** twice |
+| A host at its cap recovers, and gets its table back if the next does not fit | `recovers` | **Broken** in four ways, of which two remain |
 | A rollback within an hour downloads nothing | None: seen in a host's log | **Broken** |
 | A certificate reaches only its tables, and a dropped table leaves every disk | `keeps_to_grants`, `recovers` | Held |
 
@@ -86,6 +86,9 @@ All of a run shared 4 cores of a busy machine, with `-XX:TieredStopAtLevel=1`. S
 | A wider slice counted as a repair of corrupt memory | It is loaded as a repair is | Mended. `SliceStoriesTest` |
 | An embedded agent refused its own reads for about a second after running out of heap | Its reload takes the shared file over, so the old table is freed first | Not mended. In the manual and [known issues](../../docs/known-issues.md) |
 | Attached readers say `diverged`, and not `not_ready`, while their agent has dropped its rows | The file has one mark for a shard that refuses reads | Not mended. In the manual and known issues |
+| The first fix made an agent wait for ever before a later try | It waited until no view held memory. An agent retires its note every 10 s, and attached views are given 10 s | Mended: only the process's own views count there. `WayBackTest` |
+| A table that had filled its cap with rows of 100 KB did not fit again from its checkpoint | Taken to be slabs that lie differently, by more than the 64 KiB allowed for that | In known issues |
+| After a restart, a host kept trying a chain that starts before the table's peak | By reading only: a queued build extends the old chain, and the origin forgets the peak with the table that saw it. Why the host did not take the delta was not traced | In known issues. Recording the peak's position in the origins' state should remove it |
 
 The first three all needed a rollback to meet something else. The third passed every check, and showed only in a tally of the nodes' warnings, which is worth reading after any run.
 
@@ -100,10 +103,15 @@ The first three all needed a rollback to meet something else. The third passed e
 | | `watched-leaders` 9105 | 6 | 26,787 | Passed. A build beside it made each restart take 20 to 35 s |
 | | `watched-short-log` 9106 | 18 | 41,586 | Passed |
 | | `watched-power` 9107 | 5 | 15,213 | **Failed:** just after a blackout, 46 reads were up to 1.8 s late in their time. Their ticks took 1.4 to 3.7 s, as their staleness said. The manual allows a path's delay, and the check does not. Neither was changed |
-| 877e0d14 | `watched-caps` 9109 | 1 | 29,955 | **Failed:** the first two finds, and the last |
+| 877e0d14 | `watched-caps` 9109 | 1 | 29,955 | **Failed:** the first two finds, and the sixth |
 | | `watched-vetoes` 9110 | 56 | 62,324 | **Failed:** the fourth and fifth |
 | | `watched-hosts` 9111 | 36 | 52,198 | Passed |
 | | `watched-alone` 9108 | 12 | 40,053 | **Failed:** the fifth |
+| a32b8ffe | `watched-caps` 9109 | 1 | 22,436 | **Failed:** the first fix's own fault |
+| | `watched-leaders` 9113 | 12 | 23,253 | Passed |
+| The same, with that mended | `watched-caps` 9109 | 3 | 58,428 | **Failed** in its third round, on the chain from before the peak. Every host recovered in the first two, and every other check held |
+
+`watched` itself, and the `tables` scenarios with the new checks, have not been run.
 
 ## Not tried
 

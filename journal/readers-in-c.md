@@ -41,6 +41,12 @@ Variants alternated in one process, on 2 million rows and a very busy machine, s
 
 GCC took the inlined printing for cold code, and divided with `div`. A single lookup gained a fifth in all. About 85% of what is left of it waits for the directory, the slot and the row, one after another.
 
+## Opening a view
+
+Go read 0.18 million single keys a second, an eighth of C's rate. Each request made a new view, and a new view looked at the file's path, with two system calls. It now does so only when that is due.
+A read from Go also makes three calls into C where it made seven, and one allocation for a row's text. In C, a view no longer copies a state that it already has.
+With all of these, in one run on a busy machine, Go had a third of C's rate, and C 3.3 and 11.9 times LMDB's. We did not measure the changes apart, or profile Go.
+
 ## Not known
 
 It has not run on aarch64 or with musl.

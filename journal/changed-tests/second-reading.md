@@ -34,3 +34,57 @@ This page adds to the verdicts on the other pages here. New tests were read only
 | Tests that only lost `@ExpectedToFail` | They must pass | Stricter |
 
 The rest follow new names, signatures, encodings and wording.
+
+# From e9b48c07 to the release
+
+Another reader, who wrote none of the changes, read every change to an existing test, to the audit, and to the rig's faults, checks and simulator, through LASTREAD.
+Nothing under `known-issues/` changed. These verdicts rest on reading, except for `WorkloadTest`.
+
+## Eased
+
+| Test | What had changed | Now |
+|---|---|---|
+| `rig faults` with namespaces. Not listed | After runs had failed, each node and command got a session of its own, so that no other process could starve its loads. `publish` also got other JVM flags | Undone. That is `--fair-shares`, which only the new soak implies. The runs that had it [say so](../faults-found/rig.md) |
+| The audit's `never_back` | Excused any attached reader that left a halted version | Only under a new agent, and a plant guards that. It is still looser than at e9b48c07, by the case that the [design chose](../shared-file.md). The guarantees now state it |
+SLOWRELAY
+| `AgentNightsTest`, the file's size | It was tightened to a fifth, and then short runs got their 10 MiB back | Left so. That is the limit of e9b48c07, so CI does not hold killed agents to a fifth |
+| The `watched` scenarios | After finds, they excuse an agent's refusals at its cap and after it ran out of heap | Left so, and in the manual. The promise was narrowed, and the product not mended. No older scenario has those faults |
+REGIONS
+
+## As strict
+
+| Test | Verdict |
+|---|---|
+| `rig faults` no longer [nices its commands](niced-pipeline.md) | A fair replacement, though it changes timing. The old test starved its own client before that had asked for anything. The nodes now have less processor, and the same limits |
+| `rig faults --changed-only` | The default has whole builds again, as in 0.3.0. Small builds meet these faults only with the flag |
+| `rig faults --soak` | Its thinner traffic, short log and spared nodes apply to no other run. Other runs make the same random draws |
+| The [two checks](soak.md) of a reused name and of a watcher | As strict. The first waits for what the manual calls ready. The second compares more keys |
+| `LogTail` waits 30 s for a call, not 5 s | As strict. No check rests on that wait: it always asked again, and an unread log fails the run within the same limit |
+| `SicknessTest` has four seeds for one | Stricter for a fix. As it is expected to fail, it now takes any one of the four to show the fault |
+| `WorkloadTest` | The old form wanted one tag in a small row. They have three, so it could not pass. Its replacement checked only the mean size, and each row's size and tags are now checked again |
+| `AgentNightsTest`, otherwise | Stricter: its former load and limits are back, with waves and a second story |
+| The simulator's reader | Stricter: it passes over a table without a log id only while the host is unready |
+| The audit of tables, otherwise | Stricter, by five checks and a later time for a watch's staleness. Its other excuses need faults that no older scenario has. `tables-hosts` has the same outages |
+| `rig harder` | Its waits run side by side, each with the same limit. A thinned trace can only lengthen a delay |
+| `CheckpointByCostTest` | It states a new rule, with the same tolerance. It is no fault test |
+| `ThreeRegionsTest`, `CodebookTest`, `KafkaIngestTest`, `AttachTest` | The same limits and assertions, after a refactoring or a mended set-up |
+
+## The product
+
+The same reader went through the product's changes since 2385873c for lost data, wrong answers, understated staleness, erased rows that return, and hangs.
+
+One fault was found and mended. `restore --erasures` had learned to accept a backup in which nothing was erased yet. It then did so even beside a backup that has its own list,
+which proves the other to be older or of another log. Whoever gave the wrong folder was no longer told, and later erasures were not applied. `NamedTablesRecoveryTest` failed without the fix.
+
+These suspicions came to nothing:
+
+| Suspicion | Why not |
+|---|---|
+| A patched bucket gives damage a new checksum | Only a bucket that has just been checked is sealed again. The rest keep their checksums |
+| A view in C that is not copied again keeps an old staleness | Every published state has a new step |
+| An origin serves the version that it loaded before Raft had caught up | Nothing sees that table until the control state wants an equal chain of hashes. Its replay checks the log's chain |
+| A path of deltas skips an empty one that is no rollback's | Such a delta changes no row, and the stage must still meet an agreed digest |
+| Writing a file out in steps swallows the disk's error | It uses a descriptor of its own, and the sync still follows |
+| A request for a vote that comes twice is answered before the disk has the vote, or counted twice | Votes leave only after the sync, and are kept by name |
+| `write` sends a piece after one that failed | Each send first waits for the last, and throws its failure |
+| A stage waits for attached views for ever | Each poll raises the floor by the clock alone |

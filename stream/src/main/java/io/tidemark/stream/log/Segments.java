@@ -233,6 +233,12 @@ final class Segments {
   /** Deletes the oldest segments that end by one position, and by another while over the size. */
   void trim(long through, long ifLargeThrough, long largeBytes) throws IOException {
     deleteStrays();
+    // One whose first write failed is not among the others, but may have rows of that write.
+    for (Segment segment : List.copyOf(growing)) {
+      if (segment.through() == segment.after() && segment.after() < through) {
+        cut(segment, segment.after());
+      }
+    }
     while (!byAfter.isEmpty()) {
       Segment oldest = byAfter.firstEntry().getValue();
       if (oldest.through()

@@ -141,6 +141,19 @@ class SegmentsTest {
   }
 
   @Test
+  void theFileOfAFirstWriteThatFailedLeavesWithTheLog() throws IOException {
+    Segments segments = open(false);
+    host.disk().full(true);
+    assertThatThrownBy(() -> segments.write(log.subList(5, 6))).hasMessageContaining("No space");
+    host.disk().full(false);
+    segments.write(log.subList(0, 10));
+
+    segments.trim(log.get(10).after(), 0, 0);
+
+    assertThat(host.disk().list()).isEmpty();
+  }
+
+  @Test
   void aLogInAnotherFormatIsRefusedByNameAndLeftAlone() throws IOException {
     open(true).write(log.subList(0, 1));
     String name = host.disk().list().getFirst();

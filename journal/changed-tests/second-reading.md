@@ -37,7 +37,7 @@ The rest follow new names, signatures, encodings and wording.
 
 # From e9b48c07 to the release
 
-Another reader, who wrote none of the changes, read every change to an existing test, to the audit, and to the rig's faults, checks and simulator, through LASTREAD.
+Another reader, who wrote none of the changes, read every change to an existing test, to the audit, and to the rig's faults, checks and simulator, through 0d81dc2c.
 Nothing under `known-issues/` changed. These verdicts rest on reading, except for `WorkloadTest`.
 
 ## Eased
@@ -46,10 +46,10 @@ Nothing under `known-issues/` changed. These verdicts rest on reading, except fo
 |---|---|---|
 | `rig faults` with namespaces. Not listed | After runs had failed, each node and command got a session of its own, so that no other process could starve its loads. `publish` also got other JVM flags | Undone. That is `--fair-shares`, which only the new soak implies. The runs that had it [say so](../faults-found/rig.md) |
 | The audit's `never_back` | Excused any attached reader that left a halted version | Only under a new agent, and a plant guards that. It is still looser than at e9b48c07, by the case that the [design chose](../shared-file.md). The guarantees now state it |
-SLOWRELAY
-| `AgentNightsTest`, the file's size | It was tightened to a fifth, and then short runs got their 10 MiB back | Left so. That is the limit of e9b48c07, so CI does not hold killed agents to a fifth |
+| `SlowRelayTest.atTwiceTheCost…` | It failed at 259 ms, and a draft raised its limit from 250 to 424 | The draft was withdrawn, and the limit stands. The cause was in the product: children that came together pinged together |
+| `AgentNightsTest`, the file's size | It was tightened to a fifth, and then short runs got their 10 MiB back, as one had nearly failed | Left so. That is the limit of e9b48c07, so CI does not hold killed agents to a fifth |
 | The `watched` scenarios | After finds, they excuse an agent's refusals at its cap and after it ran out of heap | Left so, and in the manual. The promise was narrowed, and the product not mended. No older scenario has those faults |
-REGIONS
+| The scenario `watched-regions` | Deleted | Left so. It was new, and had never been run |
 
 ## As strict
 
@@ -66,15 +66,21 @@ REGIONS
 | The simulator's reader | Stricter: it passes over a table without a log id only while the host is unready |
 | The audit of tables, otherwise | Stricter, by five checks and a later time for a watch's staleness. Its other excuses need faults that no older scenario has. `tables-hosts` has the same outages |
 | `rig harder` | Its waits run side by side, each with the same limit. A thinned trace can only lengthen a delay |
-| `CheckpointByCostTest` | It states a new rule, with the same tolerance. It is no fault test |
-| `ThreeRegionsTest`, `CodebookTest`, `KafkaIngestTest`, `AttachTest` | The same limits and assertions, after a refactoring or a mended set-up |
+| `CheckpointByCostTest`, `RetentionTest` | Each states a new rule as exactly as the old. Neither is a fault test |
+| `ThreeRegionsTest`, `CodebookTest`, `KafkaIngestTest`, `AttachTest`, `LoadingOriginNightsTest` | The same limits and assertions, after a refactoring or a mended set-up |
 
 ## The product
 
 The same reader went through the product's changes since 2385873c for lost data, wrong answers, understated staleness, erased rows that return, and hangs.
 
-One fault was found and mended. `restore --erasures` had learned to accept a backup in which nothing was erased yet. It then did so even beside a backup that has its own list,
+Two faults were found and mended.
+
+`restore --erasures` had learned to accept a backup in which nothing was erased yet. It then did so even beside a backup that has its own list,
 which proves the other to be older or of another log. Whoever gave the wrong folder was no longer told, and later erasures were not applied. `NamedTablesRecoveryTest` failed without the fix.
+
+The other was older, and came from 21 fresh seeds of the simulator. `rig sim --seed 881002 --attached --erasure --expiry --chains --watch --rollouts` left erased rows on a subscriber's disk.
+A full disk had cut short the first write to a new segment. A segment is listed only once it holds a whole batch, so no trim saw this one, and as it was still open it was no stray either.
+A trim now deletes such a segment too. The same seed then passed, and `SegmentsTest` failed without the fix.
 
 These suspicions came to nothing:
 

@@ -42,7 +42,9 @@ Touching that heap at the start would flatten the line and save nothing. Every s
 
 ## The second run
 
-It has [the same command](../docs/internals/testing.md#a-soak), and no forced collections. It had not ended when this was written.
+It has [the same command](../docs/internals/testing.md#a-soak), and no forced collections. By periods of 7.5 minutes, the origin began with 308, 432, 483, 496 and 498 MiB, and the relay with 196, 224, 235, 242 and 254.
+
+It had not ended when this was written.
 
 ## The simulated week
 

@@ -40,3 +40,18 @@ All had what is now `--fair-shares`, which is [milder](../changed-tests/soak.md)
 
 In the run that gave up, two publishes shared the driver's thirteenth of the cores, and took over 90 s. Some changes took 7 s, and no answer was wrong.
 In later runs commands had shares of their own, and no optimising compiler. That and the added cores came together, so we cannot say what each gained. Seeds, faults and limits are unchanged.
+
+We then ran them again without `--fair-shares`, at c209474e, on six or seven cores each. Each ran once, and all passed.
+
+| Seed | Flags | Rounds | Changes | Reads |
+|---|---|---|---|---|
+| 1 | `--expiry --slices --changed-only` | 6 | 24,289 | 49,390 |
+| 2 | `--tables --changed-only` | 4 | 31,612 | 59,450 |
+| 4 | `--expiry --slices --tables --changed-only` | 6 | 76,173 | 193,385 |
+| 5 | `--attached` | 8 | 26,639 | 37,659 |
+| 6 | `--slices` | 8 | 26,823 | 34,336 |
+| 7 | `--expiry --slices --tables --changed-only --attached` | 10 | 99,579 | 241,825 |
+| 9 | `--tables` | 8 | 38,182 | 71,931 |
+| 10 | `--expiry` | 10 | 51,602 | 80,810 |
+
+In the simulator, 96 runs passed with chains, expiry, erasure, slices, agents and watchers all on: 36 with old copies, 24 with changes of members, 24 with tables and 12 with rollouts.

@@ -15,8 +15,11 @@ public record Groups(long bits) {
 
   /** Those that have any of these shards. */
   public static Groups of(BitSet shards) {
-    return new Groups(
-        shards.stream().mapToLong(shard -> 1L << Shards.groupOf(shard)).reduce(0, (a, b) -> a | b));
+    long bits = 0;
+    for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+      bits |= 1L << Shards.groupOf(shard);
+    }
+    return new Groups(bits);
   }
 
   public boolean isAll() {

@@ -67,9 +67,14 @@ final class Replayer {
     if (closing && underWay.isEmpty()) {
       start(staged, goal, MOST_CHANGES, Runnable::run);
     }
-    while (hasRoom() && start(staged, goal, stretchChanges, parts.budget()::work)) {}
+    // Handing a stretch to a worker may have to start a thread.
+    long endNanos = parts.env().clock().nanos() + Staging.SLICE_NANOS;
+    boolean outOfTime = false;
+    while (!outOfTime && hasRoom() && start(staged, goal, stretchChanges, parts.budget()::work)) {
+      outOfTime = parts.env().clock().nanos() > endNanos;
+    }
     if (underWay.isEmpty() || !underWay.element().prepared.isDone()) {
-      return false;
+      return outOfTime;
     }
     replay(staged, underWay.remove());
     return true;

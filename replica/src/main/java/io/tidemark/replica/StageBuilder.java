@@ -104,10 +104,11 @@ final class StageBuilder {
     PreparedChunk chunk = filling ? null : intake.poll();
     if (chunk != null) {
       start(staged, chunk);
+      filling = true;
+      return true;
     }
-    if (filling || chunk != null) {
+    if (filling) {
       if (awaitsWorkers(staged)) {
-        filling = true;
         return false;
       }
 
@@ -195,6 +196,7 @@ final class StageBuilder {
 
   /** Gives the stage's tasks to workers, and tells whether it must wait for them. */
   boolean awaitsWorkers(Stage staged) {
+    long endNanos = parts.env().clock().nanos() + Staging.SLICE_NANOS;
     for (Runnable task; (task = staged.nextTask()) != null; ) {
       CompletableFuture.runAsync(task, parts.budget()::work)
           .whenCompleteAsync(
@@ -206,6 +208,11 @@ final class StageBuilder {
                 }
               },
               parts.env().loop());
+      // Each may have to start a thread. The rest go with a later piece.
+      if (parts.env().clock().nanos() > endNanos) {
+        owner.wake();
+        break;
+      }
     }
     return staged.awaitsTask();
   }

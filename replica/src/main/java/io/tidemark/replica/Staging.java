@@ -68,7 +68,7 @@ final class Staging implements StageBuilder.Owner {
   static final String OFF_THE_TABLE = "the log does not lead to the table that this host holds";
 
   /** Code that runs once a night is many times slower at first, so a slice ends by the clock. */
-  private static final long SLICE_NANOS = 400_000;
+  static final long SLICE_NANOS = 400_000;
 
   private static final int MAX_PIECES = 8;
   private static final Duration VIEWS_POLL = Duration.ofMillis(50);

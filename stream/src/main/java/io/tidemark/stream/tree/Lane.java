@@ -222,8 +222,9 @@ final class Lane {
       spareSlots -= overdue ? 0 : SLOTS_A_SPARE;
       extraFrames = Math.min(extraFrames + 1, MOST_SPARES);
     } else {
+      // A thread that has had to join slots has no time for a second round.
+      takenSlotMillis = interval > leastMillis ? Long.MAX_VALUE : nextSlotMillis;
       // A frame that the timer sent counts as the next slot's, or sparse writes would get two each.
-      takenSlotMillis = nextSlotMillis;
       nextSlotMillis = slotAfter(savedAtMillis + interval, interval);
       holdNanos -= SLACK_NANOS;
       spareSlots = Math.max(0, spareSlots - SLOTS_A_SPARE / 4);

@@ -58,12 +58,14 @@ final class Parent implements Link.Receiver {
   final StandbyLead lead = new StandbyLead();
   final FragmentIntake fragments;
 
+  /** From 0.5 to 1.5, so that children that came together do not keep acting together. */
+  final double luck;
+
   private final Env env;
   private final Owner owner;
   private final Link link;
   private final PeerClock clock = new PeerClock();
   private final long openedNanos;
-  private final double luck;
 
   private @Nullable Catalog catalog;
   private List<String> missingFeatures = List.of();
@@ -258,8 +260,8 @@ final class Parent implements Link.Receiver {
    * handshakes and so gives a loose bound.
    */
   void pingIfDue(long now) {
-    if (now - pingedNanos
-        >= Math.clamp(pingedNanos - openedNanos, SILENT_NANOS, PING_EVERY_NANOS)) {
+    long everyNanos = (long) (PING_EVERY_NANOS * (0.5 + luck / 3));
+    if (now - pingedNanos >= Math.clamp(pingedNanos - openedNanos, SILENT_NANOS, everyNanos)) {
       ping(now);
     }
   }

@@ -99,7 +99,7 @@ final class Parents implements Parent.Owner {
     readNanos = now;
     Parent primary = roster.primary();
     boolean idle = env.loop().isIdle();
-    boolean pollsDue = watch.takeTurn(primary == null ? 0 : primary.intervalNanos(), idle, now);
+    boolean pollsDue = primary == null ? watch.takeTurn(0, 1, idle, now) : watch.takeTurn(primary.intervalNanos(), primary.luck, idle, now);
     for (Parent parent : roster.all()) {
       if (parent.isFeeding()) {
         parent.pingIfDue(now);

@@ -42,13 +42,13 @@ final class Watch {
   }
 
   /** Asked at every review. Standbys are polled together, so their replies share a wake-up. */
-  boolean takeTurn(long intervalNanos, boolean idle, long now) {
+  boolean takeTurn(long intervalNanos, double luck, boolean idle, long now) {
     boolean old = ticksAreOld(intervalNanos, now);
     if (old && !alert) {
       alertSinceNanos = now;
     }
     alert = old;
-    long calmNanos = Math.max(CALM_GAP_NANOS, FRAMES_A_POLL * intervalNanos);
+    long calmNanos = CALM_GAP_NANOS + (long) (luck * Math.max(0, FRAMES_A_POLL * intervalNanos - CALM_GAP_NANOS));
     long gap =
         alert
             ? Math.clamp(

@@ -25,6 +25,15 @@ public final class PeerLog {
   /** Beyond that, a peer that trickles is given the time for its bytes at 8 Mbit/s. */
   private static final long NANOS_A_BYTE = 1000;
 
+  /** The peer answers, and has none of the log that it was asked for. */
+  public static final class NotHeldException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NotHeldException(long after) {
+      super("it lacks the log after position " + after);
+    }
+  }
+
   private final Env env;
   private final Connections connections;
   private final Unfinished unfinished;
@@ -39,10 +48,12 @@ public final class PeerLog {
    * What the peer says are the batches between two positions. It may not have them all yet.
    *
    * @param rawBytes their true length when unpacked
+   * @param failures how many peers have just failed. All may be late, so each doubles the patience
    */
   public CompletableFuture<List<Batch>> fetch(
-      Node peer, UUID logId, long after, long through, long rawBytes) {
-    var fetch = new Fetch(peer, logId, after, through, rawBytes);
+      Node peer, UUID logId, long after, long through, long rawBytes, int failures) {
+    var fetch =
+        new Fetch(peer, logId, after, through, rawBytes, STALL_NANOS << Math.min(failures, 2));
     fetch.ask();
     fetch.watch();
     return fetch.result;
@@ -54,18 +65,21 @@ public final class PeerLog {
     final Node peer;
     final UUID logId;
     final long through;
+    final long stallNanos;
     final long deadlineNanos;
     long position;
     long bytesLeft;
+    boolean refused;
     long movedNanos = env.clock().nanos();
 
-    Fetch(Node peer, UUID logId, long after, long through, long rawBytes) {
+    Fetch(Node peer, UUID logId, long after, long through, long rawBytes, long stallNanos) {
+      this.stallNanos = stallNanos;
       this.peer = peer;
       this.logId = logId;
       this.position = after;
       this.through = through;
       this.bytesLeft = rawBytes;
-      this.deadlineNanos = movedNanos + STALL_NANOS + rawBytes * NANOS_A_BYTE;
+      this.deadlineNanos = movedNanos + stallNanos + rawBytes * NANOS_A_BYTE;
     }
 
     void ask() {
@@ -78,8 +92,11 @@ public final class PeerLog {
 
     void watch() {
       long now = env.clock().nanos();
-      if (now - movedNanos > STALL_NANOS || now > deadlineNanos) {
-        fail("it is too slow, or lacks the log after position " + position);
+      if (now - movedNanos > stallNanos || now > deadlineNanos) {
+        fail(
+            refused && batches.isEmpty()
+                ? new NotHeldException(position)
+                : new IOException("it is too slow"));
       } else if (!result.isDone()) {
         env.loop().schedule(LOOK_EVERY, () -> env.loop().afterInput(this::watch));
       }
@@ -98,6 +115,7 @@ public final class PeerLog {
           }
           default -> {
             if (connections.isOpen(peer)) {
+              refused = answer instanceof HistoryResponse.Unavailable;
               env.loop().schedule(RETRY, this::ask);
             } else {
               fail("its connection failed");
@@ -126,9 +144,13 @@ public final class PeerLog {
     }
 
     void fail(String reason) {
+      fail(new IOException(reason));
+    }
+
+    void fail(IOException failure) {
       if (!result.isDone()) {
         unfinished.clear();
-        result.completeExceptionally(new IOException(reason));
+        result.completeExceptionally(failure);
       }
     }
   }

@@ -174,7 +174,7 @@ public final class Children {
 
   void onVouch(Child child, Up.Vouch asked) {
     if (admission.isWaiting(child) && child.hasRoom()) {
-      frames.sendVoucher(child, asked, admission.standInFor(child));
+      frames.sendVoucher(child, asked, admission.standInFor(child), admission.isDelayed());
       frames.endRound();
     }
   }

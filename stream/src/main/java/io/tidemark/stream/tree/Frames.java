@@ -100,16 +100,18 @@ final class Frames {
   }
 
   /** Tells a child that waits for room all that is new, and where it can get the batches. */
-  void sendVoucher(Child child, Up.Vouch asked, @Nullable Node standIn) {
+  void sendVoucher(Child child, Up.Vouch asked, @Nullable Node standIn, boolean delayed) {
     Window window = live.window();
     sendCatalog(child);
     if (asked.after() > child.cursor) {
       child.cursor = asked.after();
       child.standInNanos = window.isFarBehind(child.cursor, 0) ? Live.NEVER : clock.nanos();
     }
+    // Stand-ins may hold far less than this window. The gap costs this link, so it waits for room.
     boolean skips =
         child.cursor < window.after()
-            || (asked.maySkip() && window.isFarBehind(child.cursor, CATCH_UP_BYTES));
+            || (asked.maySkip() && window.isFarBehind(child.cursor, CATCH_UP_BYTES))
+            || (asked.standInsLack() && !delayed && child.cursor < window.head());
     if (skips) {
       jump(child);
     }

@@ -99,7 +99,10 @@ final class Parents implements Parent.Owner {
     readNanos = now;
     Parent primary = roster.primary();
     boolean idle = env.loop().isIdle();
-    boolean pollsDue = primary == null ? watch.takeTurn(0, 1, idle, now) : watch.takeTurn(primary.intervalNanos(), primary.luck, idle, now);
+    boolean pollsDue =
+        primary == null
+            ? watch.takeTurn(0, 1, idle, now)
+            : watch.takeTurn(primary.intervalNanos(), primary.luck, idle, now);
     for (Parent parent : roster.all()) {
       if (parent.isFeeding()) {
         parent.pingIfDue(now);
@@ -224,6 +227,7 @@ final class Parents implements Parent.Owner {
       onLost(parent, "it skipped ahead", Duration.ZERO);
     } else {
       intake.jump(parent, jump);
+      standIns.onJump();
     }
   }
 

@@ -49,6 +49,9 @@ final class StandInIntake {
   private boolean fetching;
   private int failures;
 
+  /** How many of those were of stand-ins that answered, and lacked the log. */
+  private int lacks;
+
   StandInIntake(Env env, Live live, FrameIntake intake, Supplier<@Nullable Parent> primary) {
     this.env = env;
     this.live = live;
@@ -63,8 +66,16 @@ final class StandInIntake {
     if (origin != null && origin.isFull() && !fetching && env.clock().nanos() >= dueNanos) {
       askedNanos = env.clock().nanos();
       dueNanos = askedNanos + UNANSWERED_NANOS;
-      origin.send(new Up.Vouch(live.head(), live.head() == 0 || failures >= MAX_FAILURES));
+      origin.send(
+          new Up.Vouch(
+              live.head(), live.head() == 0 || failures >= MAX_FAILURES, lacks >= MAX_FAILURES));
     }
+  }
+
+  /** Stand-ins may have what follows, though they lacked what was skipped. */
+  void onJump() {
+    failures = 0;
+    lacks = 0;
   }
 
   /** The origin's head has come. With nothing to vouch for, that is its whole answer. */
@@ -92,13 +103,18 @@ final class StandInIntake {
                 origin.catalog().logId(),
                 voucher.after(),
                 voucher.through(),
-                voucher.rawBytes()))
+                voucher.rawBytes(),
+                failures))
         .whenComplete((batches, failure) ->
             env.loop()
                 .execute(() -> {
                   boolean sound = failure == null && take(origin, voucher, source, batches, tick);
                   if (failure != null && failures == 0) {
                     LOG.info("left the stand-in {}: {}", source.name(), Failures.describe(failure));
+                  }
+                  if (failure != null
+                      && Failures.cause(failure) instanceof PeerLog.NotHeldException) {
+                    lacks++;
                   }
                   endRound(sound ? source : null, toHead);
                 }));
@@ -124,6 +140,7 @@ final class StandInIntake {
     long now = env.clock().nanos();
     fetching = false;
     failures = delivered == null ? failures + 1 : 0;
+    lacks = Math.min(lacks, failures);
     standIn = now - vouchedNanos < ROUND.toNanos() ? delivered : null;
     dueNanos = delivered != null && !toHead ? now : Math.max(now, askedNanos + ROUND.toNanos());
     env.loop().schedule(Duration.ofNanos(dueNanos - now), this::review);

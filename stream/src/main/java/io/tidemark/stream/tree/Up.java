@@ -39,8 +39,9 @@ public sealed interface Up {
    * Asks an origin at which this subscriber waits for its head, and a {@link Down.Voucher}.
    *
    * @param maySkip whether it would rather jump to the head, if it is far behind
+   * @param standInsLack whether several have answered that they lack what it needs next
    */
-  record Vouch(long after, boolean maySkip) implements Up {}
+  record Vouch(long after, boolean maySkip, boolean standInsLack) implements Up {}
 
   /**
    * Asks for frames as often as this, where the parent can afford it; 0 ends that. A relay passes
@@ -63,7 +64,8 @@ public sealed interface Up {
       case Standby _ -> out.message(4, _ -> {});
       case Reports m -> out.message(5, to -> to.messages(1, m.reports, Report::write));
       case Ask m -> out.message(6, to -> to.uint(1, m.after));
-      case Vouch m -> out.message(7, to -> to.uint(1, m.after).bool(2, m.maySkip));
+      case Vouch m ->
+          out.message(7, to -> to.uint(1, m.after).bool(2, m.maySkip).bool(3, m.standInsLack));
       case Pace m -> out.message(8, to -> to.uint(1, m.intervalMillis));
     }
   }
@@ -81,7 +83,7 @@ public sealed interface Up {
       case 4 -> new Standby();
       case 5 -> new Reports(in.messages(1, Report::read));
       case 6 -> new Ask(in.uint(1));
-      case 7 -> new Vouch(in.uint(1), in.bool(2));
+      case 7 -> new Vouch(in.uint(1), in.bool(2), in.bool(3));
       case 8 -> new Pace(in.upTo(1, LONGEST_INTERVAL_MILLIS));
       default -> null;
     };

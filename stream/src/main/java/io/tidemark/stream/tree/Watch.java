@@ -48,7 +48,9 @@ final class Watch {
       alertSinceNanos = now;
     }
     alert = old;
-    long calmNanos = CALM_GAP_NANOS + (long) (luck * Math.max(0, FRAMES_A_POLL * intervalNanos - CALM_GAP_NANOS));
+    long calmNanos =
+        CALM_GAP_NANOS
+            + (long) (luck * Math.max(0, FRAMES_A_POLL * intervalNanos - CALM_GAP_NANOS));
     long gap =
         alert
             ? Math.clamp(

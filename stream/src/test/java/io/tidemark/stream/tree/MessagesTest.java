@@ -42,7 +42,7 @@ class MessagesTest {
                 new Up.Ping(1),
                 new Up.Follow(2, true),
                 new Up.Ask(3),
-                new Up.Vouch(3, true),
+                new Up.Vouch(3, true, true),
                 new Up.Standby(),
                 new Up.Reports(
                     List.of(

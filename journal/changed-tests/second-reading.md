@@ -35,9 +35,9 @@ This page adds to the verdicts on the other pages here. New tests were read only
 
 The rest follow new names, signatures, encodings and wording.
 
-# From e9b48c07 to the release
+# From e9b48c07 on
 
-Another reader, who wrote none of the changes, read every change to an existing test, to the audit, and to the rig's faults, checks and simulator, through 0d81dc2c.
+Another reader, who wrote none of the changes, read every removed or changed line of the tests, the audit, and the rig's faults, checks and simulator, through f1dbef32.
 Nothing under `known-issues/` changed. These verdicts rest on reading, except for `WorkloadTest`.
 
 ## Eased

@@ -69,6 +69,9 @@ Ten changes replaced all three origins that the writer was told of, through five
 | Each of five additions | 75 to 135 |
 | Each of five removals, all of the leader | 50 to 158 |
 
+`benchmarks/members.sh` replaces all three origins under 2,000 changes/s. In one run of 7ac40321 on 32 idle cores, the longest wait was 60 ms.
+The audit's `members-calm` 1, `members` 2 and `regions-members` 3 passed after the changes to elections and pacing. `members` 2 had first failed while a simulation shared its four cores: a publish ran out of time four times.
+
 Another run went from one origin to five and back to another one. It included a publish, a dead origin's removal and return, a move, an emptied disk, and a restart of all with one emptied. It lost and doubled nothing in 169,240 increments.
 
 `bin/rig sim --members` passed seeds 1 to 1,000, also on 07fe4837, and `consensus/model/check all` ran to its end, in 50 minutes on a busy machine. `MembersScriptsTest` now has the wait for the last to leave, which only the model showed.

@@ -80,6 +80,9 @@ The JVM could link all of them ahead, but in Java 25 not with ZGC. About 25 deop
 
 In both traces the first unanswered request left 80 ms before the follower stood, and its oldest change had waited 10 ms for its batch. Three syncs and the way to the hosts bring the floor to about 110 ms.
 
+With 32 cores to itself, 7ac40321 took **119, 116 and 118 ms**, in turn with 0.3.0's 138, 135 and 135. That is within 10 ms of the floor, and still misses 100.
+The pacing of batches and frames had changed too, so the gain may not all be the rehearsal's. A killed leader was not measured again.
+
 ## The regression since 0.3.0
 
 [Three suspects](cost-of-named-histories.md) were named for 30 ms more in the worst second, and 8 points more of a core. None held.

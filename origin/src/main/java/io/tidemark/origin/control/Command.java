@@ -7,6 +7,7 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
 import io.tidemark.core.TablePolicy;
+import io.tidemark.core.VersionChain;
 import io.tidemark.origin.ledger.Premises;
 import java.util.List;
 import java.util.UUID;
@@ -85,8 +86,15 @@ public sealed interface Command {
    * Ends expired holds, and lets go of what nothing needs.
    *
    * @param oldThrough the end of the last batch that is older than the retention
+   * @param smallDeltas how many retired versions may keep deltas that are smaller than the
+   *     snapshot. It is recorded so that a replay keeps none that the release which swept has
+   *     deleted.
    */
-  record Sweep(long oldThrough, long retentionMillis) implements Command {}
+  record Sweep(long oldThrough, long retentionMillis, long smallDeltas) implements Command {
+    public Sweep(long oldThrough, long retentionMillis) {
+      this(oldThrough, retentionMillis, VersionChain.MAX_DELTAS);
+    }
+  }
 
   /** An operator opens adoption: see {@link io.tidemark.core.Invitation}. */
   record OpenAdoption(List<UUID> formerLogs, List<Long> formerEpochs) implements Command {}
@@ -163,7 +171,9 @@ public sealed interface Command {
           out.message(
               15,
               to -> to.uint(1, c.version).message(2, c.absences::write).string(3, c.pauseReason));
-      case Sweep c -> out.message(16, to -> to.uint(1, c.oldThrough).uint(2, c.retentionMillis));
+      case Sweep c ->
+          out.message(
+              16, to -> to.uint(1, c.oldThrough).uint(2, c.retentionMillis).uint(3, c.smallDeltas));
       case Adopt c -> out.message(17, to -> to.uint(1, c.fromStep).uint(2, c.toStep));
       case OpenAdoption c ->
           out.message(
@@ -211,7 +221,7 @@ public sealed interface Command {
       case 13 -> new Halt(in.uint(1), in.string(2), in.bool(3));
       case 14 -> new Steer(in.uint(1), in.bool(2));
       case 15 -> new NoteAbsences(in.uint(1), in.message(2, Absences::read), in.string(3));
-      case 16 -> new Sweep(in.uint(1), in.uint(2));
+      case 16 -> new Sweep(in.uint(1), in.uint(2), in.uint(3));
       case 17 -> new Adopt(in.upTo(1, Wave.LAST_STEP), in.upTo(2, Wave.LAST_STEP));
       case 18 -> new ListErasures(in.message(1, Transfer::read), in.uint(2));
       case 19 -> new OpenTicket(in.string(1), in.uint(2), in.uint(3));

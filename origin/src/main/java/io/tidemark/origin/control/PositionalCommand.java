@@ -39,7 +39,7 @@ final class PositionalCommand {
       case 28 -> new Command.Halt(in.varint(), in.string(), true);
       case 9 -> new Command.Steer(in.varint(), in.bool());
       case 29 -> new Command.NoteAbsences(in.varint(), Absences.decode(in), in.string());
-      case 10 -> new Command.Sweep(in.varint(), in.varint());
+      case 10 -> new Command.Sweep(in.varint(), in.varint(), 0);
       case 11 -> new Command.Adopt(in.upTo(Wave.LAST_STEP), in.upTo(Wave.LAST_STEP));
       case 12 -> new Command.Stage(in.varint(), in.upTo(Wave.LAST_STEP), in.upTo(100));
       case 40 -> {

@@ -1,7 +1,6 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.VersionChain;
 import io.tidemark.origin.control.Published.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +32,9 @@ final class Retention {
         logAfter = control.logAfter();
       }
     }
-    var releases = new Releases(trim(control.history(), logAfter), control.releases().wave());
+    var releases =
+        new Releases(
+            trim(control.history(), logAfter, sweep.smallDeltas()), control.releases().wave());
     Duration promised = new ErasureTimes(Duration.ofMillis(sweep.retentionMillis())).promised();
     return new Control(
         control.roster(),
@@ -73,7 +74,7 @@ final class Retention {
     return snapshot == null ? Long.MAX_VALUE : snapshot.position();
   }
 
-  private static VersionHistory trim(VersionHistory history, long logAfter) {
+  private static VersionHistory trim(VersionHistory history, long logAfter, long smallDeltas) {
     var trimmed = new ArrayList<Published>();
     int retired = 0;
     int withdrawn = 0;
@@ -84,7 +85,7 @@ final class Retention {
       if (version.status() == Status.RETIRED) {
         keepSnapshot &= ++retired <= RESTORABLE;
         spareBytes -= version.deltasAndLink().stream().mapToLong(Transfer::bytes).sum();
-        keepDeltas = retired <= CHAINED || (retired <= VersionChain.MAX_DELTAS && spareBytes > 0);
+        keepDeltas = retired <= CHAINED || (retired <= smallDeltas && spareBytes > 0);
       } else if (version.status() == Status.WITHDRAWN) {
         keepSnapshot &= ++withdrawn == 1 && retired < RESTORABLE;
       }

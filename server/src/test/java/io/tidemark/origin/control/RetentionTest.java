@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Decoder;
 import io.tidemark.core.Health;
 import io.tidemark.core.MissingFeatureException;
 import io.tidemark.origin.ledger.Premises;
@@ -187,6 +188,16 @@ class RetentionTest {
     assertThat(kept.subList(4, 10)).containsExactly(7, 8, 9, 10, 11, 12);
     assertThat(kept.subList(10, 20)).containsOnly(3 + 1 + 9);
     assertThat(story.control().history().inService()).hasSize(1);
+  }
+
+  @Test
+  void anEarlierReleasesSweepLetsGoOfTheDeltasThatItDeleted() {
+    for (int night = 0; night < 9; night++) {
+      story.refresh();
+      story.run(Duration.ofSeconds(30));
+    }
+    story.apply(PositionalCommand.decode(new Decoder(new byte[] {10, 0, 1})));
+    assertThat(story.control().retainedManifests()).hasSize(3 + 4);
   }
 
   @Test

@@ -151,3 +151,45 @@ The same runs showed two losses against 0.3.0, and neither has been traced to a 
 |---|---|---|---|
 | A refresh with relay faults, ms | 46 to 47 | 57 to 61 | Healthy seconds are 6 ms longer too, and so are the writer's answers. A busy log now has a batch every 10 ms. The rest may be frames that the timer sends, or the asks |
 | A subscriber at half a minute, % of a core | 7.8 to 9.0 | 11.8 to 12.1 | Nothing. It is a sample of 5 s, 10 s after the first load, so a checkpoint or the compiler could fill it |
+
+## Where the milliseconds go
+
+We suspected the busy log's batch of 10 ms. On the idle machine, with 16 subscribers, one run each. Times are ms, for the median second and then the worst.
+
+| | Healthy | A refresh with relay faults | An origin, % of a core |
+|---|---|---|---|
+| 0.3.0 | 31.2, 36 | 36, 46 | 46 |
+| Before | 33.4, 35 | 36, 53 | 37 |
+| A batch whose commit was slow is not held again | 33.1, 35 | 42, 65 | 36 |
+| And a slack of 3 ms, not 6, and asks from 5 ms late, not 13 | 31.5, 38 | 39, 52 | 39 |
+| And batches of 5 ms | 30.2, 33 | 34, 57 | 47 |
+
+So none of these decided the worst second. In it, one to five subscribers were late and the rest on time. We then stamped every batch at each hop, and logged long tasks and pauses.
+These are means over each second's slowest change, in one run.
+
+| Step, ms | Floor | Healthy | In the refresh | Its worst |
+|---|---|---|---|---|
+| In the writer, until the leader's stamp | 10 | 10.1 | 11.2 | 11 |
+| The commit | 1.5 | 2.1 | 3.5 | 2 |
+| Held for the slot, at the origin or the relay, or until asked for | 10 | 13.1 | 12.3 | 12 |
+| To the relay | 0.5 | 0.6 | 0.9 | 1 |
+| Until the subscriber's thread reads it | 0.5 | 2.9 | **9.9** | **35** |
+| Applied and shown | 1 | 1.9 | 4.2 | 1 |
+
+The waits of the hops were already in phase. The three worst changes had each waited for one slice of staging, of 26 to 38 ms where 0.4 was meant. It built ten groups of rows
+in cold code, and started a thread for each. That now ends by the clock. The next two waited for collections of 9 and 14 ms.
+
+The healthy worst was a batch that came 4 ms late. The timer's frame had used its slot, so it was held for 17 more. Such a batch now goes at once, from a small allowance.
+Our first allowance raised the frames for writes at random times from 53 a second to 55, and up to 59. Saved slots now pay for it, and they get 51.
+
+With all of that, three runs took 50 to 52 ms through the refresh, against 44 to 46 for 0.3.0 in turn. **That is better than 57 to 61, and still a loss.** Healthy, the two are about level.
+The worst changes now come before or with the faults, while the origins build and stage, and half the subscribers are late together. The writer waited 14 to 28 ms for those, against 9 to 12 in 0.3.0.
+Batches of 5 ms would give back up to 5 ms of that, for 8 points of each origin's core, whose own target is missed too. We kept 10.
+
+No tuning gets clearly under 0.3.0 with a frame every 20 ms, as both are within 8 ms of that floor when healthy. `--frame-interval 10ms` does: 21 ms in the median second and 29 in the worst,
+for 3 points of a subscriber's core and 2.5 of a relay's.
+
+A quiet table ran once more, just after the refresh, and took 21 ms in its worst second and 12 in its median one. In the two worst, a single subscriber was late. We did not find out why.
+
+With 100 hosts on 32 cores the worst second was 166 ms, and 117 in a later run, both before the change to staging. Hosts waited for cores, and up to 60 ms for a collection.
+With `conf/jvm/crowded`, long pauses come just as the heap grows into untouched memory. A heap that is touched in advance, and cores set aside for the servers, are the next things to try.

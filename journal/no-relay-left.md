@@ -124,3 +124,18 @@ Relays follow only earlier ones, so a new relay that ranked first had no parent.
 ## `check`
 
 It was critical only below half of the fleet, so 28 stale hosts of 60 were a warning. The alert fires at 1%, but waits a minute, which `check` cannot. It is now critical past a tenth, and at least ten.
+
+## Hosts that no stand-in could feed
+
+A change to the timing of frames made the story of an adoption behind stand-ins fail. It had only just passed, and failed at its second seed with the old timing too.
+While downloads filled the origin's link, every stand-in was over 750 ms late, so hosts left each in turn and fell behind what any held. They skipped ahead only once they lacked 2 MiB,
+which on that log took minutes, though the link was free again.
+
+| Option | Result |
+|---|---|
+| Skip after any three failures | Worse: 16 seeds of 16 failed, as the gaps kept the link full |
+| That, but only while the link has room | Passed, but where no stand-in is in reach, all hosts took gaps from the origin, and none stayed current |
+| The origin sends such a host a frame each round | Too slow: one seed of three passed |
+| **Wait longer after each failure. Skip once three stand-ins have answered that they lack the log, and the link has room** | Seeds 1 and 3 are current within 40 s |
+
+Seeds 2 and 4 still have the link full after a minute. The 16 hosts that an origin always feeds take over half of it, and fall behind themselves.

@@ -289,3 +289,31 @@ So an old subscriber costs about what it did in 0.3.0, though [a young one costs
 | Waking the listener | 0.3 | |
 
 Netty's own share of the first row is about 0.3, so a second receive path was not built. The gap that matters is between a hot loop and 40 changes on cold caches, and no single function has over 0.25 of it.
+
+## Seventh look: a young process
+
+By thread, on the idle machine, half a minute after the start. Percent of a core.
+
+| | The stream's threads | The optimising compiler | Total |
+|---|---|---|---|
+| 0.3.0, four runs | 5.1 to 5.4 | 1.9 to 2.4 | 8.8 to 9.0 |
+| Before, four runs | 5.6 to 6.0 | 3.5 to 4.0 | 11.0 to 12.0 |
+| **Less inlining, and loops compiled only with their methods,** three runs | 6.1 to 6.9 | 1.5 | 9.5 to 10.4 |
+
+We had guessed at a checkpoint. Most of the loss was the compiler. Profiles of both releases showed no function with over 0.15 of the rest: there is just more code for each frame.
+The flags win back two points, so **a young subscriber still costs one more than in 0.3.0.** The fifth look refused them, as a sidecar's pipelined reads fell by 2 to 7%. We did not measure that again,
+and took them because every refresh sets the compiler to work.
+
+Side by side on a busy machine, one process each, with the rig's 0.6:
+
+| Flags | At 30 s | 3 minutes | 5 | 7 | 9; 10 |
+|---|---|---|---|---|---|
+| Those of 0.3.0 | 16.7 | 10.5 | 9.4 | 6.1 | 5.9; 5.6 |
+| **Today's** | 14.7 | 9.3 | 7.5 | 6.0 | 5.0; 5.6 |
+| And optimising after 5,000 calls, not 20,000 | 15.5 | 6.9 | 5.8 | 5.1 | 5.3; 5.6 |
+| No optimising compiler | 11.0 | | | | 9.5 at 10 |
+
+All that compile end up alike, so no flag reaches 3%. The third row is cheaper from the second minute to the eighth, and dearer in the first. We did not time it on the idle machine.
+
+A relay's stream thread takes 6.2 to 7.2 against 5.7, and its compiler 4.2 to 5.2 against 3.5 to 4.1. Its profile is as flat, except for zstd, at a fifth of that thread.
+Not unpacking the second and third copy of a frame might save half a point, and is not built.

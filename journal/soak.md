@@ -44,6 +44,11 @@ Touching that heap at the start would flatten the line and save nothing. Every s
 
 It has [the same command](../docs/internals/testing.md#a-soak), and no forced collections. By periods of 7.5 minutes, the origin began with 308, 432, 483, 496 and 498 MiB, and the relay with 196, 224, 235, 242 and 254.
 
+It found a leak. The agent's descriptors crept from 145 to 152, as it still had a log file open of each of nine dropped tables. The relay had twelve such files.
+A drop ended a table's tasks and deleted its folder, but left its files for the garbage collector to close, so their blocks stayed allocated. The first run's forced collections had probably hidden that.
+At subscribers and relays, a named table's scope now closes its files. `SubscriberTablesTest` failed without that. Origins collect every 30 s, and showed no such growth.
+The run is of c0997694, which lacks this fix.
+
 It had not ended when this was written.
 
 ## The simulated week

@@ -8,9 +8,11 @@ import io.tidemark.cli.SharedTableStory;
 import io.tidemark.core.Change;
 import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -62,11 +64,19 @@ class SubscriberTablesTest extends SharedTableStory {
       View kept = host.table("ids").view();
       kept.close();
       await().atMost(LIMIT).ignoreExceptions().until(() -> folders().size() == 2);
+      put("ids", "logged");
+      await()
+          .atMost(LIMIT)
+          .until(() ->
+              openFiles().stream()
+                  .anyMatch(file ->
+                      file.contains(dir + "/host/tables/ids/log/") && file.endsWith("_open.log")));
       run("table", "drop", "ids", "--yes");
 
       await()
           .atMost(LIMIT)
           .until(() -> heard.equals(List.of("dropped")) && folders().equals(List.of("spend")));
+      assertThat(openFiles()).noneMatch(file -> file.contains(dir + "/host/tables/.dropped-"));
       assertThat(host.table("ids").status().rows()).isZero();
       assertThatThrownBy(host.table("ids")::view).isInstanceOf(NotHeldException.class);
       assertThatThrownBy(kept::reopen).isInstanceOf(NotHeldException.class);
@@ -78,6 +88,18 @@ class SubscriberTablesTest extends SharedTableStory {
       assertThat(value(host.table("ids"))).isNull();
       assertFollows(host, "ids", "new");
     }
+  }
+
+  private static List<String> openFiles() {
+    var files = new ArrayList<String>();
+    for (File descriptor : new File("/proc/self/fd").listFiles()) {
+      try {
+        files.add(Files.readSymbolicLink(descriptor.toPath()).toString());
+      } catch (IOException _) {
+        // It was closed meanwhile.
+      }
+    }
+    return files;
   }
 
   @Test

@@ -91,7 +91,7 @@ final class Incarnation {
           new Subscription(
               stream,
               scope.env(transport.bulkEnv()),
-              held.name().folderIn(disk),
+              scope.folderIn(disk),
               self,
               directory,
               held.settings(),

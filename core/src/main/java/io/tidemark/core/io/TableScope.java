@@ -2,6 +2,7 @@ package io.tidemark.core.io;
 
 import io.tidemark.core.TableName;
 import io.tidemark.core.Validity;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class TableScope {
   private volatile @Nullable UUID logId;
   private volatile @Nullable Consumer<Throwable> onFailure;
   private final List<GuardedNetwork> guarded = new CopyOnWriteArrayList<>();
+  private final Set<Disk.File> files = ConcurrentHashMap.newKeySet();
 
   /** Who takes a plane's incoming links, and on which loop. */
   record Listener(Loop loop, Function<Link, Link.Receiver> acceptor) {}
@@ -102,6 +104,11 @@ public final class TableScope {
         name.isDefault() ? like.random() : plane(Plane.STREAM).newRandom());
   }
 
+  /** The table's folder in the node's. A named table's open files are closed with the scope. */
+  public Disk folderIn(Disk node) {
+    return name.isDefault() ? node : new TrackedDisk(name.folderIn(node), files);
+  }
+
   private Network guard(Env node) {
     var network = new GuardedNetwork(node, task -> looped(task).run());
     guarded.add(network);
@@ -157,8 +164,21 @@ public final class TableScope {
 
   private void leave() {
     if (running.decrementAndGet() == 0) {
-      ended.complete(null);
+      try {
+        files.forEach(this::closeFile);
+      } finally {
+        ended.complete(null);
+      }
     }
+  }
+
+  private void closeFile(Disk.File file) {
+    try {
+      file.close();
+    } catch (IOException _) {
+      // Nothing relies on what it had not synced.
+    }
+    files.remove(file);
   }
 
   /** The log that the table belongs to; null until it has learned that. */

@@ -45,8 +45,8 @@ final class RelayedTable {
       BulkSettings bulkSettings,
       StreamSettings streamSettings) {
     Transport transport = host.transport();
-    Disk disk = name.folderIn(host.disk());
     scope = transport.tables().open(name);
+    Disk disk = scope.folderIn(host.disk());
     bulkEnv = scope.env(transport.bulkEnv());
     bulk = new Bulk(bulkEnv, disk.folder("chunks"), host.self(), bulkSettings);
     relay =

@@ -135,6 +135,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Ninety minutes of builds and faults](soak.md) | One process of each role is never ended, and what it uses is sampled |
 | [The review's fault scripts](finds.md) | Three of their 141 cases need a one-line change for 0.4.0. The rest hold |
 | [Benchmarks of 0.1](benchmarks-0.1.md) | The figures at a24d765, with 1,001 subscribers and the peers |
+| [Benchmarks of 0.2.0 and 0.3.0](benchmarks-0.2.md) | Their freshness and cost, the peers, sick origins, and rows |
 | [The baseline](baseline.md) | The first build that passed every check, and comparisons with it |
 | [A thousand on one machine](crowd.md) | They fit in its memory and answer rightly, but do not fit in its cores |
 | [Separate machines](separate-machines.md) | Faults and fleets on a real network. Relay faults became worse than in 0.1, and then better |

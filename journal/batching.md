@@ -142,7 +142,7 @@ and the first second after a long calm gets 16 more.
 A subscriber may ask for a shorter interval. We first meant to use the interval in its greeting, but every subscriber states 20 ms there, which would have overruled a relay that was set to 50.
 And the origins hold a slot's batches back, so the relay has to pass the wish on, and withdraw it when the child leaves. Hence a message of its own, `Up.Pace`.
 
-[On real processes](../docs/benchmarks.md#040-beside-030-and-valkey) a quiet table's worst second fell from 32 or 33 ms to 10.6, 13.7 and 13.3. That includes the origins' own pacing.
+On real processes a quiet table's worst second fell from 32 or 33 ms to 10.6, 13.7 and 13.3. That includes the origins' own pacing.
 The slowest answer to the writer was 8 to 11 ms, where the disk's tail alone would allow 4 to 7.
 
 The same runs showed two losses against 0.3.0, and neither has been traced to a change.

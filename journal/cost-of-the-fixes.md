@@ -1,6 +1,6 @@
 # What the fixes of 0.3.0 cost
 
-Each commit was timed against 9d193e5a, in turn on one idle 32-core machine, three runs each. docs/benchmarks.md has the command, and the latest figures.
+Each commit was timed against 9d193e5a, in turn on one idle 32-core machine, three runs each. [The benchmarks of that time](benchmarks-0.2.md#030-beside-020) have the command, and the final figures.
 
 693d1cad checks each row that it reads. Freshness is within the spread of 0.2.0's or a few milliseconds over it. The refresh takes 5.9-6.7 s against 3.5-3.8, and a subscriber 9.5-10.2% of a core against 6.9-7.5.
 Both have grown since 81529f17, on which the first three points below were taken.

@@ -1,6 +1,6 @@
 # Five thousand subscribers, and 10 GB
 
-Until 0.2.0 the real size, with its two levels of relays, had only been simulated. [The manual](../docs/benchmarks.md) has the final figures. This is how
+Until 0.2.0 the real size, with its two levels of relays, had only been simulated. [The benchmarks of 0.2.0](benchmarks-0.2.md#large-fleets) have the final figures. This is how
 they came about. Every run used TLS and `benchmarks/machine.sh`, on virtual machines whose hosts took up to 55% of their cores.
 
 ## Fitting them in

@@ -49,7 +49,7 @@ The price is a slower warm-up on a full core. The JVM's own flag needs `ThreadPr
 
 ## Results
 
-Idle, one run each, with the origin's and subscribers' changes of the same day. The first row is the command in [the manual](../docs/benchmarks.md#freshness-and-cost).
+Idle, one run each, with the origin's and subscribers' changes of the same day. The first row is the command in [the benchmarks of 0.2.0](benchmarks-0.2.md#freshness-and-cost).
 
 | | Worst second, ms |
 |---|---|

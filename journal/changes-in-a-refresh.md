@@ -52,8 +52,14 @@ All are cold code. Hashing a delta's keys moved to the workers. The host's colle
 | The slowest, ms | 203 | 154 |
 | The cores' wait for the machine's own host, s | 1,432 | 654 |
 
-Both targets are still missed. The second large run also kept the fleet's files off the origins' disk, so not all of its gain is ours.
+Both targets were still missed. The second large run also kept the fleet's files off the origins' disk, so not all of its gain is ours.
 Its 163 changes over 50 ms had: 65 the relay's collection, of up to 129 ms; 59 a sync, up to 34; 18 the scheduler; 9 a safepoint; 6 a host's collection.
 
-**The relay's pauses are not explained.** One that passed 600 MB in chunks of that size to two hosts paused for 18 ms at most, on three crowded cores.
-We suspect a heap that grows and is touched inside a pause, or 23 collector threads that each need a core. `-Xms160m -XX:ParallelGCThreads=2` would tell.
+## The relay
+
+We could not reproduce its pauses. One that passed 600 MB in chunks of that size to two hosts paused for 18 ms at most, on three crowded cores.
+We suspected a heap that grows and is touched inside a pause, or 23 collector threads that each need a core.
+
+With `-Xms160m -XX:ParallelGCThreads=2`, none of 3,577 changes took over 100 ms, and the slowest took 94. But that run's cores waited only 22 s for their host, so it does not show what the flags gain.
+It does show the cause. The three longest of 410 pauses took 48 to 66 ms, mostly in the kernel while objects were copied, with the heap grown to 168 or 174 MB.
+So 160 MB is still a little short. A larger heap was not timed.

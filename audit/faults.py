@@ -87,6 +87,8 @@ class Faults:
                 outage.enter_context(self.down(*nodes))
                 for node, disk in zip(nodes, disks, strict=True):
                     self.cluster.record.add("power", node=node.name, lost=disk.restore_power())
+                    # The cut may have undone the end of an earlier round's full disk.
+                    (node.dir / "ballast").unlink(missing_ok=True)
                 yield
 
     def copy_disk(self, node: Node) -> None:

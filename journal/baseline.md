@@ -35,7 +35,7 @@ trailed the reads ([faults found](faults-found/replica.md)).
 
 ## Since
 
-Timed alternately against it, three runs each. The newest comparison is in [the benchmarks](benchmarks-0.1.md#against-the-baseline).
+Timed alternately against it, three runs each. Release 0.1's comparison is in [its benchmarks](benchmarks-0.1.md#against-the-baseline), and [0.4.0's is below](#release-040).
 
 | Commit | Subscribers | Refresh with relay faults, worst second: baseline | That commit | Subscriber CPU |
 |---|---|---|---|---|
@@ -63,3 +63,27 @@ is the trade that [resting](scheduling.md#resting-in-place-of-niceness) makes. T
 With 300 subscribers and all roles sharing the cores, the machine was saturated, and the refresh with faults was no better:
 1,877, 1,050 and 1,047 ms for the baseline, and 3,305, 1,102 and 941 at commit 9b71a17. The first of those met a busy
 host, and reached 5.8 s as its relays returned.
+
+## Release 0.4.0
+
+Commit 7285403b and the baseline ran in turn on an idle machine, three times each, with [the command for 100 subscribers](benchmarks-0.1.md#against-the-baseline).
+Each had its own rig and JVM flags, with `-Xmx128m` added to the baseline's `conf/jvm/crowded`. Every run passed every check. Freshness is the worst second for 99%.
+
+| | Baseline | 7285403b |
+|---|---|---|
+| Steady, ms | 69, 50, 66 | 36, 43, 32 |
+| A refresh with a relay killed and another frozen, ms | 202, 144, 194 | 124, 131, 155 |
+| Its median second, ms | 65, 65, 58 | **112, 71, 90** |
+| The leader killed, ms | 744, 697, 907 | 94, 76, 87 |
+| The first load, from accepted to served, s | 4.7, 3.5, 3.6 | **6.5, 6.0, 6.2** |
+| Freshness through it, ms | 237, 703, 337 | 253, 415, 166 |
+| The refresh, from accepted to served, s | 3.1, 2.8, 3.3 | 2.9, 3.0, 2.8 |
+| An origin, % of a core | 114, 112, 149 | 39, 39, 39 |
+| A relay, % of a core | 16.7, 16.7, 12.5 | 14.4, 13.7, 14.3 |
+| A subscriber, % of a core | 8.3, 8.0, 7.9 | 6.9, 6.9, 7.0 |
+| A subscriber's peak memory, MB | 133, 132, 130 | **166, 168, 167** |
+| A relay's peak memory, MB | 237, 211, 227 | **318, 318, 326** |
+
+A killed leader costs under an eighth of what it did, and an origin a third. **But the refresh has given back much of its gain.** Commit 2846990 took 61 to 100 ms, about two fifths of the
+baseline's time beside it, and this takes two thirds. The two were not timed against each other. The slowest answer to the writer took 87 to 100 ms in this step, against 27 to 30 with 16 subscribers.
+So we suspect the origins, which here share their cores and their disk with 100 staging hosts. We did not test that.

@@ -7,6 +7,16 @@ fails.** By the medians, it is 1.1 and 1.7 times as fresh as Valkey through the 
 a killed leader 2.4 times as fast as a tightly tuned Kafka, and level with it from a frozen one. Sentinel takes 6 and 9 times as long.
 When healthy, Valkey is twice as fresh, and Kafka 1.2 times. Nothing here says how the peers behave with a large table.
 
+## Release 0.4.0
+
+The summary above is of 0.1. [The manual](../docs/benchmarks.md#beside-030-valkey-and-kafka) has commit ddaf1035 beside both peers, with 16 readers on one machine. Kafka had the settings that were chosen below for one machine and 300 readers.
+A shorter tick might suit 16 better, and was not tried. Two runs were flawed, and are reported with the others:
+
+- Valkey's first began 10 s late on a busy host, which used up its warm-up. We had left it only 7 s to load.
+- In Kafka's third, `heal` began 60 s late, so the leader was killed at once after it. We suspect that the rig's question of who leads went to the frozen broker.
+
+Earlier builds ran once each with 100 hosts in three zones. They took 166 and 117 ms through the refresh with relay faults, and Valkey 117.
+
 ## Release 0.2.0
 
 The rest of this entry is of 0.1. The same method was run on a99b801c, three times in turn, with a shorter script, uncapped links, and all machines about 4 ms apart.

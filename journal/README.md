@@ -155,4 +155,4 @@ These list what went wrong, why, and what was done about it.
 |---|---|
 | A part | [The origin log](faults-found/origin.md), [control](faults-found/control.md), [publishing](faults-found/publish.md), [the stream](faults-found/stream.md), [bulk](faults-found/bulk.md), [the replica](faults-found/replica.md), [the store](faults-found/store.md), [the write command](faults-found/write.md) |
 | Runs of real processes | [The rig](faults-found/rig.md), [backups and stamps](faults-found/backups-and-stamps.md), [the verdict on a version](faults-found/verdict.md), [data going in and out](faults-found/in-and-out.md), [new features against each other](faults-found/features-together.md) |
-| Checks that share no code with the product | [First](faults-found/independent-check.md), [second](faults-found/second-check.md), [third](faults-found/third-check.md), [fourth](faults-found/fourth-check.md), [fifth](faults-found/fifth-check.md), [sixth](faults-found/sixth-check.md), [histories](faults-found/histories.md), [members and outages](faults-found/members-and-outages.md), [tables together](faults-found/tables-together.md) |
+| Checks that share no code with the product | [First](faults-found/independent-check.md), [second](faults-found/second-check.md), [third](faults-found/third-check.md), [fourth](faults-found/fourth-check.md), [fifth](faults-found/fifth-check.md), [sixth](faults-found/sixth-check.md), [histories](faults-found/histories.md), [members and outages](faults-found/members-and-outages.md), [tables together](faults-found/tables-together.md), [0.4.0](faults-found/release-0.4.0-check.md) |

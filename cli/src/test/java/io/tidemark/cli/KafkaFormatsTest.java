@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -166,6 +167,22 @@ class KafkaFormatsTest extends WithKafka {
 
     assertThat(load.out()).as(load.err()).contains("Saved 50 changes and set aside 0");
     awaitCount("bare-7", 50);
+  }
+
+  @Test
+  void aRunOfBadRecordsStopsTheConnectorOnlyIfItOutnumbersTheGoodOnes() throws Exception {
+    Outcome load = ingestRunOfJunk("burst", 100, 30);
+    assertThat(load.out()).as(load.err()).contains("Saved 200 changes and set aside 30");
+    assertThat(ingestRunOfJunk("flood", 20, 100).err()).contains("almost none");
+  }
+
+  private Outcome ingestRunOfJunk(String topic, int goodOnEachSide, int junk) throws Exception {
+    String good = "{\"op\":\"increment\",\"key\":\"runs\",\"name\":\"n\",\"by\":1}";
+    var values = new ArrayList<>(Collections.nCopies(2 * goodOnEachSide, good));
+    values.addAll(goodOnEachSide, Collections.nCopies(junk, "junk"));
+    send(topic, values.toArray(String[]::new));
+    succeed(arguments(topic, "--start-at", "earliest").toArray());
+    return ingestToEnd(topic, "--config", file(topic, "max.poll.records=10"));
   }
 
   @Test

@@ -14,8 +14,12 @@ final class Usability {
   /** A poll that begins with this many usable records is not looked at further. */
   private static final int ENOUGH = 3;
 
+  /** Each usable record excuses a later unusable one, up to this many. */
+  private static final int MAX_CREDIT = 1000;
+
   private final TopicFeed feed;
   private long unusable;
+  private long credit;
 
   Usability(TopicFeed feed) {
     this.feed = feed;
@@ -45,7 +49,14 @@ final class Usability {
         }
       }
     }
-    unusable = good * TOO_MANY > bad ? 0 : unusable + bad;
+    if (good * TOO_MANY > bad) {
+      unusable = 0;
+      credit = Math.min(MAX_CREDIT, credit + (good > bad ? poll.count() - bad : good));
+    } else {
+      long excused = Math.min(credit, bad);
+      credit -= excused;
+      unusable += bad - excused;
+    }
     if (unusable >= TOO_MANY) {
       throw new Failure(
           "almost none of the next records of %s can be used, so the connector stopped before them. One is at %s. See what they would become with --dry-run, and give --schema-registry, --schema or --mapping as they need. To set them aside, give --skip-unusable"

@@ -10,3 +10,14 @@ The other three use something that 0.4.0 changed on purpose, and none showed a f
 | `crowd-starves-cold-relays` | It did not run. It compiles against an internal class [whose constructor changed](replaced-scripts.md) | An empty list of relays | It compiles, and has yet to be run |
 
 No limit, workload or assertion was changed. `NamedLoadRaceTest` has the first two stories in the suite.
+
+## The last whole runs
+
+At 7285403b, 136 of the 141 cases held, and 122 of the 127 controls. Both runs shared 14 cores. The three scripts above failed in each, as before. These are the others.
+
+| Script | What happened | Why |
+|---|---|---|
+| `kafka-refused-records-stall-feed --control` | A feed with a tenth of its records malformed stopped | **A fault of the product.** The connector judged "almost none is usable" by one poll, which could hold only the bad ones. Usable records now excuse later bad ones, and the control holds |
+| `refused-records-stall-all-partitions --control` | The connector stopped at 10,000 malformed records after two good ones | That is now meant: it does not move past a topic of which it can use almost nothing |
+| `relay-dies-on-successive-large-writes` | The relay lived, but not all 34 subscribers were level in 90 s | Probably too few cores, as other crowds of JVMs ran beside it. Beside the next script alone, all were level in 49 s |
+| `relay-out-of-heap-after-large-write` | Its 40 subscribers did not start in 100 s | The same. It held in that later run |

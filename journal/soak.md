@@ -49,7 +49,19 @@ A drop ended a table's tasks and deleted its folder, but left its files for the 
 At subscribers and relays, a named table's scope now closes its files. `SubscriberTablesTest` failed without that. Origins collect every 30 s, and showed no such growth.
 The run is of c0997694, which lacks this fix.
 
-It had not ended when this was written.
+It ran its 90 minutes, with 77 rounds and 141 faults. None of 219,712 changes was lost, and none of 447,897 reads was wrong.
+It **failed** one check: in second 79, as its 12 JVMs started on two cores, a change took 6.7 s against a limit of 5.
+
+Every series passed the soak's rule for flatness, which compares the last quarter with the second one's peak. The medians by quarter show more than that rule does:
+
+| Resident MiB | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Origin | 437 | 500 | 589 | 598 |
+| Relay | 229 | 263 | 272 | 272 |
+| Agent | 390 | 402 | 405 | 404 |
+| Embedded subscriber | 345 | 345 | 345 | 349 |
+
+So the origin was level only in the second half. Disks, threads and descriptors did not grow after the first quarter, but for the agent's leak.
 
 ## The simulated week
 

@@ -17,3 +17,6 @@ It then failed four more times at such loads, always in its first night. The emp
 **Left:** The test's connectors spend three quarters of their lives starting, and it produces 2,000 records a second whatever happens. A machine that gives a cold JVM and three origins under 8,000 records a second still fails it.
 
 **Tried and dropped:** Running the test with no other beside it. That eases a fault test.
+
+**Since:** It has failed twice more in CI, once with only a soak on two other cores for company. Another run passed, with about 70 s of its 120 gone in the first night.
+On three shared cores, a build from before the last work on speed was as slow as one from after it. Untried: decoding a record before joining the group, and one write for all partitions.

@@ -34,6 +34,13 @@ final class AvroDecoder implements ValueDecoder {
     root = schemas.stream().map(parser::parse).toList().getLast();
   }
 
+  /** A registry's serializers put no length before a value that is only bytes. */
+  ValueDecoder forRegistry() {
+    return root.getType() == Schema.Type.BYTES && root.getLogicalType() == null
+        ? bytes -> BoundedJson.of(out -> BytesJson.write(out, bytes))
+        : this;
+  }
+
   @Override
   public byte[] toJson(byte[] bytes) {
     BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, null);

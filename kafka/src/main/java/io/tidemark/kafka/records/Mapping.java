@@ -4,6 +4,7 @@ import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,9 +25,30 @@ public final class Mapping {
   private record Condition(Fields.Name field, List<JsonNode> values) {
     boolean holds(Fields fields) {
       JsonNode found = fields.require(field);
+      return values.stream().anyMatch(value -> same(found, value));
+    }
+
+    /** Two numbers are compared by value, and a string by its text. */
+    private static boolean same(JsonNode found, JsonNode wanted) {
       String text = Fields.text(found);
-      return values.stream()
-          .anyMatch(value -> text == null ? found.equals(value) : text.equals(Fields.text(value)));
+      String other = Fields.text(wanted);
+      if (text == null || other == null) {
+        return found.equals(wanted);
+      }
+      return text.equals(other)
+          || (!found.isString() && !wanted.isString() && sameNumber(text, other));
+    }
+
+    private static boolean sameNumber(String one, String other) {
+      try {
+        return new BigDecimal(one).compareTo(new BigDecimal(other)) == 0;
+      } catch (NumberFormatException e) {
+        return false;
+      }
+    }
+
+    boolean isOfKey() {
+      return field.steps().getFirst().equals("@key");
     }
 
     boolean isOfItem() {
@@ -133,6 +155,15 @@ public final class Mapping {
           out.writeEndArray();
         });
     return matched.get() ? list : null;
+  }
+
+  /** Whether a record with no value meets some rule's conditions on the key. */
+  boolean isForTombstone(Fields fields) {
+    return rules.stream()
+        .anyMatch(rule ->
+            rule.when().stream()
+                .filter(Condition::isOfKey)
+                .allMatch(condition -> condition.holds(fields)));
   }
 
   /** The key of the row that a record with no value stands for. */

@@ -62,7 +62,7 @@ public final class RecordReader {
   /** Throws {@link IllegalArgumentException} unless the record could be one write. */
   public Parsed read(byte @Nullable [] key, byte @Nullable [] value) {
     if (value == null) {
-      return new Parsed(tombstone(key), List.of());
+      return tombstone(key);
     }
     try {
       return readJson(key, toJson(value));
@@ -94,6 +94,13 @@ public final class RecordReader {
 
   /** The same for a record that was set aside, with or without {@link #copy} and its keys. */
   public Parsed readCopy(byte @Nullable [] key, byte @Nullable [] kept) {
+    if (kept == null
+        && tombstones == Tombstones.DELETE
+        && mapping == null
+        && key != null
+        && hasKeys(key)) {
+      throw new FormatException("a mapping makes the key of this record's row: give --mapping");
+    }
     byte[] copy = kept == null ? null : withoutKeys(kept);
     byte[] json = copy == null ? null : decodedIn(copy);
     return json == null ? read(key, copy) : readJson(key, json);
@@ -124,8 +131,12 @@ public final class RecordReader {
         : new Encoder().raw(KEYS).raw(keys).raw("}\n".getBytes(UTF_8)).raw(copy).toBytes();
   }
 
+  private static boolean hasKeys(byte[] copy) {
+    return Arrays.mismatch(copy, KEYS) == KEYS.length;
+  }
+
   private static byte[] withoutKeys(byte[] copy) {
-    return Arrays.mismatch(copy, KEYS) == KEYS.length
+    return hasKeys(copy)
         ? Arrays.copyOfRange(copy, new String(copy, ISO_8859_1).indexOf('\n') + 1, copy.length)
         : copy;
   }
@@ -146,18 +157,22 @@ public final class RecordReader {
     return decoder == null ? value : decoder.toJson(value);
   }
 
-  private List<Change> tombstone(byte @Nullable [] key) {
+  private Parsed tombstone(byte @Nullable [] key) {
     if (tombstones == null) {
       throw new FormatException(
           "the record has no value: say what that means with --tombstones delete|ignore");
     } else if (tombstones == Tombstones.IGNORE) {
-      return List.of();
+      return new Parsed(List.of(), List.of());
     } else if (key == null) {
       throw new FormatException("the record has no value, and no key to delete");
     }
-    byte[] json = Json.bytes(deletedKey.fill(fields(key, Fields.NODES.missingNode())));
+    Fields fields = fields(key, Fields.NODES.missingNode());
+    if (mapping != null && !mapping.isForTombstone(fields)) {
+      return new Parsed(List.of(), List.of(NO_RULE));
+    }
+    byte[] json = Json.bytes(deletedKey.fill(fields));
     byte[] row = JsonStreams.whole(json, 0, json.length, in -> BytesJson.read(in, "a key"));
-    return List.of(Change.delete(row));
+    return new Parsed(List.of(Change.delete(row)), List.of());
   }
 
   private Fields fields(byte @Nullable [] key, JsonNode value) {

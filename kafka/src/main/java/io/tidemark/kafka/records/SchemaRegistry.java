@@ -108,7 +108,7 @@ public final class SchemaRegistry implements ValueDecoder {
         case "JSON" -> json -> json;
         case "AVRO" -> {
           collect("", schema, "", texts);
-          yield new AvroDecoder(List.copyOf(texts.values()));
+          yield new AvroDecoder(List.copyOf(texts.values())).forRegistry();
         }
         case "PROTOBUF" -> {
           String query = "?format=serialized";

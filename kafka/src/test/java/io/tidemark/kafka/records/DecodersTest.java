@@ -56,6 +56,15 @@ class DecodersTest {
   }
 
   @Test
+  void aRegistrysPlainBytesHaveNoLength() {
+    var decoder = new AvroDecoder(List.of("\"bytes\""));
+    assertThat(decoder.forRegistry().toJson("user-17".getBytes(UTF_8)))
+        .asString(UTF_8)
+        .isEqualTo("\"user-17\"");
+    assertThat(decoder.toJson(new byte[] {2, 'a'})).asString(UTF_8).isEqualTo("\"a\"");
+  }
+
+  @Test
   void avroReadsAsTheLibrarySpellsItAndDamageIsOnlyRefused() throws IOException {
     Schema schema = new Schema.Parser().parse(AVRO);
     var decoder = new AvroDecoder(List.of(AVRO));

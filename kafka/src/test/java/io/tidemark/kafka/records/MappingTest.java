@@ -27,6 +27,35 @@ class MappingTest {
   }
 
   @Test
+  void conditionsCompareNumbersByValue() {
+    String mapping = "{'when': {'n': 0.0}, 'op': 'delete', 'key': 'k'}";
+    gives(mapping, "{'n': 0}", "{'op': 'delete', 'key': 'k'}");
+    for (String other : List.of("0.01", "'00'", "false", "null")) {
+      gives(mapping, "{'n': " + other + "}", "[]");
+    }
+  }
+
+  @Test
+  void aTombstoneThatNoRuleIsForDeletesNothing() {
+    var mapping =
+        new Mapping(json("{'when': {'@key.kind': 'user'}, 'op': 'delete', 'key': 'u-${@key.id}'}"));
+    var reader = new RecordReader(null, KeyFormat.JSON, mapping, Tombstones.DELETE);
+    assertThat(reader.read(json("{'kind': 'device', 'id': 7}"), null))
+        .isEqualTo(new Parsed(List.of(), List.of(RecordReader.NO_RULE)));
+    assertThat(reader.read(json("{'kind': 'user', 'id': 7}"), null).changes())
+        .containsExactly(Change.delete("u-7"));
+  }
+
+  @Test
+  void aMappedTombstoneIsNotReplayedWithoutAMapping() {
+    byte[] copy =
+        reader("{'op': 'delete', 'key': 'u-${@key}'}").withKeys(json("17"), json("17"), null);
+    var plain = new RecordReader(null, null, null, Tombstones.DELETE);
+    assertThatThrownBy(() -> plain.readCopy(copy, null)).hasMessageContaining("--mapping");
+    assertThat(plain.readCopy(json("17"), null).changes()).containsExactly(Change.delete("17"));
+  }
+
+  @Test
   void textAndNumbersKeepTheirSpelling() {
     gives(
         "{'op': 'set_tags', 'key': 'user-${user.id}', 'tags': {'$$${names.1}': '${price}', 'k': '${@key}$'}}",

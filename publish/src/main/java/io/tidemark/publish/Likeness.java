@@ -2,18 +2,13 @@ package io.tidemark.publish;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.core.TagCursor;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Measures;
 import io.tidemark.publish.build.UploadedRows;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.Set;
 
 /** Checks that a build is like the version that it follows: in size, keys and tag names. */
@@ -60,43 +55,36 @@ record Likeness(Measures draft, long base) {
     }
   }
 
+  /** Holds one partition of the build and one live row at a time, however wide the rows are. */
   void checkNames(UploadedRows rows, LiveRows live, Job job) {
-    var names = new HashMap<EncodedRow, Set<ByteBuffer>>();
+    var keys = new ArrayList<EncodedRow>();
+    var names = new NameSample();
     for (int partition = 0;
-        partition < Partitions.COUNT && names.size() < SAMPLED_ROWS;
+        partition < Partitions.COUNT && keys.size() < SAMPLED_ROWS;
         partition++) {
       job.check();
       rows.read(partition).all().stream()
           .filter(row -> row.tagsLength() > 0)
           .limit(SAMPLED_ROWS)
-          .forEach(row ->
-              names.put(
-                  EncodedRow.ofKey(row.key()),
-                  names(new TagCursor().reset(row.array(), row.tagsOffset(), row.tagsLength()))));
+          .forEach(row -> {
+            keys.add(EncodedRow.ofKey(row.key()));
+            names.add(row.tags());
+          });
     }
-    LiveRows.State state = live.read(names.keySet(), 0, job);
-    if (state == null || state.rows().size() < MIN_ROWS) {
-      return;
+    var liveNames = new NameSample();
+    int found = 0;
+    for (EncodedRow key : keys) {
+      LiveRows.State state = live.read(Set.of(key), 0, job);
+      if (state == null) {
+        return;
+      }
+      found += state.rows().size();
+      state.rows().values().forEach(tags -> liveNames.add(tags.cursor()));
     }
-    var liveNames = new HashSet<ByteBuffer>();
-    state.rows().values().forEach(tags -> liveNames.addAll(names(tags.cursor())));
-    if (!liveNames.isEmpty()
-        && names.values().stream().allMatch(own -> Collections.disjoint(liveNames, own))) {
+    if (found >= MIN_ROWS && !liveNames.isEmpty() && !names.overlaps(liveNames)) {
       throw another(
-          "none of the tag names in %d of its rows is one that they have now"
-              .formatted(state.rows().size()));
+          "none of the tag names in %d of its rows is one that they have now".formatted(found));
     }
-  }
-
-  private static Set<ByteBuffer> names(TagCursor tag) {
-    var names = new HashSet<ByteBuffer>();
-    while (tag.next()) {
-      names.add(
-          ByteBuffer.wrap(
-              Arrays.copyOfRange(
-                  tag.array(), tag.nameOffset(), tag.nameOffset() + tag.nameLength())));
-    }
-    return names;
   }
 
   private static RefusedException another(String sign) {

@@ -146,6 +146,10 @@ public final class RowBuilder {
   /** Appends the encoded row. */
   public void writeRow(byte[] key, Encoder out) {
     Limits.check("a key", key.length, Limits.KEY_BYTES);
+    if (marks == 0 && commonDeadline != Deadlines.NEVER) {
+      throw new FormatException(
+          "the row has a deadline but no tag, and only tags expire: give it a tag");
+    }
     writeTags(out.bytes(key));
   }
 

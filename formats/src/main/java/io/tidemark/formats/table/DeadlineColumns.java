@@ -24,9 +24,14 @@ final class DeadlineColumns {
     values = options.valuesAreDeadlines();
   }
 
+  /** Whether a row of this format means something else than it would in an export. */
+  boolean alters(TableFile.Format format) {
+    return values || (column != null && format != TableFile.Format.JSONL);
+  }
+
   /** An empty cell is no deadline. */
   void apply(RowBuilder row, TableFile.Format format) {
-    if (!values && (column == null || format == TableFile.Format.JSONL)) {
+    if (!alters(format)) {
       return;
     }
     Tags read = row.tags();

@@ -198,11 +198,11 @@ final class ParquetGroup {
     boolean namesAlone = columns.size() == 2;
     rows.namesFrom(name.dictionary());
     do {
-      if (!value.isNull()) {
+      if (!value.isNull() || (layout.valuesAreDeadlines() && !name.isNull())) {
         if (name.isNull()) {
           throw ParquetTags.nameless();
         }
-        if (namesAlone) {
+        if (namesAlone || value.isNull()) {
           name.addTo(rows.names);
           rows.values.add(ParquetTags.NO_VALUE, 0, 0);
         } else {

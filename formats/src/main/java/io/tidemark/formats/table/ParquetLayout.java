@@ -26,10 +26,13 @@ final class ParquetLayout {
   private final ParquetTags tags;
   private final List<SchemaNode> deadlines;
 
+  private final boolean valuesAreDeadlines;
+
   ParquetLayout(List<SchemaNode> columns, FileMetaData footer, TableOptions options) {
     Map<String, String> notes = footer.keyValueMetadata();
     List<String> names = columns.stream().map(SchemaNode::name).toList();
     options.checkColumns(names);
+    valuesAreDeadlines = options.valuesAreDeadlines();
     keyColumn =
         columns.get(TableOptions.indexOf(options.keyColumn(), names, "--key-column picks the key"));
     if (ParquetValues.of(keyColumn) == ParquetValues.FLOATING) {
@@ -127,5 +130,10 @@ final class ParquetLayout {
 
   static FormatException keyless() {
     return new FormatException("the key is null or empty");
+  }
+
+  /** If so, a listed tag with a null value is one that never expires. */
+  boolean valuesAreDeadlines() {
+    return valuesAreDeadlines;
   }
 }

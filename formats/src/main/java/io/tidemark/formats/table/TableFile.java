@@ -112,11 +112,8 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
               throw new FormatException(
                   folder
                       + " is a Delta table, whose folder also holds rows that were replaced: export it first");
-            } else if (inner.endsWith("_temporary")
-                && !Files.exists(inner.resolveSibling("_SUCCESS"))) {
-              throw new FormatException(
-                  inner + " shows that the job has not finished writing its parts");
             }
+            checkFinished(inner);
             if (!inner.equals(folder) && !isPart(inner)) {
               return FileVisitResult.SKIP_SUBTREE;
             }
@@ -126,12 +123,28 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
 
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            checkFinished(file);
             if (isPart(file)) {
               onPart.accept(file);
             }
             return FileVisitResult.CONTINUE;
           }
         });
+  }
+
+  /** Refuses what the committers of Hadoop, Spark and Databricks leave while a job writes. */
+  private static void checkFinished(Path path) {
+    String name = String.valueOf(path.getFileName());
+    boolean staged =
+        name.equals("_temporary")
+            || name.startsWith("__magic")
+            || name.startsWith(".spark-staging-");
+    boolean begun =
+        name.startsWith("_started_")
+            && !Files.exists(path.resolveSibling(name.replace("_started_", "_committed_")));
+    if ((staged || begun) && !Files.exists(path.resolveSibling("_SUCCESS"))) {
+      throw new FormatException(path + " shows that the job has not finished writing its parts");
+    }
   }
 
   private static boolean isPart(Path path) {

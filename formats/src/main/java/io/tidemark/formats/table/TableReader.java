@@ -186,7 +186,8 @@ public final class TableReader {
 
     @Override
     public boolean takesUnparsed(long place, byte[] line, int offset, int length) {
-      return sink.takesUnparsed(file, place, line, offset, length);
+      return !deadlines.alters(files.get(file).format())
+          && sink.takesUnparsed(file, place, line, offset, length);
     }
 
     @Override

@@ -10,14 +10,18 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Tags;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.JsonStreams;
+import io.tidemark.formats.RowBuilder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,7 +54,7 @@ class DeadlineColumnsTest {
           tags    | until   | {a=1, b=2}{} {}{} {c=3}{c=1799000002}
           entries | gone    | {a=1, b=2}{b=1799000000} {}{} {c=3}{c=1799000001}
           pairs   | gone    | {a=, b=}{b=1799000000} {}{} {c=}{c=1799000001}
-          expires |         | {b=}{b=1799000000} {}{} {}{}
+          expires |         | {a=, b=}{b=1799000000} {}{} {}{}
           """)
   void eachFormGivesItsDeadlines(String tags, String expires, String rows) throws IOException {
     assertThat(read(tags, expires)).isEqualTo(rows);
@@ -99,5 +103,43 @@ class DeadlineColumnsTest {
       assertThat(Decoder.whole(bytes.toBytes(), Change::decode)).isEqualTo(change);
       assertThat(bytes.length()).isLessThanOrEqualTo(change.size());
     }
+  }
+
+  @Test
+  void aLineThatTheOriginKnowsIsStillConverted(@TempDir Path folder) throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("t.jsonl"), "{\"key\":\"u\",\"tags\":{\"a\":\"1799000000\"}}\n");
+    var parsed = new AtomicInteger();
+    var knowsAll =
+        new RowSink() {
+          @Override
+          public void row(int part, long place, byte[] row, int length) {
+            parsed.incrementAndGet();
+          }
+
+          @Override
+          public boolean takesUnparsed(int part, long place, byte[] line, int offset, int length) {
+            return true;
+          }
+        };
+    for (boolean converts : List.of(false, true)) {
+      new TableReader(
+              TableFile.find(List.of(file), null),
+              new TableOptions("key", null, null, false, null, converts))
+          .read(1, () -> knowsAll);
+      assertThat(parsed).hasValue(converts ? 1 : 0);
+    }
+  }
+
+  @Test
+  void aRowsDeadlineNeedsATag() {
+    var row = new RowBuilder();
+    row.writeRow(new byte[1], new Encoder());
+    row.expireAll(1_799_000_000);
+    assertThatThrownBy(() -> row.writeRow(new byte[1], new Encoder()))
+        .hasMessageContaining("no tag");
+    row.put(new byte[1], new byte[0]);
+    row.writeRow(new byte[1], new Encoder());
   }
 }

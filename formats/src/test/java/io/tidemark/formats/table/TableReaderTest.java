@@ -164,6 +164,9 @@ class TableReaderTest {
   @CsvSource({
     "notes.txt, give --format",
     "_temporary/0/part.jsonl, has not finished",
+    "__magic_job-1/part.jsonl, has not finished",
+    ".spark-staging-1/part.jsonl, has not finished",
+    "_started_1, has not finished",
     "_delta_log/0.json, Delta table"
   })
   void aFolderThatMayNotBeTheWholeTableIsRefused(String name, String cause) throws IOException {

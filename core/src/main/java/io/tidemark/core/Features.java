@@ -15,7 +15,10 @@ public final class Features {
   /** Tables besides the default one, caps on rates, and entries that go in pieces. */
   public static final String TABLES = "tables";
 
-  private static final List<String> SUPPORTED = List.of(TABLES);
+  /** The rules by which origins decide otherwise than those of release 0.4.0. */
+  public static final String STRICT_RULES = "strict-rules";
+
+  private static final List<String> SUPPORTED = List.of(TABLES, STRICT_RULES);
 
   private static final Pattern NAME = Pattern.compile("[a-z0-9-]{1,40}");
 

@@ -28,6 +28,9 @@ final class Taps {
   private final Clock clock;
   private final List<Tap> open = new ArrayList<>();
 
+  /** A run that began during a step would have the step neither in its scan nor in its queue. */
+  private boolean stepping;
+
   Taps(Table table, Clock clock) {
     this.table = table;
     this.clock = clock;
@@ -48,7 +51,12 @@ final class Taps {
     open.removeIf(Taps::release);
     var step = new TappedStep(table, running(), changes);
     endRuns(step.copyBefore());
-    apply.run();
+    stepping = true;
+    try {
+      apply.run();
+    } finally {
+      stepping = false;
+    }
     boolean sound = step.copyAfter();
     Tap.Mark mark = mark();
     for (TappedStep.Share share : step.shares()) {
@@ -133,7 +141,7 @@ final class Taps {
 
   /** Ends the taps whose readers have stopped, and gives the others the scans that are due. */
   void tend() {
-    if (open.isEmpty() || !table.loaded() || table.torn()) {
+    if (stepping || open.isEmpty() || !table.loaded() || table.torn()) {
       return;
     }
     long now = clock.nanos();

@@ -228,6 +228,19 @@ class SubscriberTablesTest extends SharedTableStory {
   }
 
   @Test
+  void aDroppedTableInTheListDoesNotKeepOneThatIsNoLongerNamed() throws Exception {
+    create("spend", "ids", "users");
+    try (Subscriber _ = ready(holding("spend", "ids", "users"))) {
+      await().atMost(LIMIT).ignoreExceptions().until(() -> folders().size() == 3);
+    }
+    run("table", "drop", "ids", "--yes");
+
+    try (Subscriber _ = holding("spend", "ids").start()) {
+      await().atMost(LIMIT).until(() -> folders().equals(List.of("spend")));
+    }
+  }
+
+  @Test
   void aTableThatIsNoLongerNamedIsDeletedButNotForAMistypedName() throws Exception {
     create("spend", "ids");
     try (Subscriber _ = ready(holding("spend", "ids"))) {

@@ -2,7 +2,6 @@ package io.tidemark.client;
 
 import io.tidemark.client.scan.ScanServer;
 import io.tidemark.core.Failures;
-import io.tidemark.core.Health;
 import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.FolderLock;
@@ -105,7 +104,7 @@ final class FleetSubscriber extends TableSet<HeldTable> {
         well &= supervisors.get(i).look();
       }
       try {
-        tidyOnceLive();
+        tidyOnceConfirmed();
         if (scans != null) {
           scans.keepListening();
         }
@@ -116,10 +115,8 @@ final class FleetSubscriber extends TableSet<HeldTable> {
   }
 
   /** Not sooner, so that a start with a mistyped name deletes nothing. */
-  private void tidyOnceLive() {
-    if (!tidied
-        && supervisors.stream()
-            .allMatch(each -> each.status().health().state() == Health.State.LIVE)) {
+  private void tidyOnceConfirmed() {
+    if (!tidied && supervisors.stream().allMatch(Supervisor::isNameConfirmed)) {
       tidy(folders -> folders.deleteAllBut(tables()));
       SharedFolder share = options.share();
       if (share != null) {

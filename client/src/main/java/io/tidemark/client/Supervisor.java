@@ -163,6 +163,11 @@ final class Supervisor {
     return dropped && !isReady();
   }
 
+  /** Whether the origins know this name, as that of a live table or of a dropped one. */
+  boolean isNameConfirmed() {
+    return isDropped() || status().health().state() == Health.State.LIVE;
+  }
+
   /** The one that reads go to. */
   Incarnation shown() {
     return shown;

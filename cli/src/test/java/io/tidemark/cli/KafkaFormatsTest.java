@@ -212,6 +212,18 @@ class KafkaFormatsTest extends WithKafka {
     awaitCount("made-4712", 5);
   }
 
+  @Test
+  void oneMappingDoesNotReplayAllOfSeveralTopics() throws Exception {
+    for (String topic : List.of("left", "right")) {
+      send(topic, "{\"user\": 1, \"more\": 1}");
+      succeed(arguments(topic, "--start-at", "earliest").toArray());
+      assertThat(ingestToEnd(topic, "--mapping", mapping(topic)).out()).contains("set aside 1");
+    }
+    Outcome replay = origin.run("set-aside", "replay", "--all", "--mapping", mapping("left"));
+    assertThat(replay.err()).contains("several feeds");
+    assertThat(setAside("right-0")).hasSize(1);
+  }
+
   /** Reads "user,times", and with the property {@code lenient}, "user;times" too. */
   public static final class Pairs implements Deserializer<Map<String, String>> {
     private String separator = ",";

@@ -174,6 +174,11 @@ public final class SetAsideCommand extends Action {
       for (String feed : records.stream().map(Replay::feed).distinct().toList()) {
         readers.put(feed, format.reader(properties, feed));
       }
+      if (all && readers.size() > 1 && readers.values().stream().anyMatch(RecordReader::isMapped)) {
+        throw new Failure(
+            "the records are of several feeds, %s, and a mapping is for one, so nothing was done: give the ids of that feed's records"
+                .formatted(new TreeSet<>(readers.keySet())));
+      }
       return readers;
     }
 

@@ -3,13 +3,17 @@ package io.tidemark.kafka.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
+import io.tidemark.formats.BytesJson;
+import io.tidemark.formats.FloatingPoint;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -17,6 +21,7 @@ import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 
 /** The decoders that need no registry. */
 public final class Decoders {
@@ -51,6 +56,28 @@ public final class Decoders {
     }
   }
 
+  /** Spells bytes and numbers as the other decoders do. */
+  static void write(@Nullable Object value, JsonGenerator out) {
+    switch (value) {
+      case null -> out.writeNull();
+      case byte[] bytes -> BytesJson.write(out, bytes);
+      case Float number -> FloatingPoint.write(out, number);
+      case Double number -> FloatingPoint.write(out, number);
+      case Map<?, ?> map -> {
+        out.writeStartObject();
+        map.forEach((name, each) ->
+            write(each, out.writeName(Json.mapper().convertValue(name, String.class))));
+        out.writeEndObject();
+      }
+      case Collection<?> list -> {
+        out.writeStartArray();
+        list.forEach(each -> write(each, out));
+        out.writeEndArray();
+      }
+      default -> Json.mapper().writeValue(out, value);
+    }
+  }
+
   /** A user's {@link Deserializer}, which gives JSON as text or bytes, or else maps and lists. */
   public static ValueDecoder ofClass(String name, Properties properties, String topic) {
     Deserializer<?> deserializer;
@@ -68,7 +95,7 @@ public final class Decoders {
             case null -> throw new FormatException("it gave nothing");
             case byte[] json -> json.clone();
             case String json -> json.getBytes(UTF_8);
-            case Object fields -> Json.bytes(fields);
+            case Object fields -> BoundedJson.of(out -> write(fields, out));
           };
         }
       } catch (RetriableException e) {

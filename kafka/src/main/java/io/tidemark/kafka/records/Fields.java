@@ -22,6 +22,9 @@ import tools.jackson.databind.util.RawValue;
 record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
   static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
+  /** The one entry of a value that could not be decoded, and that no rule may read. */
+  static final String UNKNOWN_TYPE = "tidemark_unknown_type";
+
   /** Names with dots between them. A number is also an index into a list. */
   record Name(String text, List<String> steps) {
     static Name of(String text) {
@@ -86,9 +89,15 @@ record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
           default -> value.path(name.steps.getFirst());
         };
     for (String step : name.steps.subList(1, name.steps.size())) {
-      if (!node.isNull()) {
+      if (!node.isNull() && !node.has(UNKNOWN_TYPE)) {
         node = node.isArray() ? node.at("/" + step) : node.path(step);
       }
+    }
+    JsonNode unknown = node.findValue(UNKNOWN_TYPE);
+    if (unknown != null) {
+      throw new FormatException(
+          "%s needs the type %s, which the schema lacks: list its file among the schema's references or descriptors"
+              .formatted(name.text, unknown.path(0)));
     }
     return node;
   }

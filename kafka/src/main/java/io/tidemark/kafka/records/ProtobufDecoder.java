@@ -29,6 +29,12 @@ record ProtobufDecoder(Descriptor type) implements ValueDecoder {
       return;
     }
     out.writeStartObject();
+    // The library stands an empty message in for a type whose file is missing.
+    if (type.getFile().getName().endsWith(".placeholder.proto")) {
+      out.writeArrayPropertyStart(Fields.UNKNOWN_TYPE)
+          .writeString(type.getFullName())
+          .writeEndArray();
+    }
     for (FieldDescriptor field : type.getFields()) {
       field(message, field, out.writeName(field.getName()));
     }

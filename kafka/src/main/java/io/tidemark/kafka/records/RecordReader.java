@@ -141,6 +141,10 @@ public final class RecordReader {
         : copy;
   }
 
+  public boolean isMapped() {
+    return mapping != null;
+  }
+
   public byte[] copyOfKey(byte[] key) {
     return keyFormat == KeyFormat.REGISTRY ? copy(key) : key;
   }

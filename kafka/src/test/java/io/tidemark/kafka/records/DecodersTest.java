@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -53,6 +54,32 @@ class DecodersTest {
     new GenericDatumWriter<>(schema).write(datum, out);
     out.flush();
     return bytes.toByteArray();
+  }
+
+  @Test
+  void aCustomDecodersValuesAreSpelledAsAnyOthers() {
+    var fields = Map.of("a", List.<Object>of("user-17".getBytes(UTF_8), 3.0, 0.0001, 7L));
+    assertThat(BoundedJson.of(out -> Decoders.write(fields, out)))
+        .asString(UTF_8)
+        .isEqualTo("{\"a\":[\"user-17\",3,0.0001,7]}");
+  }
+
+  @Test
+  void aFieldOfAMissingTypeCannotBeReadButOthersCan() throws IOException {
+    String proto =
+        "name: 'a' message_type { name: 'A' field { name: 'price' number: 1 type: TYPE_MESSAGE type_name: '.google.type.Money' } field { name: 'n' number: 2 type: TYPE_INT32 } }";
+    var decoder =
+        new ProtobufFiles(List.of(TextFormat.parse(proto, FileDescriptorProto.class))).decoder("A");
+    var fields =
+        new Fields(
+            Fields.parse(decoder.toJson(new byte[] {10, 2, 16, 7, 16, 1})),
+            Fields.NODES::nullNode,
+            Fields.NODES.missingNode());
+    for (String name : List.of("price.units", "price", "@value")) {
+      assertThatThrownBy(() -> fields.find(Fields.Name.of(name)))
+          .hasMessageContaining("google.type.Money");
+    }
+    assertThat(Fields.text(fields.find(Fields.Name.of("n")))).isEqualTo("1");
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -85,9 +86,13 @@ public final class ClusterFollower {
   }
 
   private UUID begin() throws InterruptedException {
+    Boolean resumes = null;
     for (boolean failing = false; ; failing = true) {
       try {
-        return tables.begin();
+        if (resumes == null) {
+          resumes = ownSource().filter(own -> own.path("retired").asBoolean(false)).isPresent();
+        }
+        return tables.begin(resumes);
       } catch (IOException | UnavailableException e) {
         if (!failing) {
           progress.accept("retrying, after " + Failures.describe(e));
@@ -313,12 +318,16 @@ public final class ClusterFollower {
             .collect(Collectors.toSet());
   }
 
-  private Place savedPlace() {
+  private Optional<JsonNode> ownSource() {
     return sources()
         .valueStream()
         .filter(source -> source.path("name").asString().equals(Copy.SOURCE))
+        .findAny();
+  }
+
+  private Place savedPlace() {
+    return ownSource()
         .map(own -> Place.saved(own.path("offset").asLong(), own.path("mark").stringValue("")))
-        .findAny()
         .orElseThrow(() ->
             new Failure("this cluster's seed was cut short: start its origins on empty folders"));
   }

@@ -23,6 +23,8 @@ import tools.jackson.core.JsonParser;
  * @param endsWrite whether it is the last of its write
  * @param repeated whether it starts a write whose first offset is not past every earlier change's
  * @param rewound whether that is because its source had gone back, rather than a replay
+ * @param sourceOffset where its batch leaves its source, if that is not at this, its last change
+ *     there. Release 0.4.0 does not say
  * @param chain the log's, if it ends a write
  * @param bookmarks those that its batch moves, if it ends one
  * @param writers the same for named writers; otherwise empty
@@ -35,6 +37,7 @@ record LoggedChange(
     boolean endsWrite,
     boolean repeated,
     boolean rewound,
+    @Nullable Long sourceOffset,
     @Nullable String chain,
     @Nullable List<Cursors.Bookmark> bookmarks,
     List<Cursors.Writer> writers) {
@@ -52,6 +55,7 @@ record LoggedChange(
   private static LoggedChange read(JsonParser in) {
     var place = new HashMap<String, String>();
     Change change = ChangeJson.readLogged(in, field -> place.put(field, in.getString()));
+    String sourceOffset = place.get("source_offset");
     String moved = place.get("bookmarks");
     return new LoggedChange(
         change.at(Long.parseLong(place.getOrDefault("time", "0"))),
@@ -61,6 +65,7 @@ record LoggedChange(
         place.containsKey("ends_write"),
         place.containsKey("repeated"),
         place.containsKey("rewound"),
+        sourceOffset == null ? null : Long.valueOf(sourceOffset),
         place.get("chain"),
         moved == null
             ? null

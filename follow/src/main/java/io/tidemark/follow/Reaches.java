@@ -84,14 +84,17 @@ final class Reaches {
 
   /** The followed cluster may itself follow one, in other positions. */
   private static boolean isLevel(Upstream.Source source, long through) {
-    return !source.retired() && source.position() <= through && !source.name().equals(Copy.SOURCE);
+    return source.position() <= through && !source.name().equals(Copy.SOURCE);
   }
 
   /** A source can move, and its past can change, with no change in the log. */
   private Set<Upstream.Source> news(Upstream.Look look, long through) {
     return look.sources().stream()
         .filter(source -> isLevel(source, through))
-        .filter(source -> hasMovedOn(source) ? look.servesStartOf(source) : hasAnotherPast(source))
+        .filter(source ->
+            hasMovedOn(source)
+                ? look.servesStartOf(source)
+                : !source.retired() && hasAnotherPast(source))
         .collect(Collectors.toSet());
   }
 
@@ -132,10 +135,11 @@ final class Reaches {
     Set<Upstream.Source> news = news(look, through);
     Predicate<Upstream.Source> due =
         source ->
-            hasNewRewind(source) || (contactDue && source.silentMs() < 2 * CONTACT.toMillis());
+            hasNewRewind(source)
+                || (contactDue && !source.retired() && source.silentMs() < 2 * CONTACT.toMillis());
     return look.sources().stream()
         .map(source ->
-            hasNewRewind(source) && !source.retired() && !isLevel(source, through)
+            hasNewRewind(source) && !isLevel(source, through)
                 ? rewinds.computeIfAbsent(source.name(), _ -> source)
                 : source)
         .filter(source -> isLevel(source, through))
@@ -165,17 +169,17 @@ final class Reaches {
       reached.remove(source.name());
       rewinds.remove(source.name());
     }
-    for (LoggedChange change : piece) {
-      if (change.rewound()) {
-        rewound.add(change.source());
+    for (SourceMove move : SourceMove.in(piece, later, this::hasNewRewind)) {
+      if (move.rewound()) {
+        rewound.add(move.source());
       }
-      if (change.position() <= levelAt.getOrDefault(change.source(), 0L)) {
+      if (move.position() <= levelAt.getOrDefault(move.source(), 0L)) {
         continue; // The source's own offset is the later word, and may be lower.
       }
-      if (change.rewound()) {
-        offsets.put(change.source(), change.offset());
-      } else if (!change.source().isEmpty()) {
-        offsets.merge(change.source(), change.offset(), Math::max);
+      if (move.rewound()) {
+        offsets.put(move.source(), move.offset());
+      } else {
+        offsets.merge(move.source(), move.offset(), Math::max);
       }
     }
     offsets.forEach((name, offset) -> reached.merge(name, offset, Math::max));

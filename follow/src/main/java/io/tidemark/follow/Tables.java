@@ -13,6 +13,7 @@ import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.Ticket;
 import io.tidemark.transfer.backup.ErasureTransfer;
 import io.tidemark.transfer.backup.Seeding;
 import io.tidemark.transfer.backup.StateExport;
@@ -39,8 +40,10 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   /**
    * Starts an empty cluster's log where the followed one stands, unless that has been done. Returns
    * the followed log's id.
+   *
+   * @param resumes whether this cluster had taken over before this follower started
    */
-  UUID begin() throws IOException {
+  UUID begin(boolean resumes) throws IOException {
     JsonNode seed = get("/v1/seed").path("seed");
     if (!seed.isObject()) {
       Baseline first = Baseline.take(upstream);
@@ -58,11 +61,17 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       throw new Failure(
           "only an empty cluster can begin to follow another, and this one was seeded");
     }
+    UUID log = UUID.fromString(seed.path("former_log").asString());
+    Call finish = Call.post("/v1/seed/finish").query("id", SEED).query("table_later", true);
     if (!seed.path("finished").asBoolean()) {
-      copyErasures(UUID.fromString(seed.path("former_log").asString()));
+      copyErasures(log);
+      origins.call(finish);
+    } else if (resumes) {
+      // This lets copies in again, so it must not act for a follower that is dead or cannot copy.
+      Upstream.requireLog(log, upstream.look().log());
+      Ticket.once(origins, finish);
     }
-    origins.call(Call.post("/v1/seed/finish").query("id", SEED).query("table_later", true));
-    return UUID.fromString(seed.path("former_log").asString());
+    return log;
   }
 
   /** The list may be ahead of the seed: the copied log brings its last erasures again. */

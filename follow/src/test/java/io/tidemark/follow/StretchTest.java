@@ -50,6 +50,7 @@ class StretchTest {
         ends,
         false,
         false,
+        null,
         ends ? "c" : null,
         at % size == 0 ? List.of() : null,
         List.of());
@@ -60,7 +61,7 @@ class StretchTest {
     assertThat(
             cut(at ->
                 new LoggedChange(
-                    CHANGE, at, "", 0, at % 7 == 0, false, false, null, null, List.of())))
+                    CHANGE, at, "", 0, at % 7 == 0, false, false, null, null, null, List.of())))
         .allMatch(end -> end % 7 == 0);
   }
 }

@@ -13,15 +13,20 @@ import io.tidemark.core.VersionChain;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.build.StoredErasures;
+import io.tidemark.publish.erasure.Withholder;
 import io.tidemark.publish.export.Export;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -182,5 +187,41 @@ class LostSnapshotTest {
     origin.write(Change.put("u1", Map.of("v", "later")));
     assertThatThrownBy(this::export).hasMessageContaining("damaged on every origin");
     assertThatThrownBy(this::export).hasMessageContaining("take a new cut");
+  }
+
+  private Withholder withholder() {
+    var seed = new RestorePoint("restore", new UUID(1, 2), 0, 1, true, 0, 0, List.of());
+    return new Withholder(origin.site, () -> seed, List::of);
+  }
+
+  @Test
+  void aRestoredTableSaysThatItsWritesWaitForALostList() throws IOException {
+    assertThat(withholder().awaited()).isNull();
+    loseTheListOfErasedKeys();
+    assertThat(withholder().awaited()).contains("list of erased keys");
+  }
+
+  @Test
+  void aRestoredTableStopsWaitingForAListThatWasReplaced() throws IOException {
+    origin.chunks.neverComes = (_, _) -> false;
+    origin.write(Change.erase("u1"));
+    var stored = new StoredErasures(origin.site, new Job());
+    stored.replace(stored.at(origin.state().last()));
+    ChunkId old = origin.state().list().manifest();
+    origin.write(Change.erase("u2"));
+    var next = stored.at(origin.state().last());
+    var asked = new CompletableFuture<ChunkId>();
+    origin.chunks.neverComes =
+        (id, _) -> {
+          asked.complete(id);
+          return id.equals(old);
+        };
+    Withholder withholder = withholder();
+    var loading = CompletableFuture.runAsync(withholder::load);
+    asked.join();
+    stored.replace(next);
+    withholder.onListChange();
+    assertThatThrownBy(() -> loading.get(1, TimeUnit.MINUTES)).hasMessageContaining("was replaced");
+    withholder.load();
   }
 }

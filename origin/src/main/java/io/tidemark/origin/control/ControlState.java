@@ -74,6 +74,7 @@ public final class ControlState implements ReplicatedState {
   }
 
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Departures departures = new Departures();
   private volatile Applied applied =
       new Applied(0, Control.EMPTY, Tickets.NONE, Tenures.NONE, null);
 
@@ -85,6 +86,10 @@ public final class ControlState implements ReplicatedState {
   /** Safe on any thread. */
   public Control control() {
     return applied.control();
+  }
+
+  Departures departures() {
+    return departures;
   }
 
   /** The listener runs after each command, on Raft's thread, and must not block. */
@@ -110,6 +115,8 @@ public final class ControlState implements ReplicatedState {
         features = enabling(name, context.head());
       } else if (read instanceof Command.Announce announced) {
         policy = announced.policy();
+      } else if (read instanceof Command.Enrol enrol) {
+        departures.note(enrol, before.control().roster());
       }
     } catch (MissingFeatureException e) {
       throw e;
@@ -276,6 +283,7 @@ public final class ControlState implements ReplicatedState {
               int format = in.format("control state", 1, FORMAT);
               return format == FORMAT ? Applied.read(in.fields()) : Applied.decode(in, format);
             });
+    departures.missSome();
     Catalog stored = read.catalog();
     Control control = read.control().restored(stored);
     // An earlier release's catalog lacks fields, which a member that replays its commands has.

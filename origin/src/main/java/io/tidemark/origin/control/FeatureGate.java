@@ -17,19 +17,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Says when one of the {@link Features} is enabled, and refuses its use until then. Safe on any
- * thread.
- *
- * @param standings of each origin by name; null for a silent one
+ * thread. Each table's log enables a feature by itself, but the nodes of all tables decide when.
  */
-public record FeatureGate(
-    ControlState state,
-    Supplier<Survey> surveys,
-    Supplier<Collection<String>> voters,
-    Function<String, @Nullable OriginStanding> standings) {
+public final class FeatureGate {
   /**
    * How long a node counts after its last report. Enabling a feature cuts off for good whoever
    * lacks it, so a restart or a short partition must not be enough.
@@ -37,6 +32,35 @@ public record FeatureGate(
   private static final Duration HEARD_WITHIN = Duration.ofMinutes(10);
 
   private static final int MAX_NAMED = 5;
+
+  private final ControlState state;
+  private final Supplier<Survey> surveys;
+  private final Supplier<Collection<String>> voters;
+  private final Function<String, @Nullable OriginStanding> standings;
+  private volatile Supplier<Stream<FeatureGate>> others = Stream::empty;
+
+  /**
+   * @param standings of each origin by name; null for a silent one
+   */
+  public FeatureGate(
+      ControlState state,
+      Supplier<Survey> surveys,
+      Supplier<Collection<String>> voters,
+      Function<String, @Nullable OriginStanding> standings) {
+    this.state = state;
+    this.surveys = surveys;
+    this.voters = voters;
+    this.standings = standings;
+  }
+
+  /** Names the gates of the cluster's tables at any moment. This one may be among them. */
+  public void decideWith(Supplier<Stream<FeatureGate>> gates) {
+    others = gates;
+  }
+
+  private Stream<FeatureGate> all() {
+    return Stream.concat(Stream.of(this), others.get()).distinct();
+  }
 
   /**
    * To be called before anything that needs the feature is proposed.
@@ -60,12 +84,34 @@ public record FeatureGate(
 
   /** What the leader is to propose now, if anything. */
   public Optional<Command> due() {
-    return surveys.get().listened().compareTo(Sighting.SILENCE) <= 0
-        ? Optional.empty()
-        : offered().stream()
-            .filter(feature -> lacking(feature).isEmpty())
-            .findFirst()
-            .map(Command.EnableFeature::new);
+    return offered().stream()
+        .filter(feature ->
+            isEnabledInAny(feature)
+                || (hasListened(Sighting.SILENCE)
+                    && !mayMissOneThatLacks(feature)
+                    && lacking(feature).isEmpty()))
+        .findFirst()
+        .map(Command.EnableFeature::new);
+  }
+
+  private boolean isEnabledInAny(String feature) {
+    return all().anyMatch(gate -> gate.state.features().contains(feature));
+  }
+
+  private boolean hasListened(Duration span) {
+    return surveys.get().listened().compareTo(span) > 0;
+  }
+
+  /** Every release that can join a cluster has {@link Features#TABLES}. */
+  private static boolean mayBeLacked(String feature) {
+    return !feature.equals(Features.TABLES);
+  }
+
+  private boolean mayMissOneThatLacks(String feature) {
+    return mayBeLacked(feature)
+        && all()
+            .anyMatch(
+                gate -> !gate.state.departures().areAllKnown() && !gate.hasListened(HEARD_WITHIN));
   }
 
   private List<String> offered() {
@@ -80,6 +126,10 @@ public record FeatureGate(
 
   /** The nodes that are not known to have it, the voters first. */
   private List<String> lacking(String feature) {
+    return all().flatMap(gate -> gate.lackingHere(feature).stream()).distinct().toList();
+  }
+
+  private List<String> lackingHere(String feature) {
     var lacking = new ArrayList<String>();
     for (String voter : new TreeSet<>(voters.get())) {
       OriginStanding standing = standings.apply(voter);
@@ -97,7 +147,14 @@ public record FeatureGate(
             known.add(name);
           }
         });
-    // Those in the roster may have reported before this origin began to listen.
+    // Those that are or were in the roster may have reported before this origin began to listen.
+    if (mayBeLacked(feature)) {
+      state
+          .departures()
+          .names()
+          .filter(name -> !survey.sightings().containsKey(name))
+          .forEach(known::add);
+    }
 
     state.control().roster().nodes().values().stream()
         .filter(node -> node.role() != Role.ORIGIN)
@@ -114,9 +171,14 @@ public record FeatureGate(
   }
 
   private String describeWait(String feature) {
+    if (isEnabledInAny(feature)) {
+      return "another table has it, so it will be within seconds";
+    }
     List<String> lacking = lacking(feature);
     if (lacking.isEmpty()) {
-      return "every node has it, so it will be within seconds";
+      return !mayMissOneThatLacks(feature)
+          ? "every node has it, so it will be within seconds"
+          : "it waits until the leader has run for ten minutes, as a node that lacks it may be restarting";
     }
     int named = Math.min(lacking.size(), MAX_NAMED);
     return "it waits for an upgrade of "

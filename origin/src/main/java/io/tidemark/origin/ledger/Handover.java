@@ -22,7 +22,23 @@ final class Handover {
   /** In cursors, the start of a source that no table here holds yet, or the newest does not. */
   private static final long NOT_HERE = SourcePast.LACKING - 1;
 
+  static final Outcome TAKEN_OVER =
+      new Outcome.Refused(
+          Outcome.Reason.TAKEN_OVER,
+          "this cluster has taken over, as tidemark.followed was retired, so nothing more was copied. To follow again, start a new `follow`");
+
   private final Map<String, Standing> standings = new TreeMap<>();
+
+  private boolean fenced;
+
+  /** Whether no follower has started since the last takeover. Any copy is then from before that. */
+  boolean isFenced() {
+    return fenced;
+  }
+
+  void fence(boolean closed) {
+    fenced = closed;
+  }
 
   /** Returns the sources whose standings have changed. */
   Set<String> replace(List<Standing> latest) {
@@ -158,12 +174,13 @@ final class Handover {
   }
 
   void write(FieldWriter out) {
-    out.messages(1, standings.values(), Standing::write);
+    out.messages(1, standings.values(), Standing::write).bool(2, fenced);
   }
 
   static Handover read(FieldReader in) {
     var handover = new Handover();
     handover.replace(in.messages(1, Standing::read));
+    handover.fenced = in.bool(2);
     return handover;
   }
 

@@ -261,7 +261,7 @@ public final class Ledger {
       case IdempotencyKey.Marked marked -> bookmarks.settle(marked, index);
       case IdempotencyKey.Copied copied -> {
         var copies = new Copies(sources);
-        Outcome settled = copies.settle(copied);
+        Outcome settled = handover.isFenced() ? Handover.TAKEN_OVER : copies.settle(copied);
         settled = settled != null ? settled : bookmarks.settle(copied);
         yield settled != null ? settled : writers.settleCopy(copied, copies.lackWriters());
       }
@@ -360,6 +360,10 @@ public final class Ledger {
   }
 
   private Outcome prove(Proposal.Proof proof) {
+    if (proof.feed().equals(Copy.SOURCE) && sources.isRetired(Copy.SOURCE) && isStrict()) {
+      // Only a copy ends a takeover. A follower that cannot make one must not hold up writes.
+      return new Outcome.Answered(index, new byte[0]);
+    }
     boolean news = !feeds.has(proof.feed()) || !proof.newSources().isEmpty();
     List<DeclaredFeed> before = news ? feeds.cursors() : List.of();
     Outcome refusal =
@@ -407,6 +411,7 @@ public final class Ledger {
     if (name.equals(Copy.SOURCE)) {
       new Unnoted(sources).takeOver(cursorDeltas::described);
       handover.takeOver(sources, feeds, cursorDeltas::described);
+      handover.fence(isStrict());
       handover.replace(List.of()).forEach(cursorDeltas::stands);
     }
     stateFeedsSince(before);
@@ -441,7 +446,8 @@ public final class Ledger {
     if (sources.level().has(FeatureLevel.NUMBERED_FIELDS)) {
       seed = seed.withEpochsOf(startRestore.cursors());
     }
-    if (!seed.finished()) {
+    // The commit of the seed's table has marked what that lacks, which a second seeding would undo.
+    if (!seed.finished() && !(isStrict() && control.hasVersions())) {
       senders().seed(startRestore.cursors(), startRestore.version(), wallMillis);
     }
     return new Outcome.Answered(index, new byte[0]);
@@ -452,7 +458,12 @@ public final class Ledger {
       return RestorePoint.notEmpty(seed, head);
     }
     seed = seed.finish();
+    handover.fence(false); // Each follower finishes the seed as it starts.
     return new Outcome.Answered(index, new byte[0]);
+  }
+
+  private boolean isStrict() {
+    return control.features().contains(Features.STRICT_RULES);
   }
 
   private Senders senders() {

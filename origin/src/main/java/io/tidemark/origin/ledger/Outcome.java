@@ -42,7 +42,8 @@ public sealed interface Outcome {
     WRITER_NOT_COPIED(409),
     TABLE_EXISTS(409),
     TOO_MANY_TABLES(409),
-    RATE_LIMITED(429);
+    RATE_LIMITED(429),
+    TAKEN_OVER(409);
 
     private final int status;
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Change;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Features;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.simkit.Seed;
@@ -91,5 +93,25 @@ class CopiesTest {
     member.apply(copy("log", 0, records(-1, 0, 0)));
     assertThat(member.refusal(copy("other", 2, records(0, 1, 0)))).isEqualTo(Reason.WRONG_IDENTITY);
     assertThat(loggedOffsets()).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void aSeedTakesNoCursorsOnceItHasItsTable() {
+    var restored =
+        new TestLedger() {
+          @Override
+          public List<String> features() {
+            return Features.supported();
+          }
+
+          @Override
+          public boolean hasVersions() {
+            return ledger.seed() != null;
+          }
+        };
+    member.apply(copy("log", 0, records(-1, 0, 0)));
+    restored.apply(new Proposal.StartRestore("seed", TestLedger.LOG, Cursors.none(2)));
+    restored.apply(new Proposal.StartRestore("seed", TestLedger.LOG, member.ledger.cursors(1)));
+    assertThat(restored.ledger.sources()).isEmpty();
   }
 }

@@ -7,9 +7,11 @@ import io.tidemark.api.erasure.Withheld;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
+import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.ledger.FeedNotes;
 import io.tidemark.origin.ledger.Feeds;
 import io.tidemark.origin.ledger.IdempotencyKey;
@@ -23,6 +25,7 @@ import io.tidemark.publish.build.StoredErasures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -44,6 +47,9 @@ public final class Withholder {
   private final Supplier<List<Feeds.Feed>> feeds;
 
   private volatile @Nullable Known known;
+  private volatile @Nullable Reading reading;
+
+  private record Reading(Erasures state, Job job) {}
 
   /**
    * @param list with no entries, as only its secret and what it withholds are needed
@@ -64,7 +70,10 @@ public final class Withholder {
   public void load() {
     RestorePoint started = seed.get();
     if (known == null && started != null && started.finished()) {
-      ErasureList list = new StoredErasures(site, new Job()).at(0);
+      var next = new Reading(site.erasures().state(), new Job());
+      reading = next;
+      onListChange();
+      ErasureList list = new StoredErasures(site, next.job()).at(next.state(), 0, _ -> {});
       Set<KeyHash> keys =
           list.erasureHistory().withheld().screens().stream()
               .flatMap(screen -> screen.keys().keySet().stream())
@@ -75,6 +84,27 @@ public final class Withholder {
               .collect(Collectors.toUnmodifiableSet());
       known = new Known(list.withoutKeys(), keys, lifted);
     }
+  }
+
+  /**
+   * Ends a {@link #load} of a list that has been replaced, as no origin keeps that. Never blocks.
+   */
+  public void onListChange() {
+    Reading last = reading;
+    if (last != null && !Objects.equals(last.state().list(), site.erasures().state().list())) {
+      last.job().cancel("the list of erased keys was replaced");
+    }
+  }
+
+  /** What writes wait for, in words, if {@link #load} cannot succeed; otherwise null. */
+  public @Nullable String awaited() {
+    Transfer list = site.erasures().state().list();
+    return known == null
+            && seed.get() != null
+            && list != null
+            && site.versions().isLost(list.manifest())
+        ? "its list of erased keys, which is damaged on every origin: put chunks/ back, or restore the table"
+        : null;
   }
 
   /**

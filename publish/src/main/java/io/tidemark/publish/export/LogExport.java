@@ -17,6 +17,7 @@ import io.tidemark.publish.build.Stamp;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -31,7 +32,8 @@ import tools.jackson.core.JsonGenerator;
  *     sweeps listed. A change with a deadline always gets its time
  * @param writes whether to mark the end of each write with its chain, one whose offsets are not
  *     new, and one whose source had gone back; and the end of each batch with the bookmarks and
- *     named writers that it moves
+ *     named writers that it moves. A source's last change in a batch says where that leaves the
+ *     source, if elsewhere
  */
 public record LogExport(long after, long through, boolean places, boolean writes) {
   /** Writes the changes as JSON Lines. */
@@ -58,6 +60,7 @@ public record LogExport(long after, long through, boolean places, boolean writes
     var repeated = new HashSet<Long>();
     var rewound = new HashSet<Long>();
     String chain = HexFormat.of().toHexDigits(batch.chain());
+    var sourceEnds = new HashMap<String, Long>();
     long position = batch.after();
     for (Write write : writes ? batch.writes() : List.<Write>of()) {
       if (write.gap() < 0) {
@@ -68,6 +71,15 @@ public record LogExport(long after, long through, boolean places, boolean writes
       }
       position += write.changes().size();
       ends.add(position);
+      sourceEnds.put(write.source(), position);
+    }
+    var sourceOffsets = new HashMap<Long, Long>();
+    if (writes) {
+      for (Cursors.Source source : batch.contents().stated().sources()) {
+        if (sourceEnds.containsKey(source.name())) {
+          sourceOffsets.put(sourceEnds.get(source.name()), source.offset());
+        }
+      }
     }
     Logged.forEachWithSweeps(
         batch,
@@ -83,6 +95,10 @@ public record LogExport(long after, long through, boolean places, boolean writes
           }
           if (rewound.contains(logged.position())) {
             json.writeBooleanProperty("rewound", true);
+          }
+          Long sourceOffset = sourceOffsets.get(logged.position());
+          if (sourceOffset != null && sourceOffset != logged.offset()) {
+            json.writeNumberProperty("source_offset", sourceOffset.longValue());
           }
           if (ends.contains(logged.position())) {
             json.writeBooleanProperty("ends_write", true);

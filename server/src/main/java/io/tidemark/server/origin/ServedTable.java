@@ -48,6 +48,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -91,6 +92,7 @@ final class ServedTable {
     boolean takesBuilds = table == null || table.builds();
     BooleanSupplier lacksEmptyVersion =
         () -> !takesBuilds && !awaitsRestore && !origin.state().hasVersions();
+    origin.features().decideWith(() -> all.stream().map(each -> each.origin.features()));
     Consensus consensus = origin.consensus();
     ControlState state = origin.state();
     CommandSender proposer = origin.proposer();
@@ -122,7 +124,7 @@ final class ServedTable {
             origin.peers()::standing,
             this::sources,
             new FeedRoutes(consensus)::feeds,
-            seeds::awaited,
+            () -> Optional.ofNullable(seeds.awaited()).orElseGet(withholder::awaited),
             ControlSettings.of(options.logRetention(), options.waveInterval()),
             new StatusAssembler.Subject(
                 table == null ? TableName.DEFAULT : table.name(),
@@ -168,7 +170,15 @@ final class ServedTable {
 
     Chores chores = origin.chores();
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
-    chores.every(OFTEN, "read what a restore withholds", withholder::load);
+    state.listen(withholder::onListChange);
+    chores.every(
+        OFTEN,
+        "read what a restore withholds",
+        () -> {
+          if (consensus.caughtUp()) {
+            withholder.load();
+          }
+        });
     chores.every(OFTEN, "drop the prints of an ended cut", publishes::tidy);
     chores.every(
         Duration.ofSeconds(1), "announce the table's settings", () -> announce(takesBuilds));

@@ -52,10 +52,7 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
     http.get(Bookmark.EARLIER_FOLLOWERS_PATH, Permission.WRITE, _ -> earlierFollowers());
     http.get("/v1/seed", Permission.OBSERVE, _ -> describe());
     http.post("/v1/seed", Permission.ADMIN, this::startRestore);
-    http.post(
-        "/v1/seed/finish",
-        Permission.ADMIN,
-        request -> finish(request.requiredQuery("id"), request.queryFlag("table_later")));
+    http.post("/v1/seed/finish", Permission.ADMIN, this::finish);
   }
 
   /**
@@ -128,6 +125,10 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
     long version = request.queryLong("version", 0);
     check(part.cursors());
     sync();
+    RestorePoint seed = member.seed();
+    if (seed != null && seed.id().equals(id) && site.versions().history().withId(id).isPresent()) {
+      return describe(); // The cursors all came before its table.
+    }
     return commit(new Proposal.StartRestore(id, part.logId(), part.cursors(), version));
   }
 
@@ -166,7 +167,9 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
   }
 
   /** A follower opens the log first, so that its table is current from the moment it exists. */
-  private Response finish(String id, boolean tableLater) {
+  private Response finish(Request request) {
+    String id = request.requiredQuery("id");
+    boolean tableLater = request.queryFlag("table_later");
     sync();
     RestorePoint seed = member.seed();
     if (seed == null || !seed.id().equals(id)) {
@@ -174,7 +177,7 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
     } else if (!seed.finished() && !tableLater && site.versions().history().withId(id).isEmpty()) {
       throw new ApiException(409, "no_version", "first publish the seed's table, with its id");
     }
-    return commit(new Proposal.FinishRestore(id));
+    return commit(TicketRoutes.under(request, new Proposal.FinishRestore(id)));
   }
 
   private Response commit(Proposal proposal) {

@@ -23,6 +23,7 @@ import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Command;
+import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.RestorePoint;
@@ -304,6 +305,13 @@ public final class WriteRoutes {
 
   private Response retire(Request request) throws Exception {
     String name = WriteBody.checkedName("source", request.requiredQuery("name"));
+    requireOpen();
+    ControlAnswers.await(member.current());
+    if (member.proofs().feed(name).filter(feed -> feed.sources().isEmpty()).isPresent()) {
+      // The ledger retires a feed that has a source's name only if it lists that source.
+      submit(TicketRoutes.under(request, new Proposal.Proof(name, List.of(name), Moment.NONE)))
+          .get();
+    }
     if (submit(TicketRoutes.under(request, new Proposal.Retire(name))).get()
         instanceof Outcome.Refused refused) {
       throw error(refused);
@@ -421,6 +429,7 @@ public final class WriteRoutes {
           ALREADY_BUILT,
           TICKET_ENDED,
           FOLLOWED_TWICE,
+          TAKEN_OVER,
           TOO_MANY_WRITERS,
           TOO_MANY_SOURCES,
           TABLE_EXISTS,

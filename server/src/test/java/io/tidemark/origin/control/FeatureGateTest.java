@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -104,5 +105,41 @@ class FeatureGateTest {
           .hasMessageEndingWith("upgrade this node");
     }
     assertThat(story.state.applied()).isSameAs(before);
+  }
+
+  @Test
+  void soDoesOneThatLeftBeforeThisLeaderStarted() {
+    story.actors.get("sub-3").leaving = true;
+    story.run(Duration.ofSeconds(2));
+    story.actors.remove("sub-3");
+    story.newLeader();
+    story.run(Duration.ofMinutes(9));
+    assertThat(gate.due()).isEmpty();
+    story.run(Duration.ofMinutes(2));
+    assertThat(gate.due()).contains(ENABLE);
+  }
+
+  @Test
+  void aLeaderThatStartedFromASnapshotListensForTenMinutes() {
+    story.actors.get("sub-3").nodeInfo = NEW;
+    story.state.restore(story.state.snapshot());
+    story.run(Duration.ofMinutes(9));
+    assertThat(gate.due()).isEmpty();
+    story.run(Duration.ofMinutes(2));
+    assertThat(gate.due()).contains(ENABLE);
+  }
+
+  @Test
+  void aNodeOfAnotherTableHoldsItBack() {
+    var other = new Story(2);
+    other.actors.values().forEach(actor -> actor.nodeInfo = NEW);
+    other.run(Duration.ofSeconds(10));
+    var its =
+        new FeatureGate(other.state, () -> other.watch.survey(), voters::keySet, this::standing);
+    its.decideWith(() -> Stream.of(gate));
+    assertThat(its.due()).isEmpty();
+    story.actors.get("sub-3").nodeInfo = NEW;
+    story.run(Duration.ofSeconds(2));
+    assertThat(its.due()).contains(ENABLE);
   }
 }

@@ -1,0 +1,177 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.api.write.Copy;
+import io.tidemark.client.http.Call;
+import io.tidemark.core.Change;
+import io.tidemark.core.Write;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** What a standby holds, and what it refuses, when it takes over. */
+class StandbyTakeoverTest {
+  private static final String ONE_MORE = "{'op': 'increment', 'key': 'u', 'name': 'n', 'by': 1";
+
+  @TempDir Path dir;
+  private OneOrigin primary;
+  private OneOrigin standby;
+
+  @BeforeEach
+  void start() throws IOException {
+    primary =
+        new OneOrigin(
+            Files.createDirectory(dir.resolve("a")), "{\"key\":\"u\",\"tags\":{\"n\":\"0\"}}\n");
+    standby = new OneOrigin(dir.resolve("b"));
+    follow();
+  }
+
+  @AfterEach
+  void stop() {
+    standby.close();
+    primary.close();
+  }
+
+  private void follow() {
+    Outcome outcome = standby.run("follow", "--from", primary.url(), "--until-end");
+    assertThat(outcome.code()).as(outcome.err()).isZero();
+  }
+
+  private static void post(OneOrigin origin, Call call, String json) {
+    origin.call(call.json(json.replace('\'', '"').getBytes(UTF_8)));
+  }
+
+  private void feed(long after, long through, String rest) {
+    post(
+        primary,
+        Call.post("/v1/changes"),
+        "{'source': 't', 'after': %d, 'through': %d, %s}".formatted(after, through, rest));
+  }
+
+  private void count(long offset) {
+    feed(offset - 1, offset, "'changes': [%s, 'offset': %d}]".formatted(ONE_MORE, offset));
+  }
+
+  private static void retire(OneOrigin origin, String name) {
+    origin.call(Call.post("/v1/sources/retire").query("name", name));
+  }
+
+  private static void declare(OneOrigin origin, String feed) {
+    post(origin, Call.post("/v1/feeds/proof"), "{'feed': '%s', 'ends': {}}".formatted(feed));
+  }
+
+  private static JsonNode feeds(OneOrigin origin) {
+    return origin.call(Call.get("/v1/feeds")).path("feeds");
+  }
+
+  private JsonNode source(String name) {
+    return standby
+        .call(Call.get("/v1/sources"))
+        .path("sources")
+        .valueStream()
+        .filter(each -> each.path("name").asString().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void awaitFeatures() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() ->
+            standby
+                .call(Call.get("/v1/fleet"))
+                .path("features")
+                .valueStream()
+                .anyMatch(each ->
+                    each.path("name").asString().equals("strict-rules")
+                        && each.path("enabled").asBoolean()));
+  }
+
+  @Test
+  void onlyAFollowerThatStartsAfterATakeoverIsHeard() {
+    awaitFeatures();
+    retire(standby, Copy.SOURCE);
+    UUID log = UUID.fromString(source(Copy.SOURCE).path("identity").asString());
+    var late =
+        new Copy(
+            log,
+            0,
+            1,
+            "",
+            List.of(),
+            List.of(Write.of(List.of(Change.delete("u")))),
+            List.of(),
+            false,
+            null,
+            List.of(),
+            List.of());
+    assertThatThrownBy(
+            () -> standby.call(Call.post("/v1/copies").body(Call.BINARY, late.toBytes())))
+        .hasMessageContaining("has taken over");
+    declare(standby, Copy.SOURCE);
+    assertThat(feeds(standby)).isEmpty();
+
+    count(0);
+    follow();
+    assertThat(standby.rows()).isEqualTo(primary.rows());
+  }
+
+  @Test
+  void aFeedWithNoSourcesIsRetiredAlthoughASourceHasItsName() {
+    count(0);
+    declare(primary, "t");
+    retire(primary, "t");
+    assertThat(feeds(primary)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3, 5, 6})
+  void aReplayAfterARewindLeavesTheSourceWhereItIs(long setAside) {
+    for (long offset = 0; offset <= 6; offset++) {
+      if (offset == setAside) {
+        feed(
+            offset - 1,
+            offset,
+            "'changes': [], 'unusable': [{'offset': %d, 'error': 'bad'}]".formatted(offset));
+      } else {
+        count(offset);
+      }
+    }
+    long id = primary.call(Call.get("/v1/set-aside")).at("/records/0/id").asLong();
+    feed(6, 2, "'generation': 0, 'rewind': true, 'changes': []");
+    count(3);
+    count(4);
+    follow();
+    post(
+        primary,
+        Call.post("/v1/set-aside/replay").query("id", id),
+        "{'changes': [" + ONE_MORE + "}]}");
+    follow();
+    assertThat(source("t").path("offset").asLong()).isEqualTo(4);
+    assertThat(source("t").path("generation").asLong()).isEqualTo(1);
+    assertThat(standby.rows()).isEqualTo(primary.rows());
+  }
+
+  @Test
+  void aSourceThatWasRetiredBeforeTheFollowerSawItComesWithItsLastOffset() {
+    feed(-1, 9, "'changes': []");
+    retire(primary, "t");
+    follow();
+    assertThat(source("t").path("offset").asLong()).isEqualTo(9);
+    assertThat(source("t").path("retired").asBoolean()).isTrue();
+  }
+}

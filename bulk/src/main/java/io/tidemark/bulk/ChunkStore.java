@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkStore {
   private static final String DRAFT = "draft-";
+  private static final Pattern OWN = Pattern.compile("([0-9a-f]{64}|" + DRAFT + "\\d+)\\.\\w+");
   private static final String PROBE = "probe";
   private static final int PROBE_BYTES = 2 * Blocks.BYTES;
 
@@ -249,7 +251,7 @@ final class ChunkStore {
   private Set<String> names() throws IOException {
     var names = new TreeSet<String>();
     for (String file : disk.list()) {
-      if (ChunkFile.SUFFIXES.stream().anyMatch(file::endsWith)) {
+      if (OWN.matcher(file).matches() && ChunkFile.SUFFIXES.stream().anyMatch(file::endsWith)) {
         names.add(file.substring(0, file.lastIndexOf('.')));
       }
     }

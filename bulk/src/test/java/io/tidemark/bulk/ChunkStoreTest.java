@@ -83,7 +83,7 @@ class ChunkStoreTest {
 
   @Test
   void aManifestThatIsTakenUpWhileAnotherIsFreedIsSpared() throws IOException {
-    write("0", LARGE);
+    write("0".repeat(64), LARGE);
     write(ID.toString(), MANIFEST);
     meanwhile.add(() -> store.acquire(ID));
     sweepTwice();

@@ -2,89 +2,103 @@ package io.tidemark.client;
 
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Health;
 import io.tidemark.stream.Directory;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A directory that learns whether the log which it is asked about was dropped. Only the origins'
- * record of the drop counts: ones that have lost their disks lack the table too, and then hosts
- * have its last copies.
+ * A directory that learns whether the log which a host holds was dropped. Only the origins' record
+ * of that very log's drop counts: ones that have lost their disks lack the table too, or have
+ * another of its name, and then hosts have its last copies.
+ *
+ * <p>No "no" is final, as an origin may lag. It asks until the origins name the log again.
  */
 final class DropWatch implements Directory {
+  private static final Duration ASK_EVERY = Duration.ofSeconds(5);
+
   private final HttpDirectory origins;
   private final boolean droppable;
-  private volatile @Nullable UUID held;
-  private volatile boolean dropped;
-  private final AtomicBoolean nameDropped = new AtomicBoolean();
+  private volatile @Nullable UUID followed;
+  private volatile @Nullable UUID droppedLog;
+  private volatile boolean nameDropped;
+  private volatile boolean lookedUp;
+
+  // The supervisor's.
+  private @Nullable UUID served;
+  private boolean dropped;
+  private CompletableFuture<?> question = CompletableFuture.completedFuture(null);
+  private long askedNanos;
 
   DropWatch(HttpDirectory origins, boolean droppable) {
     this.origins = origins;
     this.droppable = droppable;
   }
 
+  /** Takes the health of the table that is shown, and asks the origins if that is due. */
+  void review(Health health, long nowNanos) {
+    served = health.logId() == null ? served : health.logId();
+    UUID held = held();
+    dropped |= held != null && held.equals(droppedLog);
+    boolean due =
+        lookedUp
+            || (health.state() != Health.State.LIVE && nowNanos - askedNanos > ASK_EVERY.toNanos());
+    if (droppable
+        && due
+        && question.isDone()
+        && origins.lastAnswer() != null
+        && confirmed() == null) {
+      lookedUp = false;
+      askedNanos = nowNanos;
+      question =
+          held == null
+              ? origins.isNameDropped().thenAccept(gone -> nameDropped = gone)
+              : origins.isDropped(held).thenAccept(gone -> droppedLog = gone ? held : droppedLog);
+    }
+  }
+
+  /** A host that awaits adoption follows another log than it serves. */
+  private @Nullable UUID held() {
+    return served == null ? followed : served;
+  }
+
+  /** The catalog of the log that is held, if the origins gave it when last asked. */
+  private @Nullable Catalog confirmed() {
+    HttpDirectory.Answer answer = origins.lastAnswer();
+    Catalog catalog = answer == null ? null : answer.catalog();
+    return catalog != null && catalog.logId().equals(held()) ? catalog : null;
+  }
+
   boolean isDropped() {
     return dropped;
   }
 
-  /** Whether, holding no log, it has newly heard that the last table of its name was dropped. */
-  boolean takeNameDropped() {
-    return nameDropped.getAndSet(false);
+  /** Whether it holds no log, and has heard that the last table of its name was dropped. */
+  boolean isNameDropped() {
+    return nameDropped && held() == null;
   }
 
-  /** For the next table of this name, which no late answer about this one may reach. */
-  DropWatch next() {
-    return new DropWatch(origins, droppable);
-  }
-
-  boolean wantsLog() {
-    return droppable && held == null;
-  }
-
-  /** Names the table's log, for a subscription that has stopped or has lost its own log files. */
-  void watch(@Nullable UUID log) {
-    if (log != null) {
-      held = log;
-    }
+  /** Whether the origins have the table, but no version of it. */
+  boolean awaitsFirstPublish() {
+    Catalog catalog = confirmed();
+    return catalog != null && catalog.versions().isEmpty();
   }
 
   @Override
   public CompletableFuture<Catalog> lookup() {
-    return checked(origins.lookup(), held);
+    return origins.lookup().whenComplete((_, _) -> lookedUp = true);
   }
 
   @Override
   public CompletableFuture<Catalog> lookup(UUID log) {
-    return checked(origins.lookup(log), log);
+    return origins.lookup(log).whenComplete((_, _) -> lookedUp = true);
   }
 
   @Override
   public void remember(Catalog catalog) {
+    followed = catalog.logId();
     origins.remember(catalog);
-  }
-
-  private CompletableFuture<Catalog> checked(
-      CompletableFuture<Catalog> lookup, @Nullable UUID log) {
-    if (!droppable) {
-      return lookup;
-    }
-    return lookup.whenComplete((found, _) -> {
-      if (log == null) {
-        if (found == null) {
-          var _ = origins.isNameDropped().thenAccept(nameDropped::set);
-        }
-      } else if (found == null || !found.logId().equals(log)) {
-        var _ =
-            origins
-                .isDropped(log)
-                .thenAccept(gone -> {
-                  if (gone) {
-                    dropped = true;
-                  }
-                });
-      }
-    });
   }
 }

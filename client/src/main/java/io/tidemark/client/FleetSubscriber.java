@@ -1,7 +1,10 @@
 package io.tidemark.client;
 
+import io.tidemark.client.http.KnownOrigins;
 import io.tidemark.client.scan.ScanServer;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
 import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.FolderLock;
@@ -30,7 +33,7 @@ final class FleetSubscriber extends TableSet<HeldTable> {
   private static final Duration LOOK_WHILE_FAILED = Duration.ofMillis(25);
 
   record Options(
-      List<String> origins,
+      KnownOrigins origins,
       List<String> relays,
       Path directory,
       @Nullable SharedFolder share,
@@ -116,7 +119,7 @@ final class FleetSubscriber extends TableSet<HeldTable> {
 
   /** Not sooner, so that a start with a mistyped name deletes nothing. */
   private void tidyOnceConfirmed() {
-    if (!tidied && supervisors.stream().allMatch(Supervisor::isNameConfirmed)) {
+    if (!tidied && supervisors.stream().allMatch(this::isConfirmed)) {
       tidy(folders -> folders.deleteAllBut(tables()));
       SharedFolder share = options.share();
       if (share != null) {
@@ -124,6 +127,12 @@ final class FleetSubscriber extends TableSet<HeldTable> {
       }
       tidied = true;
     }
+  }
+
+  /** An unused default table alone is what a host holds whose list was forgotten. */
+  private boolean isConfirmed(Supervisor table) {
+    return table.isNameConfirmed()
+        || (table.awaitsFirstPublish() && !tables().equals(List.of(TableName.DEFAULT.value())));
   }
 
   /** On a thread of its own, as the disk may hang. It ends before the folder's lock does. */
@@ -186,7 +195,7 @@ final class FleetSubscriber extends TableSet<HeldTable> {
   /** A broken disk costs restarts their speed, and is no reason to keep the host from serving. */
   private void lock(Path directory) throws FolderLock.InUseException {
     try {
-      opened.push(FolderLock.acquire(directory));
+      opened.push(FolderLock.acquire(directory, Role.SUBSCRIBER));
     } catch (FolderLock.InUseException e) {
       throw e;
     } catch (IOException e) {

@@ -140,13 +140,17 @@ final class Incarnation {
     hidden = true;
   }
 
+  synchronized Health health() {
+    return withdrawn ? WITHOUT_TABLE : subscription.health();
+  }
+
   Status status() {
     return status(UnaryOperator.identity());
   }
 
   /** With its health amended. */
   synchronized Status status(UnaryOperator<Health> amend) {
-    Health health = withdrawn ? WITHOUT_TABLE : subscription.health();
+    Health health = health();
     Replica.Counts counts = replica.counts();
     Catalog catalog = replica.catalog();
     var bulk = subscription.bulk();

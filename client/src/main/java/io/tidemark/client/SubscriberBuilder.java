@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.client.http.KnownOrigins;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -300,7 +301,7 @@ public final class SubscriberBuilder {
       }
       return new FleetSubscriber(
           new FleetSubscriber.Options(
-              origins,
+              new KnownOrigins(origins, loaded != null),
               HttpDirectory.relayUrls(relays, loaded != null),
               directory,
               share,

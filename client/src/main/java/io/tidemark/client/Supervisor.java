@@ -120,13 +120,18 @@ final class Supervisor {
     this.options = options;
     this.transports = transports;
     this.audience = audience;
-    var origins =
-        new HttpDirectory(host.origins(), host.relays(), host.credentials(), options.name());
-    directory = new DropWatch(origins, !options.name().isDefault());
+    directory = newDirectory();
     folder = new FileDisk(host.directory());
     shown = firstLife(folder, null);
     stall = new Stall(directory::lookup);
     running = shown;
+  }
+
+  /** Each table of this name has its own, which no late answer about the last can reach. */
+  private DropWatch newDirectory() {
+    var origins =
+        new HttpDirectory(host.origins(), host.relays(), host.credentials(), options.name());
+    return new DropWatch(origins, !options.name().isDefault());
   }
 
   private Incarnation firstLife(Disk disk, @Nullable Status before) throws IOException {
@@ -166,6 +171,11 @@ final class Supervisor {
   /** Whether the origins know this name, as that of a live table or of a dropped one. */
   boolean isNameConfirmed() {
     return isDropped() || status().health().state() == Health.State.LIVE;
+  }
+
+  /** On the supervisors' thread: whether the origins have this table, but no version of it. */
+  boolean awaitsFirstPublish() {
+    return directory.awaitsFirstPublish();
   }
 
   /** The one that reads go to. */
@@ -250,9 +260,7 @@ final class Supervisor {
 
   private synchronized void tend(long nowNanos) throws IOException {
     Incarnation life = running;
-    if (directory.wantsLog()) {
-      directory.watch(shown.status().health().logId());
-    }
+    directory.review(shown.health(), nowNanos);
     if (closed) {
       return;
     } else if (life != null && life.fuse.isBlown()) {
@@ -261,7 +269,7 @@ final class Supervisor {
       drop(life);
     } else if (life == null) {
       startIfDue(nowNanos);
-    } else if (directory.takeNameDropped() && !isReady()) {
+    } else if (!dropped && directory.isNameDropped()) {
       dropped = true;
     } else if (dropped && isReady()) {
       dropped = false;
@@ -318,7 +326,7 @@ final class Supervisor {
 
   private void startEmpty() throws IOException {
     DropWatch former = directory;
-    directory = former.next();
+    directory = newDirectory();
     try {
       shown = firstLife(disk(), shown.status());
     } catch (IOException | RuntimeException | Error e) {
@@ -358,7 +366,7 @@ final class Supervisor {
       callPatience = DISK_PATIENCE;
       predecessor = life.replica.asPredecessor();
       Health health = status().health();
-      directory.watch(health.logId());
+
       audience.onStopped(health);
       told = health;
       // A failure that comes from the host says nothing of how the next life will do.

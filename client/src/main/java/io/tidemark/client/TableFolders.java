@@ -1,7 +1,9 @@
 package io.tidemark.client;
 
+import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
+import io.tidemark.net.NodeFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -33,18 +35,13 @@ record TableFolders(Disk root) {
 
   /** No erasure would reach them. */
   void deleteAllBut(List<String> held) throws IOException {
-    Disk tables = root.folder(TableName.FOLDER);
-    for (String name : tables.folders()) {
+    for (String name : root.folder(TableName.FOLDER).folders()) {
       if (TableName.isValid(name) && !held.contains(name)) {
-        tables.deleteFolder(name);
+        NodeFiles.deleteTable(root, Role.SUBSCRIBER, new TableName(name));
       }
     }
     if (!held.contains(TableName.DEFAULT.value())) {
-      for (String file : List.of("checkpoint", "checkpoint.new")) {
-        root.deleteInSteps(file);
-      }
-      root.deleteFolder("chunks");
-      root.deleteFolder("log");
+      NodeFiles.deleteTable(root, Role.SUBSCRIBER, TableName.DEFAULT);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.net;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tidemark.core.Role;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -53,6 +54,12 @@ public final class FolderLock implements Closeable {
     InUseException(Path folder) {
       super(folder + " is in use by another node: stop it, or choose another folder");
     }
+
+    InUseException(Path folder, Role owner) {
+      super(
+          "%s holds the data of %s: choose another folder, or empty this one"
+              .formatted(folder, owner == Role.ORIGIN ? "an origin" : "a subscriber"));
+    }
   }
 
   private FolderLock(Path folder, FileChannel channel) {
@@ -82,6 +89,22 @@ public final class FolderLock implements Closeable {
       System.clearProperty(HELD + folder);
       throw e;
     }
+  }
+
+  /** The same for a node of this role, which would destroy the data of another kind of node. */
+  public static FolderLock acquire(Path path, Role role) throws IOException {
+    FolderLock lock = acquire(path);
+    Role owner = null;
+    try {
+      owner = NodeFiles.otherOwner(new FileDisk(path), role);
+    } catch (IOException e) {
+      log.warn("could not look through {}: {}", path, e.toString());
+    }
+    if (owner != null) {
+      lock.close();
+      throw new InUseException(path, owner);
+    }
+    return lock;
   }
 
   private static void restrict(Path folder) {

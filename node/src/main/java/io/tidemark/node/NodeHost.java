@@ -56,7 +56,7 @@ public final class NodeHost implements AutoCloseable {
    */
   private void lock(Role role, Path folder) throws IOException {
     try {
-      opened.push(FolderLock.acquire(folder));
+      opened.push(FolderLock.acquire(folder, role));
     } catch (IOException e) {
       boolean wrongPath =
           (e instanceof AccessDeniedException || e instanceof FileAlreadyExistsException)

@@ -1,5 +1,6 @@
 package io.tidemark.client.http;
 
+import io.tidemark.client.RefusedException;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
 import java.io.IOException;
@@ -27,6 +28,7 @@ final class CatalogPoll {
   private final Set<String> failures = new TreeSet<>();
   private final CompletableFuture<Catalog> result = new CompletableFuture<>();
   private int counted;
+  private boolean refused;
 
   CatalogPoll(int asked, @Nullable UUID held) {
     this.asked = asked;
@@ -41,6 +43,11 @@ final class CatalogPoll {
     return !answers.isEmpty();
   }
 
+  /** Whether an origin has said that there is no such table. */
+  synchronized boolean wasRefused() {
+    return refused;
+  }
+
   /** Takes one address's catalog, or why it gave none. */
   synchronized void count(@Nullable Catalog catalog, @Nullable Throwable failure) {
     if (catalog != null) {
@@ -51,6 +58,8 @@ final class CatalogPoll {
       }
     } else if (failure != null) {
       failures.add(Failures.describe(failure));
+      refused |=
+          Failures.cause(failure) instanceof RefusedException e && e.code().equals("no_such_table");
     }
     if (++counted == asked) {
       decideWithoutMajority();

@@ -6,8 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
-import io.tidemark.core.Node;
-import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
@@ -20,7 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,11 +39,14 @@ public final class HttpDirectory implements Directory {
   /** The same for a table's name. */
   public static final String DROPPED_NAME_PATH = "/v1/dropped-tables/";
 
-  private final List<String> origins;
+  /** What the origins said to a look-up, whatever a relay did: their catalog, or none. */
+  public record Answer(@Nullable Catalog catalog) {}
+
+  private final KnownOrigins origins;
   private final List<String> relays;
   private final @Nullable Credentials credentials;
   private final TableName table;
-  private volatile @Nullable Catalog remembered;
+  private volatile @Nullable Answer lastAnswer;
   private volatile boolean warned;
 
   /** Throws {@link IllegalArgumentException} if a URL cannot be called. */
@@ -60,8 +61,17 @@ public final class HttpDirectory implements Directory {
       List<String> relays,
       @Nullable Credentials credentials,
       TableName table) {
+    this(new KnownOrigins(origins, credentials != null), relays, credentials, table);
+  }
+
+  /** For one of several tables of a node. */
+  public HttpDirectory(
+      KnownOrigins origins,
+      List<String> relays,
+      @Nullable Credentials credentials,
+      TableName table) {
     this.table = table;
-    this.origins = Origins.parse(origins, credentials != null).stream().map(URI::toString).toList();
+    this.origins = origins;
     this.relays = relayUrls(relays, credentials != null);
     this.credentials = credentials;
   }
@@ -75,53 +85,80 @@ public final class HttpDirectory implements Directory {
 
   @Override
   public CompletableFuture<Catalog> lookup() {
-    CatalogPoll poll = poll(origins, null);
-    return poll.result()
-        .exceptionallyCompose(failure ->
-            poll.wasAnswered()
-                ? failedFuture(failure)
-                : askRemembered().exceptionallyCompose(_ -> askRelays(null, failure)));
+    CatalogPoll poll = poll(origins.given(), null);
+    CompletableFuture<Catalog> answer =
+        poll.result()
+            .exceptionallyCompose(failure ->
+                poll.wasAnswered() || poll.wasRefused()
+                    ? failedFuture(failure)
+                    : firstOf(
+                        origins.successorsAndAnnounced(table),
+                        urls -> poll(urls, null).result(),
+                        failure));
+    return noted(answer)
+        .exceptionallyCompose(
+            failure -> poll.wasAnswered() ? failedFuture(failure) : askRelays(null, failure))
+        .thenCompose(found ->
+            poll.wasRefused()
+                ? isDropped(found.logId()).handle((_, _) -> found)
+                : completedFuture(found))
+        .thenCompose(this::unlessDropped);
   }
 
   @Override
   public void remember(Catalog held) {
-    remembered = held;
-  }
-
-  /** The origins that the node has learned of since it was given its own. */
-  private List<String> successors() {
-    return Stream.ofNullable(remembered)
-        .flatMap(held -> held.nodes(Role.ORIGIN).stream())
-        .map(Node::http)
-        .filter(url -> !url.isEmpty() && !origins.contains(url))
-        .toList();
-  }
-
-  /**
-   * Not for {@link #lookup(UUID)}, where it would hide that the given addresses are of no use, or
-   * of another cluster that is down.
-   */
-  private CompletableFuture<Catalog> askRemembered() {
-    Catalog held = remembered;
-    return ask(successors())
-        .thenCompose(found ->
-            held != null && found.logId().equals(held.logId())
-                ? completedFuture(found)
-                : failedFuture(new IOException("it belongs to another cluster")));
+    origins.remember(table, held);
   }
 
   /** One answer is enough if it is of the log that is held, as nearly all are. */
   @Override
   public CompletableFuture<Catalog> lookup(UUID held) {
-    return ask(origins)
-        .exceptionallyCompose(failure -> askRelays(held, failure))
-        .thenCompose(found ->
-            found.logId().equals(held) ? completedFuture(found) : poll(origins, held).result());
+    CompletableFuture<Catalog> answer =
+        ask(origins.given())
+            .thenCompose(found ->
+                found.logId().equals(held)
+                    ? completedFuture(found)
+                    : poll(origins.given(), held).result())
+            .exceptionallyCompose(failure -> askSuccessorsForAnotherLog(held, failure));
+    return noted(answer).exceptionallyCompose(failure -> askRelays(held, failure));
+  }
+
+  /** Their word for the same log would hide that the given addresses are of no use. */
+  private CompletableFuture<Catalog> askSuccessorsForAnotherLog(UUID held, Throwable ofGiven) {
+    return firstOf(origins.successors(table), urls -> poll(urls, held).result(), ofGiven)
+        .thenCompose(
+            found -> found.logId().equals(held) ? failedFuture(ofGiven) : completedFuture(found));
+  }
+
+  private static <T> CompletableFuture<T> firstOf(
+      List<List<String>> sets,
+      Function<List<String>, CompletableFuture<T>> question,
+      Throwable otherwise) {
+    CompletableFuture<T> answer = failedFuture(otherwise);
+    for (List<String> urls : sets) {
+      answer = answer.exceptionallyCompose(_ -> question.apply(urls));
+    }
+    return answer.exceptionallyCompose(_ -> failedFuture(otherwise));
+  }
+
+  private CompletableFuture<Catalog> noted(CompletableFuture<Catalog> answer) {
+    return answer.whenComplete((found, _) -> lastAnswer = new Answer(found));
+  }
+
+  /** Null until a look-up has ended. A node makes its first once it has read its disk. */
+  public @Nullable Answer lastAnswer() {
+    return lastAnswer;
   }
 
   /** Whether an operator dropped the table of this log. A cluster that never had it says no. */
   public CompletableFuture<Boolean> isDropped(UUID logId) {
-    return askWhether(DROPPED_PATH + logId);
+    return askWhether(DROPPED_PATH + logId)
+        .thenApply(gone -> {
+          if (gone) {
+            origins.droppedLogs().add(logId);
+          }
+          return gone;
+        });
   }
 
   /** Whether an operator dropped the last table that had this one's name. */
@@ -130,10 +167,15 @@ public final class HttpDirectory implements Directory {
   }
 
   private CompletableFuture<Boolean> askWhether(String path) {
+    return get(path).thenApply(answer -> new String(answer, UTF_8).strip().equals("true"));
+  }
+
+  /** Asks any of the given origins, or failing those, of the ones that have replaced them. */
+  public CompletableFuture<byte[]> get(String path) {
     Call call = Call.get(path).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
-    return send(origins, call)
-        .exceptionallyCompose(_ -> send(successors(), call))
-        .thenApply(answer -> new String(answer, UTF_8).strip().equals("true"));
+    return send(origins.given(), call)
+        .exceptionallyCompose(failure ->
+            firstOf(origins.successorsAndAnnounced(table), urls -> send(urls, call), failure));
   }
 
   /** A relay may be left on a dead log, so its word never leads a node from the log it holds. */
@@ -170,7 +212,15 @@ public final class HttpDirectory implements Directory {
 
   private CompletableFuture<Catalog> ask(List<String> anyOf) {
     return send(anyOf, LOOKUP.query("table", table.isDefault() ? null : table))
-        .thenApply(Catalog::fromBytesOrTree);
+        .thenApply(Catalog::fromBytesOrTree)
+        .thenCompose(this::unlessDropped);
+  }
+
+  /** A relay or an origin that is cut off goes on offering a dropped table. */
+  private CompletableFuture<Catalog> unlessDropped(Catalog found) {
+    return origins.droppedLogs().contains(found.logId())
+        ? failedFuture(new IOException("its table was dropped"))
+        : completedFuture(found);
   }
 
   private CompletableFuture<byte[]> send(List<String> anyOf, Call call) {
@@ -182,7 +232,9 @@ public final class HttpDirectory implements Directory {
     var order = new ArrayList<>(anyOf);
     Collections.shuffle(order); // Spreads a fleet that starts at once.
     try (var nodes = new Origins(order, credentials, Grant.PARENTS)) {
-      return nodes.call(call);
+      byte[] answer = nodes.call(call);
+      origins.heardThrough(nodes);
+      return answer;
     }
   }
 }

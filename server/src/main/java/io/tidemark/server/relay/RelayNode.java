@@ -3,6 +3,7 @@ package io.tidemark.server.relay;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.client.http.KnownOrigins;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
@@ -10,6 +11,7 @@ import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
 import io.tidemark.formats.Json;
+import io.tidemark.net.NodeFiles;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.node.NodeHost;
@@ -54,10 +56,11 @@ public final class RelayNode implements RunningNode {
       Set<TableName> named)
       throws IOException {
     Credentials credentials = options.credentials();
+    var origins = new KnownOrigins(options.origins(), credentials != null);
     Function<TableName, HttpDirectory> directories =
-        table -> new HttpDirectory(options.origins(), otherRelays, credentials, table);
+        table -> new HttpDirectory(origins, otherRelays, credentials, table);
     // A bad URL is refused before anything is opened.
-    var _ = directories.apply(TableName.DEFAULT);
+    HttpDirectory cluster = directories.apply(TableName.DEFAULT);
     this.named = new TreeSet<>(named);
     if (credentials != null) {
       for (TableName table : named) {
@@ -82,7 +85,7 @@ public final class RelayNode implements RunningNode {
           throw ApiException.unavailable("this relay does not carry the table " + table);
         });
     http.start(this::whyNotReady, this::whyNotReady, this::status, Json.object());
-    watch = new TableWatch(new Origins(options.origins(), credentials), this);
+    watch = new TableWatch(new Origins(options.origins(), credentials), cluster, this);
   }
 
   public static RelayNode start(NodeOptions options, BulkSettings bulk, StreamSettings stream)
@@ -116,12 +119,11 @@ public final class RelayNode implements RunningNode {
         if (wanted.test(new TableName(name))) {
           take(new TableName(name));
         } else {
-          folder.deleteFolder(name);
+          NodeFiles.deleteTable(host.disk(), Role.RELAY, new TableName(name));
         }
       }
       if (!wanted.test(TableName.DEFAULT)) {
-        host.disk().deleteFolder("chunks");
-        host.disk().deleteFolder("stream");
+        NodeFiles.deleteTable(host.disk(), Role.RELAY, TableName.DEFAULT);
       }
     } catch (IOException e) {
       LOG.warn("could not look through the tables on the disk: {}", Failures.describe(e));
@@ -147,7 +149,7 @@ public final class RelayNode implements RunningNode {
       LOG.info("table {}: carried -> dropped", table);
       host.http().metrics().remove(table);
       held.close().join();
-      host.disk().folder(TableName.FOLDER).deleteFolder(table.value());
+      NodeFiles.deleteTable(host.disk(), Role.RELAY, table);
     }
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -22,7 +23,10 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Response;
 import io.tidemark.stream.Relay;
 import io.tidemark.stream.StreamSettings;
+import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +37,8 @@ final class RelayedTable {
   private static final int LEAVE_SECONDS = 10;
 
   private final TableScope scope;
+  private final HttpDirectory directory;
+  private final Disk chunks;
   private final Env bulkEnv;
   private final Bulk bulk;
   private final Relay relay;
@@ -48,7 +54,9 @@ final class RelayedTable {
     scope = transport.tables().open(name);
     Disk disk = scope.folderIn(host.disk());
     bulkEnv = scope.env(transport.bulkEnv());
-    bulk = new Bulk(bulkEnv, disk.folder("chunks"), host.self(), bulkSettings);
+    this.directory = directory;
+    chunks = disk.folder("chunks");
+    bulk = new Bulk(bulkEnv, chunks, host.self(), bulkSettings);
     relay =
         new Relay(
             scope.env(transport.streamEnv()),
@@ -69,6 +77,31 @@ final class RelayedTable {
   @Nullable UUID logId() {
     Catalog catalog = relay.catalog();
     return catalog == null ? null : catalog.logId();
+  }
+
+  /** Until then it has no log id, whatever it holds. */
+  boolean hasReadItsDisk() {
+    return directory.lastAnswer() != null || logId() != null;
+  }
+
+  /**
+   * The logs of which it has anything. An earlier one's chunks stay until the first publish.
+   * Blocks.
+   */
+  Set<UUID> logsHeld() {
+    Catalog catalog = relay.catalog();
+    var logs = new HashSet<UUID>();
+    if (catalog != null) {
+      logs.add(catalog.logId());
+    }
+    try {
+      if (catalog == null || catalog.versions().isEmpty()) {
+        logs.addAll(Bulk.logsIn(chunks));
+      }
+    } catch (IOException | MalformedException _) {
+      // Chunks that cannot be read are of use to no child.
+    }
+    return logs;
   }
 
   Relay relay() {

@@ -1,6 +1,7 @@
 package io.tidemark.server.relay;
 
 import io.tidemark.api.status.TableList;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.client.http.Origins;
@@ -9,11 +10,13 @@ import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,10 +26,12 @@ final class TableWatch implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final Origins origins;
+  private final HttpDirectory cluster;
   private final RelayNode relay;
   private final CountDownLatch closed = new CountDownLatch(1);
 
-  TableWatch(Origins origins, RelayNode relay) {
+  TableWatch(Origins origins, HttpDirectory cluster, RelayNode relay) {
+    this.cluster = cluster;
     this.origins = origins;
     this.relay = relay;
     Thread.ofPlatform().daemon().name("tidemark-tables").start(this::run);
@@ -48,25 +53,39 @@ final class TableWatch implements AutoCloseable {
   }
 
   private void look() throws IOException {
-    List<TableName> listed =
-        ask(TableList.PATH + "?stale", TableList.class).tables().stream()
-            .map(table -> new TableName(table.name()))
-            .toList();
-    listed.forEach(relay::take);
+    var listed = new TreeMap<TableName, UUID>();
+    ask(TableList.PATH + "?stale", TableList.class)
+        .tables()
+        .forEach(table -> listed.put(new TableName(table.name()), table.logId()));
+    listed.keySet().forEach(relay::take);
     for (Map.Entry<TableName, RelayedTable> held : relay.tables().entrySet()) {
-      // Origins that have lost their disks do not list it either, and children may still need it.
-      UUID log = held.getValue().logId();
-      if (!listed.contains(held.getKey())
-          && !held.getKey().isDefault()
-          && (log == null || ask(HttpDirectory.DROPPED_PATH + log, Boolean.class))) {
+      if (!held.getKey().isDefault() && isDropped(held.getValue(), listed.get(held.getKey()))) {
         relay.drop(held.getKey());
       }
     }
   }
 
+  /** Origins that have lost their disks do not list it either, and children may still need it. */
+  private boolean isDropped(RelayedTable table, @Nullable UUID listed) {
+    if (!table.hasReadItsDisk()) {
+      return false;
+    }
+    Set<UUID> logs = table.logsHeld();
+    return logs.isEmpty()
+        ? listed == null
+        : logs.stream()
+            .anyMatch(
+                log -> !log.equals(listed) && ask(HttpDirectory.DROPPED_PATH + log, Boolean.class));
+  }
+
+  /** On a connection that stays open, unless the origins that it knows are gone. */
   private <T> T ask(String path, Class<T> type) {
     Call call = Call.get(path).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
-    return Json.mapper().readValue(origins.call(call), type);
+    try {
+      return Json.mapper().readValue(origins.call(call), type);
+    } catch (UnavailableException _) {
+      return Json.mapper().readValue(cluster.get(path).join(), type);
+    }
   }
 
   @Override

@@ -25,6 +25,7 @@ interface ExportedRows {
   static ExportedRows at(Origins cluster, long position) {
     Call export =
         WholeLines.counted(Call.get("/v1/export"))
+            .query("copy", true)
             .query("at", position)
             .patience(Duration.ofMinutes(5));
     return action -> {

@@ -266,7 +266,8 @@ public final class Upstream {
             .query("after", after)
             .query("through", through)
             .query("positions", true)
-            .query("writes", true);
+            .query("writes", true)
+            .query("copy", true);
     Reply reply =
         origins.openAt(look.origin(), call.patience(LOG_PATIENCE).retryFor(Duration.ZERO));
     try {

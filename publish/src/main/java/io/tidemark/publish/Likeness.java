@@ -74,7 +74,7 @@ record Likeness(Measures draft, long base) {
     var liveNames = new NameSample();
     int found = 0;
     for (EncodedRow key : keys) {
-      LiveRows.State state = live.read(Set.of(key), 0, job);
+      LiveRows.State state = live.read(Set.of(key), (_, _) -> true, 0, job);
       if (state == null) {
         return;
       }

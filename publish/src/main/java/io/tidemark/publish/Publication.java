@@ -247,7 +247,7 @@ public final class Publication implements Closeable {
         request.offsets() != null
             && site.sources().cursors().sources().stream()
                 .anyMatch(source -> !source.holders().include(live));
-    return lacking ? (_, _, _) -> null : site.live();
+    return lacking ? (_, _, _, _) -> null : site.live();
   }
 
   private String audit(UploadedRows rows, Rivals rivals, long head, Job own) {

@@ -13,8 +13,10 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.VersionChain;
+import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.export.Export;
@@ -150,5 +152,21 @@ class ChainDraftTest {
     assertThat(origin.table(2).digest()).isEqualTo(Digest.ofRow(row, 0, row.length));
     assertThat(origin.history().live().orElseThrow().terms().basis().files())
         .isEqualTo(Fingerprints.hash(row, 0, row.length).toString());
+  }
+
+  @Test
+  void aRollbackDoesWithoutADeltaThatDoesNotFit() throws IOException {
+    var random = new SplittableRandom(2);
+    table
+        .rows()
+        .values()
+        .forEach(row -> row.put("v", random.longs(100).boxed().toList().toString()));
+    origin.publish(table, TestOrigin.request(Stamp.at(0), true, false));
+    IntStream.range(0, 800).forEach(key -> table.row("u" + key).put("v", "bad"));
+    origin.publish(table, TestOrigin.request(Stamp.at(0), true, false));
+    origin.spareBytes = 10;
+    var back = new Terms("", 2, false, false);
+    assertThat(new Publisher(origin.site).rebuild(4, back, Consent.ASSUMED).deltas()).isEmpty();
+    assertThat(origin.table(4).digest()).isEqualTo(origin.table(2).digest());
   }
 }

@@ -219,4 +219,13 @@ class SeamAuditTest {
     long right = offsets.put("p1", offsets.get("p1") + 300);
     assertThat(audit(build, new Stamp(0, offsets))).isEqualTo("{offsets={p1=" + right + "}}");
   }
+
+  @Test
+  void itCopiesOnlyTheCountersOfLargeRows() throws IOException {
+    first.rows().values().forEach(row -> row.put("weights", "w".repeat(5_000)));
+    origin.publish(first, TestOrigin.request(Stamp.at(0), true, false));
+    assertThat(audit(traffic(() -> Change.increment(key(), "seen", 1)), CUT))
+        .isEqualTo("confirmed");
+    assertThat(origin.largestReadBytes.get()).isLessThan(20L * ROWS);
+  }
 }

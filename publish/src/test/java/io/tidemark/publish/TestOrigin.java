@@ -33,6 +33,7 @@ import io.tidemark.origin.ledger.Premises;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.ErasureLedger;
 import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.build.ViewedRows;
 import io.tidemark.publish.build.Workers;
@@ -51,6 +52,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** An origin without Raft: a log, chunks and real tables. Each version goes live as it commits. */
@@ -74,6 +76,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   /** Whether the version before the newest counts as being in memory. */
   boolean keepsPrevious;
 
+  final AtomicLong largestReadBytes = new AtomicLong();
   long spareBytes = Long.MAX_VALUE;
   Predicate<ChunkId> lost = _ -> false;
 
@@ -84,7 +87,17 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   private final List<Table> tables = new ArrayList<>();
 
   TestOrigin(Path scratch) {
-    var live = new ViewedRows(() -> tables.isEmpty() ? null : tables.getLast().newView());
+    var viewed = new ViewedRows(() -> tables.isEmpty() ? null : tables.getLast().newView());
+    LiveRows live =
+        (keys, wanted, atLeast, job) -> {
+          LiveRows.State state = viewed.read(keys, wanted, atLeast, job);
+          if (state != null) {
+            largestReadBytes.accumulateAndGet(
+                state.rows().values().stream().mapToLong(tags -> tags.encoded().length).sum(),
+                Math::max);
+          }
+          return state;
+        };
     site =
         new BuildSite(
             this,

@@ -5,6 +5,7 @@ import io.tidemark.core.Health;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -124,6 +125,8 @@ final class Planner {
     if (shared.isPresent() || admission.serving() || parts.feed().upstream() == null) {
       return shared.orElse(Long.MAX_VALUE);
     }
+    // A step of several deltas opens only past the last, so it must not stop the table at the
+    // first.
     Staging current = staging;
     return catalog.versions().stream()
         .filter(version -> version.chain() == null)
@@ -131,7 +134,7 @@ final class Planner {
         .filter(delta -> delta.base() == table.version() && delta.position() >= table.position())
         .filter(delta ->
             !catalog.equals(routedBy)
-                || (current != null && delta.equals(current.step().transfer())))
+                || (current != null && current.step().links().equals(List.of(delta))))
         .mapToLong(Catalog.Transfer::position)
         .min()
         .orElse(Long.MAX_VALUE);

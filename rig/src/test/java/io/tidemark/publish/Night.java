@@ -6,6 +6,7 @@ import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
 import io.tidemark.publish.build.EncodedRow;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
@@ -155,7 +157,8 @@ final class Night implements Log, LiveRows {
   }
 
   @Override
-  public State read(Set<EncodedRow> keys, long atLeast, Job job) {
+  public State read(
+      Set<EncodedRow> keys, BiPredicate<EncodedRow, TagCursor> wanted, long atLeast, Job job) {
     var rows = new HashMap<EncodedRow, Tags>();
     keys.stream().map(live::get).filter(Objects::nonNull).forEach(row -> rows.put(row, tags(row)));
     return new State(head, rows);

@@ -11,6 +11,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Failures;
 import io.tidemark.formats.Json;
+import io.tidemark.formats.table.TableFile;
 import io.tidemark.net.OwnerOnly;
 import io.tidemark.transfer.DurableFiles;
 import io.tidemark.transfer.Failure;
@@ -19,6 +20,7 @@ import io.tidemark.transfer.upload.StampFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -120,7 +122,14 @@ abstract class LinesCommand extends Action {
 
   private int save(InputStream lines, Path file) throws IOException {
     var bytes = new AtomicLong();
-    DurableFiles.replace(file, out -> bytes.set(lines.transferTo(out)), OwnerOnly.FILE);
+    DurableFiles.replace(
+        file,
+        out -> {
+          try (OutputStream packed = TableFile.Packing.byName(file).pack(out)) {
+            bytes.set(lines.transferTo(packed));
+          }
+        },
+        OwnerOnly.FILE);
     return result(
         Json.object("file", file.toString(), "bytes", bytes.get()),
         "Wrote " + Text.printable(file.toString()) + ".");

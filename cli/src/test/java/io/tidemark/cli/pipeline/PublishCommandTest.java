@@ -10,6 +10,7 @@ import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.cli.OneOrigin;
 import io.tidemark.cli.Outcome;
 import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -213,5 +215,27 @@ class PublishCommandTest {
 
     assertThat(origin.run("cut", "release", cut.get("position")).code()).isZero();
     assertThat(origin.run("export", "--at", cut.get("position")).err()).contains("take a new cut");
+  }
+
+  @Test
+  void anExportIsCompressedAsItsNameSays() throws IOException {
+    JsonNode position = origin.run("cut", "--json").json().get("position");
+    Path file = folder.resolve("rows.jsonl.gz");
+    assertThat(origin.run("export", "--at", position, "-o", file).code()).isZero();
+    origin.run("cut", "release", position);
+    try (var in = new GZIPInputStream(Files.newInputStream(file))) {
+      assertThat(new String(in.readAllBytes(), UTF_8).lines()).hasSameSizeAs(origin.rows());
+    }
+  }
+
+  @Test
+  void aCopyDoesNotMarkACutAsRead() {
+    JsonNode position = origin.run("cut", "--json").json().get("position");
+    try (var http = new Origins(List.of(origin.url()), null)) {
+      http.call(Call.get("/v1/export").query("at", position).query("copy", true));
+    }
+    assertThat(origin.run("cut", "list", "--json").json().findValuesAsString("read"))
+        .containsOnly("false");
+    origin.run("cut", "release", position);
   }
 }

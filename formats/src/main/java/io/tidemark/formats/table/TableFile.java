@@ -1,12 +1,15 @@
 package io.tidemark.formats.table;
 
 import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
 import io.tidemark.formats.FormatException;
 import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -24,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +47,29 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
   public enum Packing {
     PLAIN,
     GZIP,
-    ZSTD
+    ZSTD;
+
+    /** The one that a file's name promises. */
+    public static Packing byName(Path path) {
+      String name = path.getFileName().toString().toLowerCase(Locale.ROOT);
+      return PACKINGS.getOrDefault(name.substring(name.lastIndexOf('.') + 1), PLAIN);
+    }
+
+    /** Closing the result ends the content, and leaves {@code out} open. */
+    public OutputStream pack(OutputStream out) throws IOException {
+      var kept =
+          new BufferedOutputStream(out) {
+            @Override
+            public void close() throws IOException {
+              flush();
+            }
+          };
+      return switch (this) {
+        case PLAIN -> kept;
+        case GZIP -> new GZIPOutputStream(kept, 1 << 16);
+        case ZSTD -> new ZstdOutputStream(kept).setChecksum(true);
+      };
+    }
   }
 
   private static final Map<String, Format> FORMATS =
@@ -165,7 +191,7 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
     var endings =
         new ArrayList<>(
             List.of(path.getFileName().toString().toLowerCase(Locale.ROOT).split("\\.", -1)));
-    Packing packing = PACKINGS.getOrDefault(endings.getLast(), Packing.PLAIN);
+    Packing packing = Packing.byName(path);
     if (packing != Packing.PLAIN && endings.size() > 1) {
       endings.removeLast();
     }

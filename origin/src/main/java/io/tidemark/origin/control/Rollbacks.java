@@ -44,12 +44,15 @@ public final class Rollbacks {
     Control control = state.control();
     Optional<Published> done = control.history().withId(id);
     if (done.isPresent()) {
+      checkRetry(done.get().terms().rollbackOf(), to);
       return CompletableFuture.completedFuture(done.get());
     }
     if (last != null && last.id().equals(id)) {
       CompletableFuture<Published> known = last.result();
       if (known.isCompletedExceptionally()) {
         last = null; // The caller hears of the failure, and its next try builds again.
+      } else {
+        checkRetry(target(id), to);
       }
       return known;
     }
@@ -65,9 +68,25 @@ public final class Rollbacks {
     }
     Consent consent = Tickets.isRollbackId(id) ? Consent.within(POLLS_WITHIN) : Consent.ASSUMED;
     CompletableFuture<Published> result =
-        builder.start(control.history().next(), new Terms(id, target, false, oneWave), consent);
+        builder
+            .start(control.history().next(), new Terms(id, target, false, oneWave), consent)
+            .thenApply(version -> {
+              // Another origin may have committed the id meanwhile.
+              checkRetry(version.terms().rollbackOf(), to);
+              return version;
+            });
     last = new Job(id, consent, result);
     return result;
+  }
+
+  /** {@code restored} is the target that the id already has, or 0 if it is a build's. */
+  private static void checkRetry(long restored, long to) {
+    if (restored == 0 || (to != 0 && to != restored)) {
+      throw new RefusedException(
+          "id_used",
+          "this id was used for %s: nothing was rolled back, so give this rollback a new id"
+              .formatted(restored == 0 ? "a build" : "a rollback to version " + restored));
+    }
   }
 
   /** What the rollback with this id waits for, if it is being built here. */

@@ -29,6 +29,23 @@ public record VersionHistory(List<Published> all) {
     return restored == 0 ? version : buildBehind(restored);
   }
 
+  /** The rollback by which the fleet has left this version's table, unless another led back. */
+  public Optional<Published> rollbackFrom(long version) {
+    Optional<Published> at = latest();
+    while (at.isPresent() && at.get().number() > version) {
+      long number = at.get().number();
+      long restored = at.get().terms().rollbackOf();
+      if (restored != 0 && restored < version) {
+        return at.filter(_ -> buildBehind(restored) != buildBehind(version));
+      }
+      at =
+          restored != 0
+              ? get(restored)
+              : newest(old -> old.number() < number && !old.status().stopped());
+    }
+    return Optional.empty();
+  }
+
   /** Since its table was built, which a rollback does not make younger. */
   public long ageMillis(Published version, long nowMillis) {
     Published build = get(buildBehind(version.number())).orElse(version);

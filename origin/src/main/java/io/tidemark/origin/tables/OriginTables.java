@@ -187,6 +187,11 @@ public final class OriginTables implements TableChecks {
     return wanted;
   }
 
+  /** Whether the origins load this version, which they do not in the middle of a queue. */
+  static boolean isWanted(long version, Control control) {
+    return wanted(control).containsKey(version);
+  }
+
   /**
    * An origin takes no delta but those of the chain, each of which has passed its witness. So the
    * digests which subscribers compare with owe nothing to the way that they took.

@@ -170,7 +170,7 @@ public record OriginVersions(
     return poll(
             "version " + version + " to load and be confirmed by a majority",
             () -> {
-              if (history().get(version).filter(known -> known.status().inService()).isEmpty()
+              if (!OriginTables.isWanted(version, state.control())
                   && (!isInMemory(version) || nanos() > keptDeadline)) {
                 throw moved("version %d is no longer in service".formatted(version));
               }

@@ -163,36 +163,7 @@ class OriginTablesTest {
     }
     build("a dead origin's");
 
-    var proposer =
-        new CommandSender(
-            bytes -> CompletableFuture.completedFuture(apply(Command.fromBytes(bytes))),
-            env.loop());
-    var peers =
-        new Peers(
-            env,
-            "origin",
-            () -> Members.founders(Map.of("origin", host.address())),
-            null,
-            new Peers.Local() {
-              @Override
-              public List<Node> origins() {
-                return List.of(node);
-              }
-
-              @Override
-              public OriginStanding standing() {
-                throw new UnsupportedOperationException();
-              }
-
-              @Override
-              public List<StateDigest> digestsAt(long position) {
-                return tables.allDigestsAt(position);
-              }
-            });
-    var versions =
-        new OriginVersions(
-            state, proposer, tables, bulk, peers, new LostTables(), null, () -> 0, env);
-
+    OriginVersions versions = versions();
     assertThat(sim.await(versions.staged(2, delta), Duration.ofSeconds(10)).next().version())
         .isEqualTo(2);
   }
@@ -430,5 +401,50 @@ class OriginTablesTest {
       sum = sum.plus(Digest.ofRow(chunk.entries(), row.rowOffset(), row.rowLength()));
     }
     return sum;
+  }
+
+  @Test
+  void aWaitForTheLastInTheQueueEndsOnceAnotherJoinsIt() throws IOException {
+    goLive(build("night 1"));
+    for (int night = 2; night <= 4; night++) {
+      commit(build("night " + night), 0);
+    }
+    var scan = versions().scan(4, Long.MAX_VALUE);
+    sim.runFor(SOON);
+    assertThat(scan).isNotDone();
+    commit(build("night 5"), 0);
+    sim.runFor(SOON);
+    assertThat(scan).isCompletedExceptionally();
+  }
+
+  private OriginVersions versions() {
+    var proposer =
+        new CommandSender(
+            bytes -> CompletableFuture.completedFuture(apply(Command.fromBytes(bytes))),
+            env.loop());
+    var peers =
+        new Peers(
+            env,
+            "origin",
+            () -> Members.founders(Map.of("origin", host.address())),
+            null,
+            new Peers.Local() {
+              @Override
+              public List<Node> origins() {
+                return List.of(node);
+              }
+
+              @Override
+              public OriginStanding standing() {
+                throw new UnsupportedOperationException();
+              }
+
+              @Override
+              public List<StateDigest> digestsAt(long position) {
+                return tables.allDigestsAt(position);
+              }
+            });
+    return new OriginVersions(
+        state, proposer, tables, bulk, peers, new LostTables(), null, () -> 0, env);
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.core.RowEditor;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.Logged;
 import io.tidemark.publish.build.Stamp;
 import java.util.ArrayList;
@@ -18,12 +19,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One sampled row's changes, replayed to learn what its cells held after each. */
 final class RowHistory {
   /** Names the cell that is the whole row. Tag names are read as Latin-1, which lacks this. */
   static final String WHOLE = "\u2200";
+
+  /** Longer than any counter. */
+  private static final int SHORT_VALUE_BYTES = 64;
 
   /** A cell took a value; null if it went missing. */
   private record Event(
@@ -47,7 +52,7 @@ final class RowHistory {
     for (var tag = new TagCursor().reset(tags, offset, length); tag.next(); ) {
       String name = name(tag);
       if (wanted.test(name)) {
-        cells.put(name, new String(tags, tag.valueOffset(), tag.valueLength(), ISO_8859_1));
+        cells.put(name, value(tag));
       }
     }
     cells.put(WHOLE, Long.toString(Shards.hash(tags, offset, length)));
@@ -56,6 +61,22 @@ final class RowHistory {
 
   static String name(TagCursor tag) {
     return new String(tag.array(), tag.nameOffset(), tag.nameLength(), ISO_8859_1);
+  }
+
+  /** A long value is only ever compared, so its hash stands for it. */
+  static String value(TagCursor tag) {
+    return isShort(tag)
+        ? new String(tag.array(), tag.valueOffset(), tag.valueLength(), ISO_8859_1)
+        : WHOLE + Shards.hash(tag.array(), tag.valueOffset(), tag.valueLength());
+  }
+
+  static boolean isShort(TagCursor tag) {
+    return tag.valueLength() <= SHORT_VALUE_BYTES;
+  }
+
+  /** Whether {@link #anchor} needs this tag of the live row. */
+  boolean counts(TagCursor tag) {
+    return isShort(tag) && increments.containsKey(name(tag));
   }
 
   /** Adds a change of the sampled stretch, and returns how much it weighs in memory. */
@@ -162,17 +183,22 @@ final class RowHistory {
     return names;
   }
 
+  /** What {@link #compare} needs of the build's row, once the changes have been replayed. */
+  Map<String, String> cellsIn(EncodedRow built) {
+    Set<String> names = events.stream().map(Event::name).collect(Collectors.toSet());
+    return cells(built.array(), built.tagsOffset(), built.tagsLength(), names::contains);
+  }
+
   /**
    * Compares the replay with the build's row, and gives the cells by strand. A cell that changes
    * along two axes is left out, as it has no one place at which the build could stand.
    */
-  Map<Strand, List<Cell>> compare(byte @Nullable [] tags, Stamp stamp, Odds odds) {
+  Map<Strand, List<Cell>> compare(Map<String, String> built, Stamp stamp, Odds odds) {
     var byName = new TreeMap<String, List<Event>>();
     events.forEach(
         event -> byName.computeIfAbsent(event.name(), _ -> new ArrayList<>()).add(event));
     byName.keySet().removeAll(expiring);
-    Map<String, String> built =
-        tags == null ? Map.of() : cells(tags, 0, tags.length, byName::containsKey);
+
     var byStrand = new HashMap<Strand, List<Cell>>();
     byName.forEach((name, own) -> {
       var cell = new Cell(name);

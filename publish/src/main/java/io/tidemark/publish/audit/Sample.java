@@ -11,7 +11,6 @@ import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.build.UploadedRows;
 import io.tidemark.publish.build.Workers;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,7 +74,14 @@ final class Sample {
   void anchorCounters(LiveRows live, Log log, long through, Job job) {
     var counted = new HashMap<>(rows);
     counted.values().removeIf(row -> !row.hasCounters());
-    LiveRows.State state = counted.isEmpty() ? null : live.read(counted.keySet(), through, job);
+    LiveRows.State state =
+        counted.isEmpty()
+            ? null
+            : live.read(
+                counted.keySet(),
+                (key, tag) -> Objects.requireNonNull(counted.get(key)).counts(tag),
+                through,
+                job);
     if (state != null) {
       log.forEach(
           through,
@@ -100,7 +106,7 @@ final class Sample {
       wanted.computeIfAbsent(Partitions.of(key.hash()), _ -> new ArrayList<>()).add(key);
     });
     record Found(List<EncodedRow> keys, Rows rows) {}
-    var built = new HashMap<EncodedRow, byte[]>();
+    var built = new HashMap<EncodedRow, Map<String, String>>();
     workers.eachPartition(
         job,
         "auditing the seam",
@@ -119,16 +125,14 @@ final class Sample {
             if (!found.rows().knows(key)) {
               rows.remove(key);
             } else if (row != null) {
-              built.put(
-                  key,
-                  Arrays.copyOfRange(row.array(), row.tagsOffset(), row.offset() + row.length()));
+              built.put(key, Objects.requireNonNull(rows.get(key)).cellsIn(row));
             }
           }
           odds.addReferences(found.rows());
         });
     var evidence = new HashMap<Strand, Evidence>();
     rows.forEach((key, row) ->
-        row.compare(built.get(key), stamp, odds)
+        row.compare(built.getOrDefault(key, Map.of()), stamp, odds)
             .forEach((strand, cells) ->
                 evidence
                     .computeIfAbsent(

@@ -1,7 +1,5 @@
 package io.tidemark.publish.audit;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.tidemark.core.Change;
 import io.tidemark.core.TagCursor;
 import io.tidemark.publish.build.EncodedRow;
@@ -41,7 +39,7 @@ record Spot(EncodedRow key, String name) {
     }
     while (tag.next()) {
       if (tag.nameLength() == name.length() && RowHistory.name(tag).equals(name)) {
-        return new String(tag.array(), tag.valueOffset(), tag.valueLength(), ISO_8859_1);
+        return RowHistory.value(tag);
       }
     }
     return null;

@@ -121,7 +121,9 @@ final class Witnesses {
     var traced = new KeyFilter(byKey.size());
     byKey.keySet().forEach(key -> traced.add(key.hash()));
     LiveRows.State live =
-        byKey.isEmpty() ? null : audit.live().read(byKey.keySet(), head, audit.job());
+        byKey.isEmpty()
+            ? null
+            : audit.live().read(byKey.keySet(), this::isTracedCounter, head, audit.job());
     audit.read(
         after,
         live == null ? head : live.position(),
@@ -137,6 +139,13 @@ final class Witnesses {
       Tags tags = live == null ? null : live.rows().get(trace.spot.key());
       trace.settle(tags == null ? null : trace.spot.in(tags.cursor()));
     }
+  }
+
+  private boolean isTracedCounter(EncodedRow key, TagCursor tag) {
+    String name = RowHistory.name(tag);
+    return RowHistory.isShort(tag)
+        && byKey.getOrDefault(key, List.of()).stream()
+            .anyMatch(trace -> trace.spot.name().equals(name));
   }
 
   /** Past the partitions that are a sample of the whole build, it reads only the traced keys. */

@@ -80,7 +80,10 @@ final class ChainDraft implements Draft {
   private boolean write(List<Long> bases, long baseRows) throws IOException {
     deltas.add(new DeltaBuild(site, plan, bases.getFirst(), job));
     var limit =
-        new DeltaBuild.Limit((long) (MAX_SHARE * snapshot.bytes()), (long) (MAX_SHARE * baseRows));
+        new DeltaBuild.Limit(
+            (long) (MAX_SHARE * snapshot.bytes()),
+            (long) (MAX_SHARE * baseRows),
+            /* optional= */ false);
     if (!deltas.getFirst().run(limit, plan.store() ? witness : null)) {
       return false;
     }

@@ -26,11 +26,16 @@ final class DeltaBuild implements Closeable {
 
   private static final int TELLING_ROWS = 1_000;
 
-  /** The most that it may take as it travels, and the most rows that it may name. */
-  record Limit(long bytes, long rows) {
+  /**
+   * The most that it may take as it travels, and the most rows that it may name.
+   *
+   * @param optional whether the version can do without it, and so does if the disks lack the room
+   */
+  record Limit(long bytes, long rows, boolean optional) {
     /** For a delta that only spares some hosts this chain. */
     static Limit beside(VersionChain chain) {
-      return new Limit((long) (Build.MAX_DELTA * chain.bytes()), Long.MAX_VALUE);
+      return new Limit(
+          (long) (Build.MAX_DELTA * chain.bytes()), Long.MAX_VALUE, /* optional= */ true);
     }
   }
 
@@ -42,6 +47,7 @@ final class DeltaBuild implements Closeable {
   private final long base;
   private final Job job;
   private final ChunkOutput output;
+  private final DiskBudget room;
   private Findings findings = new Findings(ErasedRows.NONE, true, false);
   private BuildTotals old = BuildTotals.ZERO;
   private BuildTotals gain = BuildTotals.ZERO;
@@ -56,6 +62,7 @@ final class DeltaBuild implements Closeable {
     this.plan = plan;
     this.base = base;
     this.job = job;
+    room = DiskBudget.now(site);
     output = new ChunkOutput(plan.store() ? site.chunks().write() : null);
   }
 
@@ -91,7 +98,7 @@ final class DeltaBuild implements Closeable {
       RollForward log,
       Limit limit,
       @Nullable Witness witness) {
-    DiskBudget room = DiskBudget.now(site);
+
     List<Stamp> stamps = List.of(plan.seam().stamp(), Stamp.at(position));
     Weight weight =
         divergence.isKnown()
@@ -115,9 +122,17 @@ final class DeltaBuild implements Closeable {
                 },
             part -> {
               part.ifPresent(done -> add(done, limit));
-              room.check(output.bytes());
+              checkRoom(limit);
               Optional.ofNullable(witness).ifPresent(Witness::flush);
             });
+  }
+
+  private void checkRoom(Limit limit) {
+    if (!limit.optional()) {
+      room.check(output.bytes());
+    } else if (!room.allows(output.bytes())) {
+      tooLarge = true;
+    }
   }
 
   /** The keys that may differ from the base's even where the rows are their kin's; null for all. */

@@ -20,6 +20,10 @@ record DiskBudget(long sharedBytes, long ownBytes) {
         site.versions().spareBytes(), site.scratch().toFile().getUsableSpace() - LAST_BYTES);
   }
 
+  boolean allows(long bytes) {
+    return bytes <= ownBytes && (sharedBytes <= 0 || bytes <= sharedBytes);
+  }
+
   /** Where writes have stopped already, only this origin's own disk sets a limit. */
   void check(long bytes) {
     boolean writable = sharedBytes > 0;

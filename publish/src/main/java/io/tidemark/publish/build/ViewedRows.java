@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +20,14 @@ public record ViewedRows(Supplier<@Nullable TableView> views) implements LiveRow
   private static final int ATTEMPTS = 250;
 
   @Override
-  public @Nullable State read(Set<EncodedRow> keys, long atLeast, Job job) {
+  public @Nullable State read(
+      Set<EncodedRow> keys, BiPredicate<EncodedRow, TagCursor> wanted, long atLeast, Job job) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       try (TableView view = views.get()) {
         if (view == null) {
           return null;
         } else if (view.open().position() >= atLeast) {
-          return read(view, keys);
+          return read(view, keys, wanted);
         }
       } catch (NotReadyException | DivergedException | ViewExpiredException e) {
         // It is loading or under repair. If that lasts, the audit does without counters.
@@ -35,12 +38,19 @@ public record ViewedRows(Supplier<@Nullable TableView> views) implements LiveRow
     return null;
   }
 
-  private static State read(TableView view, Set<EncodedRow> keys) {
+  private static State read(
+      TableView view, Set<EncodedRow> keys, BiPredicate<EncodedRow, TagCursor> wanted) {
     var rows = new HashMap<EncodedRow, Tags>();
     for (EncodedRow key : keys) {
       var row = view.get(key.key());
       if (row != null) {
-        rows.put(key, row.tags());
+        var kept = new Tags.Builder();
+        for (TagCursor tag = row.tags().cursor(); tag.next(); ) {
+          if (wanted.test(key, tag)) {
+            kept.put(tag.name(), tag.value(), tag.deadline());
+          }
+        }
+        rows.put(key, kept.build());
       }
     }
     return new State(view.position(), rows);

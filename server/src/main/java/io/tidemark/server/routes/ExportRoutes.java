@@ -65,7 +65,7 @@ public final class ExportRoutes {
       long head = ControlAnswers.await(site.versions().sync());
       read(request, position, head);
       Export export = Export.at(position, head, site.versions());
-      new CutRoutes(site).markRead(position);
+      markRead(request, position);
       return stream(request, (out, job) -> export.writeTo(out, site, job))
           .withHeader("Tidemark-Version", Long.toString(export.version()));
     } catch (RefusedException e) {
@@ -83,10 +83,17 @@ public final class ExportRoutes {
     read(request, through, head);
     checked(() -> Provenance.checkPoint(request.query("after_point"), site));
     checked(() -> Provenance.checkChain(after, request.query("after_chain"), head, site));
-    new CutRoutes(site).markRead(through);
+    markRead(request, through);
     var export =
         new LogExport(after, through, request.queryFlag("positions"), request.queryFlag("writes"));
     return stream(request, (out, job) -> export.writeTo(out, head, site, job));
+  }
+
+  /** A standby or a backup makes a copy, from which no job builds. */
+  private void markRead(Request request, long position) {
+    if (!request.queryFlag("copy")) {
+      new CutRoutes(site).markRead(position);
+    }
   }
 
   private Response chain(Request request) {

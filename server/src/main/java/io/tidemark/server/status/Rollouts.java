@@ -53,6 +53,13 @@ public final class Rollouts {
     var rollout = new Catalog.Rollout(number, List.of(), out ? 1 : 0);
     String state = version.status().word();
     boolean held = false;
+    Optional<String> undone =
+        control
+            .history()
+            .rollbackFrom(number)
+            .filter(_ -> out)
+            .map(by -> "it was rolled back by version " + by.number());
+    boolean stopped = version.status().stopped() || undone.isPresent();
     List<String> lost = List.of();
     Wave wave = control.releases().wave();
     if (wave != null && wave.version() == number) {
@@ -85,7 +92,7 @@ public final class Rollouts {
             .where(report ->
                 Math.max(report.health().downloaded(), report.health().version()) >= number)
             .size(),
-        version.status().stopped()
+        stopped
             ? audience.where(report -> report.health().version() == number).size()
             : audience.serving(number).size(),
         away,
@@ -99,10 +106,10 @@ public final class Rollouts {
             .limit(LAGGARDS)
             .toList(),
         control.releases().queued().stream().map(Published::number).toList(),
-        !version.status().stopped()
+        !stopped
             && survey.settled(counted)
             && !nobodyThere
             && (held || (out && lacking.size() == 0)),
-        version.note());
+        undone.orElse(version.note()));
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.origin.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.status.RolloutStatus;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
@@ -891,5 +892,38 @@ class RolloutTest {
     }
     assertThat(story.publish(new Terms(Tickets.rollbackId("renewed"), 1, false, false)))
         .isEqualTo(3);
+  }
+
+  @Test
+  void aRollbacksIdStandsForOneTarget() {
+    Story story = serving(3);
+    story.refresh();
+    story.refresh();
+    Rebuilder rebuilder = (_, terms, _) -> story.version(story.publish(terms));
+    var rollbacks = new Rollbacks(story.state, rebuilder.on(Runnable::run));
+    for (long to : List.of(1L, 1L, 0L)) {
+      assertThat(rollbacks.start("undo", to, false).join().number()).isEqualTo(4);
+    }
+    assertThatThrownBy(() -> rollbacks.start("undo", 2, false).join())
+        .hasMessageContaining("used for a rollback to version 1");
+  }
+
+  @Test
+  void aVersionIsNotOutWhileItIsRolledBack() {
+    Story story = serving(3);
+    story.refresh();
+    story.rollback(1);
+    story.runUntil(() -> story.catalog().live() == 3);
+    story.refresh();
+    assertThat(statusOf(story, 2).done()).isFalse();
+    assertThat(statusOf(story, 2).note()).isEqualTo("it was rolled back by version 3");
+    assertThat(statusOf(story, 1).note()).isEmpty();
+    story.rollback(2);
+    assertThat(statusOf(story, 2).note()).isEmpty();
+  }
+
+  private static RolloutStatus statusOf(Story story, long version) {
+    return Rollouts.status(
+        story.version(version), story.control(), Story.LOG, story.watch.survey(), Story.INTERVAL);
   }
 }

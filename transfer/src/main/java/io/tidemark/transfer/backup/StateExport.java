@@ -44,6 +44,7 @@ public record StateExport(CapturedState state, InputStream rows, Reply reply) im
       throws IOException {
     Call export =
         WholeLines.counted(Call.get("/v1/export"))
+            .query("copy", true)
             .query("log_id", state.logId())
             .query("at", state.position())
             .query("chain", state.chain())

@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.write.Epochs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -269,5 +270,26 @@ class KafkaFirstStartTest extends WithKafka {
     assertThat(source("anew-1").isMissingNode()).isTrue();
     assertThat(ingestToEnd("anew", "--source", "second").code()).isZero();
     assertThat(increments(origin.log(), "anew")).containsExactly(100L, 1L, 2L, 3L);
+  }
+
+  @Test
+  void anAnswerThatWasCutShortIsAskedForAgain(@TempDir Path own) throws Exception {
+    try (var beside = new OneOrigin(own, "{\"key\": \"k\", \"tags\": {\"n\": 3}}");
+        var producer = producer("cut", 3, Map.of())) {
+      for (int partition = 0; partition < 3; partition++) {
+        producer.send(new ProducerRecord<>("cut", partition, null, increment("k", "n", 1))).get();
+      }
+      String place =
+          "{\"source\": \"%s\", \"after\": -1, \"through\": -1, \"mark\": \"%s\", \"changes\": []}";
+      beside.write(place.formatted("cut-2026", ""));
+      assertThat(ingestInto(beside, "cut").err()).contains("a row of the table");
+
+      beside.write(place.formatted("cut-0", Epochs.ADRIFT));
+      assertThat(ingestInto(beside, "cut").err()).contains("not been settled", "--start-at");
+
+      assertThat(ingestInto(beside, "cut", "--start-at", "latest").code()).isZero();
+      assertThat(ingestInto(beside, "cut").code()).isZero();
+      assertThat(beside.head()).isZero();
+    }
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,7 +55,8 @@ class KafkaFormatsTest extends WithKafka {
             "/schemas/ids/2", Map.of("schemaType", "PROTOBUF", "schema", "syntax = ..."),
             "/schemas/ids/2?format=serialized",
                 Map.of("schema", compiled(seen), "references", references),
-            "/subjects/ads%2Fid/versions/3?format=serialized", Map.of("schema", compiled(id)),
+            "/subjects/ads%2Fid/versions/3?format=serialized&deleted=true",
+                Map.of("schema", compiled(id)),
             "/schemas/ids/3", Map.of("schemaType", "JSON", "schema", "{}"));
     registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     registry.createContext(
@@ -268,5 +270,26 @@ class KafkaFormatsTest extends WithKafka {
         file("mended", mended));
 
     awaitCount("own-7", 1111);
+  }
+
+  @Test
+  void aTombstoneOfAnUnknownRowCanBeReplayedUntilAnyErasure() throws Exception {
+    try (var producer = producer("unkeyed", 1, Map.of())) {
+      producer.send(new ProducerRecord<>("unkeyed", "1", null)).get();
+      producer.send(new ProducerRecord<>("unkeyed", "2", null)).get();
+    }
+    succeed(arguments("unkeyed", "--start-at", "earliest").toArray());
+    assertThat(ingestToEnd("unkeyed", "--mapping", mapping("unkeyed")).out()).contains("aside 2");
+    String byKey = file("by-key", "{\"op\": \"delete\", \"key\": \"unkeyed-${@key}\"}");
+    JsonNode id = setAside("unkeyed-0").getFirst().get("id");
+    assertThat(origin.run("set-aside", "replay", id, "--tombstones", "delete").code()).isOne();
+    succeed("set-aside", "replay", id, "--tombstones", "delete", "--mapping", byKey);
+    assertThat(origin.log().getLast().get("key").asString()).isEqualTo("unkeyed-1");
+
+    try (var writer = Writer.connect(List.of(origin.url()))) {
+      writer.write(Change.erase("unkeyed-2")).join();
+    }
+
+    await().atMost(LIMIT).until(() -> !setAside("unkeyed-0").getFirst().has("key"));
   }
 }

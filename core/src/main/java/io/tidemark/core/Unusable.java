@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,22 @@ public record Unusable(
   public static final String COMPACTED =
       "compaction dropped records in this range before they were saved";
 
+  /** The message of a range of {@link #EXPIRED} offsets. */
+  public static final String DROPPED = "Kafka dropped these records before they were saved";
+
+  private static final String LOST =
+      "the feed lost these records after they were saved, and uses their offsets again. The table still holds their changes";
+
+  private static final String ERASED = "erased";
+
+  /** Feeds use the errors of these messages too, with messages of their own. */
+  private static final Set<String> OWN_MESSAGES = Set.of("", COMPACTED, DROPPED, LOST);
+
+  /** The errors of the entries that the origins make. */
+  private static final Set<String> OWN_ERRORS =
+      Set.of(
+          NOT_KEPT, ERASED, "erasure_undated", "replayed_there", "set_aside_there", "rolled_back");
+
   /** Whether the origins sum it with its source's others of the kind. */
   public boolean compacted() {
     return error.equals(EXPIRED) && message.equals(COMPACTED);
@@ -43,15 +60,13 @@ public record Unusable(
   }
 
   public static Unusable truncated(long offset, long last) {
-    String message =
-        "the feed lost these records after they were saved, and uses their offsets again. The table still holds their changes";
-    return new Unusable(offset, last, last - offset + 1, TRUNCATED, message, null, null);
+    return new Unusable(offset, last, last - offset + 1, TRUNCATED, LOST, null, null);
   }
 
   /** Without the record's bytes, and without a message that may quote them. */
   public Unusable redacted() {
     String why = "its copy was dropped, as it may name an erased key; read it from its feed";
-    return new Unusable(offset, last, records, "erased", why, null, null);
+    return new Unusable(offset, last, records, ERASED, why, null, null);
   }
 
   /** A range, once one of its records has been dealt with. */
@@ -64,6 +79,11 @@ public record Unusable(
   /** Whether it has any of the record's bytes. */
   public boolean hasCopy() {
     return key != null || value != null;
+  }
+
+  /** Whether it has a copy, or a message that its feed wrote. Either may name a key. */
+  public boolean mayQuote() {
+    return hasCopy() || !(OWN_MESSAGES.contains(message) || OWN_ERRORS.contains(error));
   }
 
   /** About how many bytes it takes. */

@@ -4,6 +4,7 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.core.Failures;
 import io.tidemark.kafka.Locator.Located;
+import io.tidemark.transfer.Failure;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -68,7 +69,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private final Locator locator;
   private final Isolation isolation;
   private final GroupOffsets groupOffsets;
-  private final Usability usability;
+  private final Pauses pauses = new Pauses();
   private final Map<TopicPartition, Partition> active = new HashMap<>();
   private final Map<TopicPartition, CompletableFuture<Located>> locating = new HashMap<>();
 
@@ -99,8 +100,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
     this.feed = feed;
     this.locator = locator;
     this.isolation = isolation;
-    this.usability = new Usability(feed);
-    this.groupOffsets = new GroupOffsets(consumer);
+    this.groupOffsets = new GroupOffsets(consumer, feed.usability());
   }
 
   /**
@@ -116,6 +116,11 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
       }
       try {
         step();
+        String fatal = pauses.fatal(consumer.assignment(), goal != null).orElse(null);
+        if (fatal != null) {
+          groupOffsets.finish();
+          throw new Failure(fatal);
+        }
         if (goal != null && goalDue.now() && isSettled() && goal.isSaved()) {
           break;
         } else if (disputes.containsValue(DISPUTES)) {
@@ -168,12 +173,14 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private void locatePaused() {
     var paused = new HashSet<>(consumer.paused());
     paused.removeAll(locating.keySet());
+    paused.removeIf(pauses::holds);
     if (paused.isEmpty() || !locateDue.now()) {
       return;
     }
     Topic.Layout layout = feed.topic().confirm();
     paused.retainAll(Set.copyOf(layout.online()));
     if (!paused.isEmpty()) {
+      groupOffsets.resume(paused);
       Map<String, SourceStanding> standings = feed.standings();
       feed.topic()
           .leadersOf(paused, layout)
@@ -273,7 +280,6 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
     if (!records.nextOffsets().isEmpty()) {
       feed.topic().confirm();
     }
-    usability.check(records);
     var writes = new HashMap<TopicPartition, CompletableFuture<Boolean>>();
     Map.copyOf(active)
         .forEach((id, partition) -> {
@@ -289,8 +295,15 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
         .exceptionally(_ -> null)
         .join();
     writes.forEach((id, write) -> {
+      Partition partition = Objects.requireNonNull(active.get(id));
+      stands(id, partition);
+      if (write.isCompletedExceptionally()
+          && write.exceptionNow() instanceof Usability.Exceeded reason) {
+        pauses.pause(id, partition.offset(), reason);
+        forget(List.of(id));
+        return;
+      }
       Boolean goesOn = outcome(write);
-      stands(id, Objects.requireNonNull(active.get(id)));
       if (goesOn == null || !goesOn) {
         forget(List.of(id));
       } else if (inTrouble) {
@@ -302,6 +315,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
 
   private void stands(TopicPartition id, Partition partition) {
     groupOffsets.note(id, partition.offset());
+    pauses.stands(id, partition.offset());
     if (partition.offset() >= 0) {
       locator.fed(id);
     }
@@ -370,6 +384,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
     active.keySet().removeAll(gone);
     locating.keySet().removeAll(gone);
     groupOffsets.drop(gone);
+    pauses.drop(gone);
   }
 
   @Override

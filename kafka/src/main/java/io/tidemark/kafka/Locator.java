@@ -78,10 +78,10 @@ public final class Locator {
       }
     }
     // Once a topic feeds the log, a build that reads it says so with offsets.
-    if (!feed.hasBegun(standings) && lastPublished() != null) {
+    if (!feed.hasBegun(layout.all(), standings) && lastPublished() != null) {
       String doubt = overlap.in(layout.all()).orElse(null);
       // The rows may be those that another connector has saved meanwhile.
-      if (doubt != null && !feed.hasBegun(feed.standings())) {
+      if (doubt != null && !feed.hasBegun(layout.all(), feed.standings())) {
         throw mayHold("the origins have no source of " + feed.topic().name(), doubt);
       }
     }
@@ -119,7 +119,7 @@ public final class Locator {
 
   private Failure adrift(TopicPartition id, Partition partition) {
     return new Failure(
-        "%s stands at offset %d, and since Kafka has lost records or never had them, it is unknown from where the partition's records are new to the table. %s"
+        "%s stands at offset %d, and since Kafka has lost records or never had them, or a command that placed the sources did not finish, it is unknown from where the partition's records are new to the table. %s"
             .formatted(feed.source(id), partition.offset(), ASK));
   }
 
@@ -161,6 +161,9 @@ public final class Locator {
   private @Nullable String whyTableMayHold(
       Leader leader, long start, Map<String, SourceStanding> standings) {
     TopicPartition id = leader.id();
+    if (feed.awaitsAnswer(standings)) {
+      return "where the topic starts has not been settled for every partition";
+    }
     long end = leader.end();
     if (end == 0) {
       return null;

@@ -4,6 +4,7 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
 import io.tidemark.formats.Json;
+import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -16,7 +17,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import tools.jackson.databind.JsonNode;
@@ -48,7 +49,7 @@ public record Overlap(TopicFeed feed, Properties properties) {
       consumer.seekToBeginning(partitions);
       var ends = consumer.endOffsets(partitions, PATIENCE);
       var unsearched = new LinkedHashSet<ByteBuffer>();
-      var usability = new Usability(feed);
+      var credit = new Credit(0);
       long unsearchedBytes = 0;
       long leastLeft = Long.MAX_VALUE;
       long movedNanos = System.nanoTime();
@@ -65,11 +66,7 @@ public record Overlap(TopicFeed feed, Properties properties) {
         } else if (System.nanoTime() - movedNanos > PATIENCE.plus(consumer.throttle()).toNanos()) {
           throw new TimeoutException("a first start must read every partition, and one is silent");
         }
-        var keys = new ArrayList<byte[]>();
-        var poll = consumer.poll(POLL);
-        // Records that cannot be read say nothing of what the table holds.
-        usability.check(poll);
-        poll.forEach(record -> keys.addAll(keysOf(record)));
+        List<byte[]> keys = keysOf(consumer.poll(POLL), credit);
         if (anyInTable(keys)) {
           return Optional.of("its records change a row of the table");
         }
@@ -90,14 +87,34 @@ public record Overlap(TopicFeed feed, Properties properties) {
     }
   }
 
-  private List<byte[]> keysOf(ConsumerRecord<byte[], byte[]> record) {
-    try {
-      return feed.reader().read(record.key(), record.value()).changes().stream()
-          .map(Change::key)
-          .toList();
-    } catch (IllegalArgumentException e) {
-      return List.of(); // It will be set aside.
+  /** Fails if almost none can be read, as those say nothing of what the table holds. */
+  private List<byte[]> keysOf(ConsumerRecords<byte[], byte[]> poll, Credit credit) {
+    var keys = new ArrayList<byte[]>();
+    Usability.Exceeded first = null;
+    long usable = 0;
+    for (var record : poll) {
+      try {
+        for (Change change : feed.reader().read(record.key(), record.value()).changes()) {
+          keys.add(change.key());
+        }
+        usable++;
+      } catch (IllegalArgumentException e) {
+        if (first == null) {
+          var id = new TopicPartition(record.topic(), record.partition());
+          first =
+              new Usability.Exceeded(
+                  id, record.offset(), "bad_change", String.valueOf(e.getMessage()));
+        }
+      }
     }
+    long cost = feed.usability().cost(usable, poll.count() - usable);
+    if (cost == 0) {
+      credit.earn(usable);
+    } else if (first != null && !credit.covers(cost)) {
+      throw new Failure(first.advice());
+    }
+    credit.spend(cost);
+    return keys;
   }
 
   private boolean anyInTable(List<byte[]> keys) {

@@ -4,17 +4,22 @@ import io.tidemark.api.write.Epochs;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.formats.JsonStreams;
+import io.tidemark.kafka.records.UnknownSchemaException;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +44,10 @@ final class Partition {
   private final TopicFeed feed;
   private final Leader leader;
   private final TopicPartition id;
+
+  /** The offsets of the unusable records that the tally has, and the origins do not yet. */
+  private final Set<Long> noted = new HashSet<>();
+
   private boolean exists;
   private long offset;
   private long generation;
@@ -142,7 +151,7 @@ final class Partition {
       if (record.offset() > through) {
         stopIfReturned(record, advance, through);
         long size = RECORD_BYTES + length(record.key()) + length(record.value());
-        if (bytes > 0 && bytes + size > WRITE_BYTES) {
+        if (advance.isTooLarge() || (bytes > 0 && bytes + size > WRITE_BYTES)) {
           write(advance, through, epochs.through(through).mark());
           advance = new Advance();
           bytes = 0;
@@ -205,7 +214,7 @@ final class Partition {
   private void skip(Deque<Gaps.Range> dropped, long through, Advance advance) {
     while (!dropped.isEmpty() && dropped.getFirst().last() <= through) {
       Gaps.Range range = dropped.removeFirst();
-      setAside(UnusableRecord.compacted(range.first(), range.last()), advance);
+      advance.add(UnusableRecord.compacted(range.first(), range.last()));
     }
   }
 
@@ -269,15 +278,13 @@ final class Partition {
               .read(record.key(), record.value())
               .countedFrom(record.timestamp(), System.currentTimeMillis()));
     } catch (IllegalArgumentException e) {
+      if (e instanceof UnknownSchemaException unknown
+          && !feed.schemaWait().isOver(id, record.offset(), unknown.id(), leader::end)) {
+        throw new TimeoutException(e.getMessage() + " yet", e);
+      }
       String error = record.value() == null ? UnusableRecord.TOMBSTONE : "bad_change";
-      setAside(
-          UnusableRecord.of(record, feed.reader(), error, String.valueOf(e.getMessage())), advance);
+      advance.add(UnusableRecord.of(record, feed.reader(), error, String.valueOf(e.getMessage())));
     }
-  }
-
-  private void setAside(UnusableRecord unusable, Advance advance) {
-    feed.tally().note(id, unusable);
-    advance.add(unusable);
   }
 
   /**
@@ -303,7 +310,7 @@ final class Partition {
   /** Moves past offsets that Kafka has dropped, which stay on record as set aside. */
   void skipExpired(long last) {
     var advance = new Advance();
-    setAside(UnusableRecord.expired(offset + 1, last), advance);
+    advance.add(UnusableRecord.expired(offset + 1, last));
     epochs = epochs.through(-1);
     write(advance, last, epochs.mark());
   }
@@ -318,16 +325,27 @@ final class Partition {
     write(new Advance(), offset, Epochs.ADRIFT);
   }
 
-  /** Sends the write again without each record that the live table cannot take. */
+  /**
+   * Saves an advance, in as many writes as it needs. Sends a write again without each record that
+   * the live table cannot take.
+   *
+   * @throws Usability.Exceeded before too many unusable records
+   */
   private void write(Advance advance, long through, String mark) {
     while (true) {
+      if (advance.isTooLarge() && divide(advance, advance.middle(), through, mark)) {
+        return;
+      }
+      long cost = feed.usability().cost(advance.records(), advance.rejected().count());
+      if (!feed.usability().spend(id, cost)) {
+        if (divide(advance, advance.usableStart(), through, mark)) {
+          return;
+        }
+        UnusableRecord first = advance.rejected().findFirst().orElseThrow();
+        throw new Usability.Exceeded(id, first.offset(), first.error(), first.message());
+      }
       try {
-        Call call = Call.post("/v1/changes").json(body(advance, through, mark));
-        feed.writeSender().deliver(call, System.nanoTime() + RETRY_LIMIT.toNanos(), () -> {});
-        feed.tally().saved(advance);
-        generation += through < offset ? 1 : 0;
-        offset = through;
-        exists = true;
+        send(advance, through, mark, cost);
         return;
       } catch (RefusedException refusal) {
         List<JsonNode> faults = faultsOf(refusal, advance);
@@ -339,16 +357,45 @@ final class Partition {
                 faults.stream().map(each -> each.path("change").asInt()).toList());
         for (int i = 0; i < faults.size(); i++) {
           JsonNode fault = faults.get(i);
-          setAside(
+          advance.add(
               UnusableRecord.of(
                   records.get(i),
                   feed.reader(),
                   fault.path("error").asString(),
-                  fault.path("message").asString()),
-              advance);
+                  fault.path("message").asString()));
         }
       }
     }
+  }
+
+  /** Saves it in two parts, if the first has an end. */
+  private boolean divide(Advance advance, OptionalLong end, long through, String mark) {
+    end.ifPresent(last -> {
+      write(advance.between(offset, last), last, epochs.through(last).mark());
+      write(advance.between(last, through), through, mark);
+    });
+    return end.isPresent();
+  }
+
+  private void send(Advance advance, long through, String mark, long cost) {
+    for (UnusableRecord each : advance.unusable()) {
+      if (noted.add(each.offset())) {
+        feed.tally().note(id, each);
+      }
+    }
+    try {
+      Call call = Call.post("/v1/changes").json(body(advance, through, mark));
+      feed.writeSender().deliver(call, System.nanoTime() + RETRY_LIMIT.toNanos(), () -> {});
+    } catch (RuntimeException e) {
+      feed.usability().refund(id, cost);
+      throw e;
+    }
+    feed.usability().earn(id, cost == 0 ? advance.records() : 0);
+    feed.tally().saved(advance);
+    noted.removeIf(at -> at <= through);
+    generation += through < offset ? 1 : 0;
+    offset = through;
+    exists = true;
   }
 
   /** The changes that a refusal blames, in order and each of another record. */

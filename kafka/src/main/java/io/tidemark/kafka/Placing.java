@@ -45,11 +45,17 @@ public final class Placing {
     Map<Leader, Place> chosen = Outage.outlastElection(() -> choose(feed, group, standings, named));
     feed.topic().confirm();
     var placed = new LinkedHashMap<String, Long>();
+    var writes = new LinkedHashMap<Partition, Place>();
     chosen.forEach((leader, place) -> {
       String source = feed.source(leader.id());
-      new Partition(feed, leader, standings.get(source)).place(place.offset(), place.epochs());
+      writes.put(new Partition(feed, leader, standings.get(source)), place);
       placed.put(source, place.offset());
     });
+    // Each source takes a write. One stays adrift until the last, so connectors keep asking.
+    if (writes.size() > 1) {
+      writes.firstEntry().getKey().markAdrift();
+    }
+    writes.reversed().forEach((partition, to) -> partition.place(to.offset(), to.epochs()));
     return placed;
   }
 

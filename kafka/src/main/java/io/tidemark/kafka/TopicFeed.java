@@ -6,8 +6,10 @@ import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.transfer.Failure;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -22,7 +24,8 @@ public record TopicFeed(
     WriteSender writeSender,
     RecordReader reader,
     boolean skipExpired,
-    boolean skipUnusable,
+    Usability usability,
+    SchemaWait schemaWait,
     Tally tally) {
   String source(TopicPartition id) {
     return name + "-" + id.partition();
@@ -80,15 +83,19 @@ public record TopicFeed(
   }
 
   /** Whether the origins have a source of this feed, or of a former topic with this one's name. */
-  boolean hasBegun(Map<String, SourceStanding> standings) {
-    return standings.keySet().stream().anyMatch(each -> owns(each) || isOf(topic.name(), each));
+  boolean hasBegun(List<TopicPartition> partitions, Map<String, SourceStanding> standings) {
+    return Stream.of(name, topic.name())
+        .anyMatch(feed ->
+            partitions.stream().anyMatch(id -> standings.containsKey(feed + "-" + id.partition())));
+  }
+
+  /** Whether one of this feed's sources waits to be told where it starts. */
+  boolean awaitsAnswer(Map<String, SourceStanding> standings) {
+    return standings.entrySet().stream()
+        .anyMatch(each -> owns(each.getKey()) && each.getValue().adrift());
   }
 
   private boolean owns(String source) {
-    return isOf(name, source);
-  }
-
-  private static boolean isOf(String feed, String source) {
-    return source.startsWith(feed + "-") && source.substring(feed.length() + 1).matches("[0-9]+");
+    return source.startsWith(name + "-") && source.substring(name.length() + 1).matches("[0-9]+");
   }
 }

@@ -47,8 +47,8 @@ public record UnusableRecord(
               value == null ? null : reader.copy(value))
           .withKeys(record, reader);
     } catch (IllegalArgumentException e) {
-      return new UnusableRecord(
-          at, at, value == null ? error : Unusable.UNDECODABLE, sendable(message), key, value);
+      return new UnusableRecord(at, at, error, sendable(message), key, value)
+          .opaque(Unusable.UNDECODABLE, reader);
     }
   }
 
@@ -62,15 +62,22 @@ public record UnusableRecord(
           key == null || value != null ? key : reader.withKeys(key, record.key(), null),
           value == null ? null : reader.withKeys(value, record.key(), record.value()));
     } catch (IllegalArgumentException e) {
-      return value == null
-          ? this
-          : new UnusableRecord(offset, last, Unusable.NO_KEY, message, key, value);
+      return opaque(Unusable.NO_KEY, reader);
     }
   }
 
+  /** Under an error which says that it may be about any row, so that any erasure takes its copy. */
+  private UnusableRecord opaque(String code, RecordReader reader) {
+    if (value != null) {
+      return new UnusableRecord(offset, last, code, message, key, value);
+    }
+    return key == null
+        ? this
+        : new UnusableRecord(offset, last, code, message, reader.withUnknownKeys(key), null);
+  }
+
   static UnusableRecord expired(long first, long last) {
-    String message = "Kafka dropped these records before they were saved";
-    return new UnusableRecord(first, last, "expired", message, null, null);
+    return new UnusableRecord(first, last, Unusable.EXPIRED, Unusable.DROPPED, null, null);
   }
 
   static UnusableRecord compacted(long first, long last) {
@@ -81,10 +88,18 @@ public record UnusableRecord(
     return last - offset + 1;
   }
 
+  /** About what it adds to a write. */
+  long bytes() {
+    return 64L + error.length() + message.length() + copyBytes();
+  }
+
+  private long copyBytes() {
+    return (key == null ? 0L : key.length) + (value == null ? 0 : value.length);
+  }
+
   /** Without its key and value if it is too large to send. */
   UnusableRecord forOrigins() {
-    long bytes = (key == null ? 0L : key.length) + (value == null ? 0 : value.length);
-    return bytes <= KEPT_BYTES
+    return copyBytes() <= KEPT_BYTES
         ? this
         : new UnusableRecord(
             offset,

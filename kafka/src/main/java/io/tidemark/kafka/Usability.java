@@ -1,66 +1,92 @@
 package io.tidemark.kafka;
 
-import io.tidemark.transfer.Failure;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.TopicPartition;
 
 /**
- * Stops a connector that can use almost none of its records, before it moves past them. The topic
- * is then in another format, and setting all of it aside would look like progress. For one thread.
+ * Holds back a write that would set almost all of a partition's or a topic's records aside. They
+ * are then probably in another format, and passing them would look like progress. Safe on any
+ * thread.
  */
-final class Usability {
-  /** This many unusable records for each usable one are too many. */
-  private static final int TOO_MANY = 10;
+public final class Usability {
+  private static final Pattern NOTE = Pattern.compile("credit (-?[0-9]{1,9}) (.*)");
 
-  /** A poll that begins with this many usable records is not looked at further. */
-  private static final int ENOUGH = 3;
+  /** Nothing of the write was saved. */
+  static final class Exceeded extends RuntimeException {
+    private static final long serialVersionUID = 1;
 
-  /** Each usable record excuses a later unusable one, up to this many. */
-  private static final int MAX_CREDIT = 1000;
+    private final String quoting;
 
-  private final TopicFeed feed;
-  private long unusable;
-  private long credit;
+    Exceeded(TopicPartition id, long offset, String error, String why) {
+      super("almost none of its next records can be used (offset %d: %s)".formatted(offset, error));
+      quoting =
+          "almost none of the next records of %s can be used, so the connector stopped before them. One is at offset %d of partition %d: %s. See what they would become with --dry-run, and give --schema-registry, --schema, --mapping or --tombstones as they need. To set them aside, give --skip-unusable"
+              .formatted(id.topic(), offset, id.partition(), why);
+    }
 
-  Usability(TopicFeed feed) {
-    this.feed = feed;
+    /** Unlike the message, it may quote a record. */
+    String advice() {
+      return quoting;
+    }
   }
 
-  void check(ConsumerRecords<byte[], byte[]> poll) {
-    if (feed.skipUnusable()) {
-      return;
+  private final boolean skipUnusable;
+  private final String format;
+  private final Map<TopicPartition, Credit> partitions = new HashMap<>();
+  private Credit topic = new Credit(0);
+
+  /**
+   * @param format differs between flags that read records differently
+   */
+  public Usability(boolean skipUnusable, String format) {
+    this.skipUnusable = skipUnusable;
+    this.format = format;
+  }
+
+  long cost(long usable, long unusable) {
+    return skipUnusable ? 0 : Credit.cost(usable, unusable);
+  }
+
+  /** Pays for a write before it is sent, as the partitions write side by side. */
+  synchronized boolean spend(TopicPartition id, long cost) {
+    boolean covered = of(id).covers(cost) && topic.covers(cost);
+    if (covered) {
+      refund(id, -cost);
     }
-    long good = 0;
-    long bad = 0;
-    String first = null;
-    for (var record : poll) {
-      if (record.value() == null) {
-        continue;
+    return covered;
+  }
+
+  synchronized void refund(TopicPartition id, long cost) {
+    of(id).spend(-cost);
+    topic.spend(-cost);
+  }
+
+  synchronized void earn(TopicPartition id, long usable) {
+    of(id).earn(usable);
+    topic.earn(usable);
+  }
+
+  /** A partition's credit, for whichever connector reads it next. */
+  synchronized String note(TopicPartition id) {
+    return "credit " + of(id).balance() + " " + format;
+  }
+
+  /** Takes over such a note. Records that other flags could use excuse nothing. */
+  synchronized void resume(TopicPartition id, String note) {
+    Matcher parts = NOTE.matcher(note);
+    if (parts.matches() && parts.group(2).equals(format)) {
+      long balance = Long.parseLong(parts.group(1));
+      partitions.put(id, new Credit(balance));
+      if (balance > Math.max(0, topic.balance())) {
+        topic = new Credit(balance);
       }
-      try {
-        var _ = feed.reader().read(record.key(), record.value());
-        if (++good >= ENOUGH && good > bad) {
-          break;
-        }
-      } catch (IllegalArgumentException e) {
-        if (bad++ == 0) {
-          first =
-              "offset %d of partition %d: %s"
-                  .formatted(record.offset(), record.partition(), e.getMessage());
-        }
-      }
     }
-    if (good * TOO_MANY > bad) {
-      unusable = 0;
-      credit = Math.min(MAX_CREDIT, credit + (good > bad ? poll.count() - bad : good));
-    } else {
-      long excused = Math.min(credit, bad);
-      credit -= excused;
-      unusable += bad - excused;
-    }
-    if (unusable >= TOO_MANY) {
-      throw new Failure(
-          "almost none of the next records of %s can be used, so the connector stopped before them. One is at %s. See what they would become with --dry-run, and give --schema-registry, --schema or --mapping as they need. To set them aside, give --skip-unusable"
-              .formatted(feed.topic().name(), first));
-    }
+  }
+
+  private Credit of(TopicPartition id) {
+    return partitions.computeIfAbsent(id, _ -> new Credit(0));
   }
 }

@@ -17,9 +17,11 @@ import io.tidemark.kafka.Locator;
 import io.tidemark.kafka.Outage;
 import io.tidemark.kafka.Overlap;
 import io.tidemark.kafka.Sample;
+import io.tidemark.kafka.SchemaWait;
 import io.tidemark.kafka.Tally;
 import io.tidemark.kafka.Topic;
 import io.tidemark.kafka.TopicFeed;
+import io.tidemark.kafka.Usability;
 import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
@@ -138,7 +140,8 @@ public final class KafkaCommand extends Action {
                 new WriteSender(origins),
                 reader,
                 skipExpired,
-                skipUnusable,
+                new Usability(skipUnusable, records.fingerprint()),
+                new SchemaWait(System::nanoTime),
                 tally);
         return start.placing().given()
             ? place(feed, groupId)

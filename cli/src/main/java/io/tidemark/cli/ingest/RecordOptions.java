@@ -9,10 +9,14 @@ import io.tidemark.kafka.records.SchemaRegistry;
 import io.tidemark.kafka.records.ValueDecoder;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -76,6 +80,21 @@ final class RecordOptions {
         keyFormat,
         mapping == null ? null : Mapping.read(mapping),
         tombstones);
+  }
+
+  /** Changes when these flags do, or the files that they name. */
+  String fingerprint() throws IOException {
+    var sum = new CRC32C();
+    sum.update(
+        Arrays.<@Nullable Object>asList(registry, message, decoderClass, keyFormat, tombstones)
+            .toString()
+            .getBytes(StandardCharsets.UTF_8));
+    for (Path file : Arrays.asList(schema, mapping)) {
+      if (file != null && Files.isRegularFile(file)) {
+        sum.update(Files.readAllBytes(file));
+      }
+    }
+    return Long.toHexString(sum.getValue());
   }
 
   private @Nullable ValueDecoder decoder(Properties properties, String topic) throws IOException {

@@ -93,14 +93,18 @@ public final class SetAsideCommand extends Action {
     @Option(names = "--all", description = "Every record that is set aside now.")
     boolean all;
 
-    /** Each source's in the order of their offsets. */
-    final List<JsonNode> chosen(Origins origins) {
+    final List<JsonNode> list(Origins origins) {
       if (all != ids.isEmpty()) {
         throw usage("give the records' ids, or else --all");
       }
+      return Replies.tree(origins.call(LIST)).path("records").valueStream().toList();
+    }
+
+    /** Each source's in the order of their offsets. */
+    final List<JsonNode> chosen(List<JsonNode> listed) {
       Set<Long> missing = new TreeSet<>(ids);
       var chosen = new ArrayList<JsonNode>();
-      for (JsonNode record : Replies.tree(origins.call(LIST)).path("records")) {
+      for (JsonNode record : listed) {
         if (all || missing.remove(record.path("id").asLong())) {
           chosen.add(record);
         }
@@ -147,17 +151,21 @@ public final class SetAsideCommand extends Action {
         }
       }
       try (Origins origins = cluster.connect()) {
-        List<JsonNode> records = chosen(origins);
+        List<JsonNode> records = chosen(list(origins));
         Map<String, RecordReader> readers = readers(records);
         int left = 0;
         try (var ticket = new Ticket(origins, LIST)) {
           for (JsonNode record : records) {
             String problem =
                 replay(
-                    ticket, Objects.requireNonNull(readers.get(feed(record))), record, corrected);
+                    origins,
+                    ticket,
+                    Objects.requireNonNull(readers.get(feed(record))),
+                    record,
+                    corrected);
             if (problem != null) {
               left++;
-              progress("%d stays set aside: %s".formatted(record.path("id").asLong(), problem));
+              progress("%d %s".formatted(record.path("id").asLong(), problem));
             }
           }
         }
@@ -187,17 +195,29 @@ public final class SetAsideCommand extends Action {
       return record.path("source").asString().replaceFirst("-[0-9]+$", "");
     }
 
-    /** Returns why the record is still unusable, or null once it is no longer set aside. */
+    /** Returns null once the record is saved, and otherwise what became of it. */
     private @Nullable String replay(
-        Ticket ticket, RecordReader reader, JsonNode record, byte @Nullable [] corrected) {
+        Origins origins,
+        Ticket ticket,
+        RecordReader reader,
+        JsonNode record,
+        byte @Nullable [] corrected) {
+      long doubts = origins.doubts();
       try {
         byte[] value = corrected != null ? corrected : bytes(record.get("value"));
-        if (value == null && !record.path("error").asString().equals(UnusableRecord.TOMBSTONE)) {
+        byte[] key = bytes(record.get("key"));
+        boolean tombstone =
+            record.path("error").asString().equals(UnusableRecord.TOMBSTONE)
+                || (key != null && RecordReader.hasKeys(key));
+        if (value == null && !tombstone) {
           throw new FormatException("there is no copy to replay");
         }
-        byte[] key = bytes(record.get("key"));
         Parsed parsed =
             corrected != null ? reader.readJson(key, corrected) : reader.readCopy(key, value);
+        if (parsed.matchedNoRule()) {
+          throw new FormatException(
+              "no rule of the mapping matches it: give its topic's mapping, or dismiss it");
+        }
         var body = new ByteArrayOutputStream();
         try (var out = JsonStreams.generator(body)) {
           out.writeStartObject().writeArrayPropertyStart("changes");
@@ -208,12 +228,14 @@ public final class SetAsideCommand extends Action {
         ticket.call(Call.post("/v1/set-aside/replay").query("id", id).json(body.toByteArray()));
         return null;
       } catch (IllegalArgumentException | RetriableException e) {
-        return String.valueOf(e.getMessage());
+        return "stays set aside: " + e.getMessage();
       } catch (RefusedException e) {
         if (e.code().equals("not_set_aside")) {
-          return null; // An attempt whose answer was lost has saved it.
+          return origins.doubts() == doubts
+              ? "was not saved, as its id has just left the list: a range gets a new id when it changes. List the records again"
+              : "may or may not be saved, as an answer was lost and its id has left the list. Look for its changes with `tidemark log`";
         } else if (e.status() == 400 || Set.of("already_built", "key_erased").contains(e.code())) {
-          return String.valueOf(e.getMessage());
+          return "stays set aside: " + e.getMessage();
         }
         throw e;
       }
@@ -236,12 +258,34 @@ public final class SetAsideCommand extends Action {
     @Override
     public Integer call() throws IOException {
       try (Origins origins = cluster.connect()) {
-        List<Long> gone = chosen(origins).stream().map(each -> each.path("id").asLong()).toList();
+        List<JsonNode> before = list(origins);
+        List<JsonNode> chosen = chosen(before);
+        List<Long> asked = chosen.stream().map(Dismiss::id).toList();
         Ticket.once(
-            origins, Call.post("/v1/set-aside/dismiss").json(Json.bytes(Json.object("ids", gone))));
-        return result(
-            Json.object("dismissed", gone.size()), "Dismissed %,d records.".formatted(gone.size()));
+            origins,
+            Call.post("/v1/set-aside/dismiss").json(Json.bytes(Json.object("ids", asked))));
+        long newest = before.stream().mapToLong(Dismiss::id).max().orElse(0);
+        int gone = chosen.size();
+        for (JsonNode now : list(origins)) {
+          if (id(now) > newest && chosen.stream().anyMatch(was -> continues(now, was))) {
+            gone--;
+            progress("A range has changed meanwhile, and stays set aside as %d".formatted(id(now)));
+          }
+        }
+        result(Json.object("dismissed", gone), "Dismissed %,d records.".formatted(gone));
+        return gone == chosen.size() ? 0 : 1;
       }
+    }
+
+    private static long id(JsonNode record) {
+      return record.path("id").asLong();
+    }
+
+    private static boolean continues(JsonNode now, JsonNode was) {
+      return now.path("source").equals(was.path("source"))
+          && now.path("error").equals(was.path("error"))
+          && now.path("offset").asLong() <= was.path("offset").asLong()
+          && now.path("last").asLong() >= was.path("last").asLong();
     }
   }
 }

@@ -11,6 +11,7 @@ import io.tidemark.net.http.HttpCaller;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ public final class Origins implements AutoCloseable {
 
   private final List<URI> urls;
   private final HttpCaller caller;
+  private final AtomicLong doubts = new AtomicLong();
   private final @Nullable Credentials credentials;
   private final Set<URI> foreign = ConcurrentHashMap.newKeySet();
   private volatile List<URI> learned = List.of();
@@ -140,6 +143,11 @@ public final class Origins implements AutoCloseable {
     return retry(call, null, Origins::whole);
   }
 
+  /** How many attempts have failed in such a way that they may have acted. */
+  public long doubts() {
+    return doubts.get();
+  }
+
   /** As {@link #call}, but to this node alone, for a conversation that must stay with one. */
   public byte[] callAt(URI server, Call call) {
     return retry(call, server, Origins::whole);
@@ -220,6 +228,9 @@ public final class Origins implements AutoCloseable {
           last = passingError(reply);
         } catch (IOException e) {
           last = e;
+        }
+        if (!(last instanceof ConnectException)) {
+          doubts.incrementAndGet();
         }
         if (only == null || last instanceof IOException) {
           caller.moveOn(server);

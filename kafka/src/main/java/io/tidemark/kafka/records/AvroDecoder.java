@@ -2,9 +2,7 @@ package io.tidemark.kafka.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Limits;
 import io.tidemark.formats.BytesJson;
-import io.tidemark.formats.FloatingPoint;
 import io.tidemark.formats.FormatException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
@@ -26,11 +25,15 @@ import tools.jackson.core.JsonGenerator;
  * a damaged record claims, and its JSON wraps each value of a union.
  */
 final class AvroDecoder implements ValueDecoder {
+  /** The most bytes in a decimal, and its largest scale. */
+  private static final int DECIMAL_LENGTH = 1024;
+
   private final Schema root;
 
   /** Each schema may use the names of those before it, and the last is the records'. */
   AvroDecoder(List<String> schemas) {
-    var parser = new Schema.Parser().setValidateDefaults(false);
+    // Earlier releases of Avro wrote records under names that it now refuses.
+    var parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     root = schemas.stream().map(parser::parse).toList().getLast();
   }
 
@@ -46,10 +49,9 @@ final class AvroDecoder implements ValueDecoder {
     BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, null);
     try {
       return BoundedJson.of(out -> {
-        new Walk(in, out, bytes.length).value(root);
-        if (!in.isEnd()) {
-          throw new IOException("bytes are left over");
-        }
+        var walk = new Walk(in, out, bytes.length);
+        walk.value(root);
+        walk.end();
       });
     } catch (AvroRuntimeException | UnsupportedOperationException e) {
       throw new FormatException("the record does not fit its schema: " + e.getMessage(), e);
@@ -63,8 +65,8 @@ final class AvroDecoder implements ValueDecoder {
         case BOOLEAN -> out.writeBoolean(in.readBoolean());
         case INT -> integer(schema, in.readInt());
         case LONG -> out.writeNumber(in.readLong());
-        case FLOAT -> FloatingPoint.write(out, in.readFloat());
-        case DOUBLE -> FloatingPoint.write(out, in.readDouble());
+        case FLOAT -> Decoders.writeFloat(out, in.readFloat());
+        case DOUBLE -> Decoders.writeFloat(out, in.readDouble());
         case STRING -> out.writeString(text());
         case BYTES -> binary(schema, bytes(in.readLong()));
         case FIXED -> binary(schema, bytes(schema.getFixedSize()));
@@ -106,15 +108,36 @@ final class AvroDecoder implements ValueDecoder {
       }
     }
 
-    private void binary(Schema schema, byte[] bytes) {
+    private void binary(Schema schema, byte[] bytes) throws IOException {
       if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
-        Limits.check("a decimal", bytes.length, 1024);
-        out.writeNumber(new BigDecimal(new BigInteger(bytes), decimal.getScale()).toPlainString());
+        decimal(bytes, decimal.getScale());
+      } else if (schema.getLogicalType() instanceof LogicalTypes.BigDecimal) {
+        new Walk(DecoderFactory.get().binaryDecoder(bytes, null), out, bytes.length).bigDecimal();
       } else if (schema.getLogicalType() instanceof LogicalTypes.Uuid) {
         var halves = ByteBuffer.wrap(bytes);
         out.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
       } else {
         BytesJson.write(out, bytes);
+      }
+    }
+
+    private void bigDecimal() throws IOException {
+      decimal(bytes(in.readLong()), in.readInt());
+      end();
+    }
+
+    private void decimal(byte[] unscaled, int scale) {
+      if (unscaled.length > DECIMAL_LENGTH || Math.abs((long) scale) > DECIMAL_LENGTH) {
+        Unreadable.write(out, "a decimal is too long");
+      } else {
+        var number = new BigDecimal(new BigInteger(unscaled), scale);
+        out.writeNumber(number.setScale(Math.max(0, scale)).toPlainString());
+      }
+    }
+
+    void end() throws IOException {
+      if (!in.isEnd()) {
+        throw new IOException("bytes are left over");
       }
     }
 

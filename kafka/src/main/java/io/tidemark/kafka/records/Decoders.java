@@ -56,13 +56,22 @@ public final class Decoders {
     }
   }
 
+  /** A build refuses NaN too. */
+  static void writeFloat(JsonGenerator out, Number number) {
+    if (Double.isNaN(number.doubleValue())) {
+      Unreadable.write(out, "NaN may mean no value, so send null or text");
+    } else {
+      FloatingPoint.write(out, number);
+    }
+  }
+
   /** Spells bytes and numbers as the other decoders do. */
   static void write(@Nullable Object value, JsonGenerator out) {
     switch (value) {
       case null -> out.writeNull();
       case byte[] bytes -> BytesJson.write(out, bytes);
-      case Float number -> FloatingPoint.write(out, number);
-      case Double number -> FloatingPoint.write(out, number);
+      case Float number -> writeFloat(out, number);
+      case Double number -> writeFloat(out, number);
       case Map<?, ?> map -> {
         out.writeStartObject();
         map.forEach((name, each) ->
@@ -100,7 +109,8 @@ public final class Decoders {
         }
       } catch (RetriableException e) {
         throw e;
-      } catch (RuntimeException e) {
+      } catch (Exception | Error e) {
+        // Other languages throw checked exceptions, and a record can overflow a decoder's stack.
         throw new FormatException("the decoder failed: " + e, e);
       }
     };

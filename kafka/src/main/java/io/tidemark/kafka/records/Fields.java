@@ -3,10 +3,13 @@ package io.tidemark.kafka.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.formats.BytesJson;
+import io.tidemark.formats.FloatingPoint;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.JsonStreams;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -22,8 +25,7 @@ import tools.jackson.databind.util.RawValue;
 record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
   static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
-  /** The one entry of a value that could not be decoded, and that no rule may read. */
-  static final String UNKNOWN_TYPE = "tidemark_unknown_type";
+  private static final Pattern SHORT_EXPONENT = Pattern.compile("[eE][-+]?0*[0-9]{1,3}$");
 
   /** Names with dots between them. A number is also an index into a list. */
   record Name(String text, List<String> steps) {
@@ -36,7 +38,9 @@ record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
     }
   }
 
-  /** A tree in which numbers keep their spelling, as they may become a tag's text. */
+  /**
+   * A tree in which numbers with no exponent keep their spelling, as they may become a tag's text.
+   */
   static JsonNode parse(byte[] json) {
     return JsonStreams.whole(json, 0, json.length, Fields::read);
   }
@@ -63,8 +67,23 @@ record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
       }
       case VALUE_STRING -> NODES.stringNode(in.getString());
       case VALUE_NULL -> NODES.nullNode();
-      default -> NODES.rawValueNode(new RawValue(in.getString()));
+      case VALUE_NUMBER_FLOAT -> withoutExponent(in.getString());
+      default -> literal(in.getString());
     };
+  }
+
+  private static JsonNode literal(String text) {
+    return NODES.rawValueNode(new RawValue(text));
+  }
+
+  /** Readers take a tag with an exponent for text. */
+  private static JsonNode withoutExponent(String number) {
+    if (number.indexOf('e') < 0 && number.indexOf('E') < 0) {
+      return literal(number);
+    }
+    return SHORT_EXPONENT.matcher(number).find()
+        ? literal(FloatingPoint.text(new BigDecimal(number)))
+        : Unreadable.node("a number is too long to write without its exponent");
   }
 
   /** The text of a string, number or boolean, and otherwise null. */
@@ -89,16 +108,11 @@ record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
           default -> value.path(name.steps.getFirst());
         };
     for (String step : name.steps.subList(1, name.steps.size())) {
-      if (!node.isNull() && !node.has(UNKNOWN_TYPE)) {
+      if (!node.isNull() && !Unreadable.is(node)) {
         node = node.isArray() ? node.at("/" + step) : node.path(step);
       }
     }
-    JsonNode unknown = node.findValue(UNKNOWN_TYPE);
-    if (unknown != null) {
-      throw new FormatException(
-          "%s needs the type %s, which the schema lacks: list its file among the schema's references or descriptors"
-              .formatted(name.text, unknown.path(0)));
-    }
+    Unreadable.refuse(name.text, node);
     return node;
   }
 

@@ -37,6 +37,11 @@ public record Parsed(List<Change> changes, List<String> passedOver) {
         changes.stream().map(change -> change.countedFrom(timestampMillis)).toList(), passedOver);
   }
 
+  /** Whether the record was read with a mapping that has no rule for it. */
+  public boolean matchedNoRule() {
+    return changes.isEmpty() && passedOver.contains(RecordReader.NO_RULE);
+  }
+
   /** Throws {@link IllegalArgumentException} unless the record could be one write. */
   static Parsed of(byte[] json) {
     return JsonStreams.whole(json, 0, json.length, Parsed::read);

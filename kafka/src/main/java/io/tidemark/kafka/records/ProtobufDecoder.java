@@ -7,8 +7,8 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import io.tidemark.formats.BytesJson;
-import io.tidemark.formats.FloatingPoint;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
@@ -28,13 +28,11 @@ record ProtobufDecoder(Descriptor type) implements ValueDecoder {
       field(message, type.findFieldByNumber(1), out);
       return;
     }
-    out.writeStartObject();
-    // The library stands an empty message in for a type whose file is missing.
-    if (type.getFile().getName().endsWith(".placeholder.proto")) {
-      out.writeArrayPropertyStart(Fields.UNKNOWN_TYPE)
-          .writeString(type.getFullName())
-          .writeEndArray();
+    if (isMissing(type)) {
+      missing(type, out);
+      return;
     }
+    out.writeStartObject();
     for (FieldDescriptor field : type.getFields()) {
       field(message, field, out.writeName(field.getName()));
     }
@@ -45,16 +43,22 @@ record ProtobufDecoder(Descriptor type) implements ValueDecoder {
       throws IOException {
     // Protobuf would give the default for it.
     if (message.getUnknownFields().hasField(field.getNumber())) {
-      throw new IOException(field.getName() + " holds a value of another type");
+      unknown(field, message.getUnknownFields().getField(field.getNumber()).getVarintList(), out);
+      return;
     }
     Object value = message.getField(field);
     if (field.isMapField()) {
       FieldDescriptor key = field.getMessageType().findFieldByNumber(1);
-      out.writeStartObject();
+      // Of entries with one key, the last counts.
+      var entries = new LinkedHashMap<String, Message>();
       for (Object each : (List<?>) value) {
         var entry = (Message) each;
-        out.writeName(text(key, entry.getField(key)));
-        field(entry, field.getMessageType().findFieldByNumber(2), out);
+        entries.put(text(key, entry.getField(key)), entry);
+      }
+      out.writeStartObject();
+      for (var entry : entries.entrySet()) {
+        out.writeName(entry.getKey());
+        field(entry.getValue(), field.getMessageType().findFieldByNumber(2), out);
       }
       out.writeEndObject();
     } else if (field.isRepeated()) {
@@ -63,10 +67,35 @@ record ProtobufDecoder(Descriptor type) implements ValueDecoder {
         single(field, each, out);
       }
       out.writeEndArray();
-    } else if (field.hasPresence() && !field.hasDefaultValue() && !message.hasField(field)) {
+    } else if (field.hasPresence() && !message.hasField(field)) {
       out.writeNull();
     } else {
       single(field, value, out);
+    }
+  }
+
+  /** The library stands an empty message in for a type whose file is missing, even for an enum. */
+  private static boolean isMissing(Descriptor type) {
+    return type.getFile().getName().endsWith(".placeholder.proto");
+  }
+
+  private static void missing(Descriptor type, JsonGenerator out) {
+    Unreadable.write(
+        out,
+        "the schema lacks the type %s, so list its file among the schema's references or descriptors"
+            .formatted(type.getFullName()));
+  }
+
+  /** A value that the field's type does not have. A producer's newer enum may. */
+  private static void unknown(FieldDescriptor field, List<Long> numbers, JsonGenerator out)
+      throws IOException {
+    if (field.getType() == FieldDescriptor.Type.ENUM && !numbers.isEmpty()) {
+      Unreadable.write(out, field.getName() + " has no value " + numbers.getFirst());
+    } else if (field.getType() == FieldDescriptor.Type.MESSAGE
+        && isMissing(field.getMessageType())) {
+      missing(field.getMessageType(), out);
+    } else {
+      throw new IOException(field.getName() + " holds a value of another type");
     }
   }
 
@@ -76,12 +105,12 @@ record ProtobufDecoder(Descriptor type) implements ValueDecoder {
       case Message message -> message(message, out);
       case ByteString bytes -> BytesJson.write(out, bytes.toByteArray());
       case EnumValueDescriptor symbol when symbol.getIndex() < 0 ->
-          throw new IOException(field.getName() + " has no value " + symbol.getNumber());
+          unknown(field, List.of((long) symbol.getNumber()), out);
       case EnumValueDescriptor symbol -> out.writeString(symbol.getName());
       case String text -> out.writeString(text);
       case Boolean truth -> out.writeBoolean(truth);
-      case Float number -> FloatingPoint.write(out, number);
-      case Double number -> FloatingPoint.write(out, number);
+      case Float number -> Decoders.writeFloat(out, number);
+      case Double number -> Decoders.writeFloat(out, number);
       default -> out.writeNumber(text(field, value));
     }
   }

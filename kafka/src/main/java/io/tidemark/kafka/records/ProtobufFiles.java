@@ -74,6 +74,9 @@ final class ProtobufFiles {
     Descriptor type;
     try {
       int depth = in.readSInt32();
+      if (depth < 0) {
+        throw new IOException("its path has a negative length");
+      }
       type = files.getLast().getMessageTypes().get(depth == 0 ? 0 : in.readSInt32());
       for (int level = 1; level < depth; level++) {
         type = type.getNestedTypes().get(in.readSInt32());

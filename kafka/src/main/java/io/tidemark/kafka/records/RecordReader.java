@@ -25,6 +25,11 @@ public final class RecordReader {
 
   private static final byte[] KEYS = "{\"tidemark_keys\":".getBytes(UTF_8);
 
+  /** The lines before a tombstone whose row is unknown, with a mapping and without. */
+  private static final byte[] UNKEYED = "{\"tidemark_keys\":null}\n".getBytes(UTF_8);
+
+  private static final byte[] UNMAPPED = "{\"tidemark_keys\":[]}\n".getBytes(UTF_8);
+
   /** What a record with no value means. */
   public enum Tombstones {
     DELETE,
@@ -98,7 +103,8 @@ public final class RecordReader {
         && tombstones == Tombstones.DELETE
         && mapping == null
         && key != null
-        && hasKeys(key)) {
+        && hasKeys(key)
+        && Arrays.mismatch(key, UNMAPPED) != UNMAPPED.length) {
       throw new FormatException("a mapping makes the key of this record's row: give --mapping");
     }
     byte[] copy = kept == null ? null : withoutKeys(kept);
@@ -131,7 +137,13 @@ public final class RecordReader {
         : new Encoder().raw(KEYS).raw(keys).raw("}\n".getBytes(UTF_8)).raw(copy).toBytes();
   }
 
-  private static boolean hasKeys(byte[] copy) {
+  /** The same for the key of a tombstone whose row is unknown. */
+  public byte[] withUnknownKeys(byte[] copy) {
+    return new Encoder().raw(mapping == null ? UNMAPPED : UNKEYED).raw(copy).toBytes();
+  }
+
+  /** Whether a copy begins with such a line. A key's does only if its record is a tombstone. */
+  public static boolean hasKeys(byte[] copy) {
     return Arrays.mismatch(copy, KEYS) == KEYS.length;
   }
 
@@ -149,11 +161,20 @@ public final class RecordReader {
     return keyFormat == KeyFormat.REGISTRY ? copy(key) : key;
   }
 
-  /** A value to set aside. It is decoded, so that people can read it and erasure finds its keys. */
+  /**
+   * A value to set aside. It is decoded, so that people can read it and erasure finds its keys.
+   *
+   * @throws IllegalArgumentException unless all of it can be decoded, as a replay may need the rest
+   */
   public byte[] copy(byte[] value) {
-    return decoder == null
-        ? value
-        : new Encoder(value.length).raw(DECODED).raw(toJson(value)).raw(new byte[] {'}'}).toBytes();
+    if (decoder == null) {
+      return value;
+    }
+    byte[] json = toJson(value);
+    if (Unreadable.isIn(json)) {
+      throw new FormatException("a part of the record cannot be decoded");
+    }
+    return new Encoder(value.length).raw(DECODED).raw(json).raw(new byte[] {'}'}).toBytes();
   }
 
   public byte[] toJson(byte[] value) {

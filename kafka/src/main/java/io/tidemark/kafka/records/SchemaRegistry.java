@@ -21,11 +21,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.apache.avro.AvroRuntimeException;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -38,7 +39,10 @@ import tools.jackson.databind.JsonNode;
  */
 public final class SchemaRegistry implements ValueDecoder {
   private static final int HEADER_BYTES = 5;
-  private static final int NO_SUCH_SCHEMA = 40403;
+
+  /** The codes for no such subject, version and schema. */
+  private static final Set<Integer> NOT_FOUND = Set.of(40401, 40402, 40403);
+
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private final HttpClient http =
@@ -48,7 +52,7 @@ public final class SchemaRegistry implements ValueDecoder {
   private final @Nullable String authorization;
   private volatile @Nullable Miss lastMiss;
 
-  private record Miss(int id, long atNanos) {}
+  private record Miss(UnknownSchemaException problem, long atNanos) {}
 
   /** The login is taken from the properties that Confluent's clients use. */
   public SchemaRegistry(String urls, Properties properties) {
@@ -87,63 +91,80 @@ public final class SchemaRegistry implements ValueDecoder {
 
   private ValueDecoder fetch(int id) {
     Miss miss = lastMiss;
-    if (id >= 0
-        && (miss == null
-            || miss.id != id
-            || System.nanoTime() - miss.atNanos > TimeUnit.SECONDS.toNanos(1))) {
-      JsonNode schema = get("/schemas/ids/" + id);
-      if (schema.has("schema")) {
-        return compile(id, schema);
-      }
-      lastMiss = new Miss(id, System.nanoTime());
+    if (id < 0) {
+      throw new FormatException("the schema registry has no schema " + id);
+    } else if (miss != null
+        && miss.problem.id() == id
+        && System.nanoTime() - miss.atNanos < TimeUnit.SECONDS.toNanos(1)) {
+      throw miss.problem;
     }
-    throw new FormatException("the schema registry has no schema " + id);
+    try {
+      return download(id);
+    } catch (UnknownSchemaException e) {
+      lastMiss = new Miss(e, System.nanoTime());
+      throw e;
+    }
   }
 
-  private ValueDecoder compile(int id, JsonNode schema) {
+  private ValueDecoder download(int id) {
+    String path = "/schemas/ids/" + id;
+    JsonNode schema = get(path, id, "schema " + id);
     String type = schema.path("schemaType").asString("AVRO");
     var texts = new LinkedHashMap<String, String>();
-    try {
-      return switch (type) {
-        case "JSON" -> json -> json;
-        case "AVRO" -> {
-          collect("", schema, "", texts);
-          yield new AvroDecoder(List.copyOf(texts.values())).forRegistry();
-        }
-        case "PROTOBUF" -> {
-          String query = "?format=serialized";
-          collect("", get("/schemas/ids/" + id + query), query, texts);
-          var files = new ArrayList<FileDescriptorProto>();
-          for (var text : texts.entrySet()) {
-            byte[] compiled = Base64.getDecoder().decode(text.getValue());
-            files.add(
-                FileDescriptorProto.parseFrom(compiled).toBuilder().setName(text.getKey()).build());
-          }
-          yield new ProtobufFiles(files)::indexedToJson;
-        }
-        default -> throw new FormatException("its type is unknown");
-      };
-    } catch (IOException | IllegalArgumentException | AvroRuntimeException e) {
-      throw new Failure(
-          "the registry's %s schema %d cannot be used: %s".formatted(type, id, e.getMessage()), e);
+    if (type.equals("AVRO")) {
+      collect(id, "", schema, "?deleted=true", texts);
+    } else if (type.equals("PROTOBUF")) {
+      String query = "?format=serialized";
+      collect(id, "", get(path + query, id, "schema " + id), query + "&deleted=true", texts);
     }
+    try {
+      return compile(type, texts);
+    } catch (IOException | RuntimeException e) {
+      // A schema never changes, so asking again would not help its records.
+      return _ -> {
+        throw new FormatException(
+            "the registry's %s schema %d cannot be used: %s".formatted(type, id, e.getMessage()),
+            e);
+      };
+    }
+  }
+
+  private static ValueDecoder compile(String type, Map<String, String> texts) throws IOException {
+    return switch (type) {
+      case "JSON" -> json -> json;
+      case "AVRO" -> new AvroDecoder(List.copyOf(texts.values())).forRegistry();
+      case "PROTOBUF" -> {
+        var files = new ArrayList<FileDescriptorProto>();
+        for (var text : texts.entrySet()) {
+          byte[] compiled = Base64.getDecoder().decode(text.getValue());
+          files.add(
+              FileDescriptorProto.parseFrom(compiled).toBuilder().setName(text.getKey()).build());
+        }
+        yield new ProtobufFiles(files)::indexedToJson;
+      }
+      default -> throw new FormatException("its type is unknown");
+    };
   }
 
   /** Adds a schema's text after those of the schemas that it refers to. */
-  private void collect(String name, JsonNode schema, String query, Map<String, String> texts) {
+  private void collect(
+      int id, String name, JsonNode schema, String query, SequencedMap<String, String> texts) {
+    texts.put(name, ""); // Ends a circle of references.
     for (JsonNode reference : schema.path("references")) {
       String other = reference.path("name").asString();
       if (!texts.containsKey(other)) {
         String subject =
             URLEncoder.encode(reference.path("subject").asString(), UTF_8).replace("+", "%20");
         String path = "/subjects/" + subject + "/versions/" + reference.path("version").asInt();
-        collect(other, get(path + query), query, texts);
+        String what = "%s, to which schema %d refers".formatted(other, id);
+        collect(id, other, get(path + query, id, what), query, texts);
       }
     }
-    texts.put(name, schema.path("schema").asString());
+    texts.putLast(name, schema.path("schema").asString());
   }
 
-  private JsonNode get(String path) {
+  /** Asks each node in turn for a part of the schema with this id, as one may be behind. */
+  private JsonNode get(String path, int id, String what) {
     var problems = new ArrayList<String>();
     for (String url : urls) {
       var request = HttpRequest.newBuilder(URI.create(url + path));
@@ -154,14 +175,21 @@ public final class SchemaRegistry implements ValueDecoder {
       try {
         var response = call.copy().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
         int status = response.statusCode();
-        if (status < 500 && status != 408 && status != 429) {
-          return answer(url + path, status, response.body());
+        if (status >= 500 || status == 408 || status == 429) {
+          problems.add(url + ": HTTP " + status);
+          continue;
         }
-        problems.add(url + ": HTTP " + status);
+        JsonNode answer = answer(url + path, status, response.body());
+        if (answer.has("schema")) {
+          return answer;
+        }
       } catch (CompletionException e) {
         call.cancel(true);
         problems.add(url + ": " + e.getCause());
       }
+    }
+    if (problems.size() < urls.size()) {
+      throw new UnknownSchemaException(id, what);
     }
     throw new DisconnectException("no schema registry answers: " + String.join("; ", problems));
   }
@@ -172,7 +200,7 @@ public final class SchemaRegistry implements ValueDecoder {
             .formatted(url, status);
     try {
       JsonNode answer = Json.mapper().readTree(body);
-      if (answer.has("schema") || answer.path("error_code").asInt(0) == NO_SUCH_SCHEMA) {
+      if (answer.has("schema") || NOT_FOUND.contains(answer.path("error_code").asInt(0))) {
         return answer;
       }
     } catch (JacksonException e) {

@@ -14,11 +14,13 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Random;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.avro.util.RandomData;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.junit.jupiter.api.Test;
 
 class DecodersTest {
@@ -134,10 +136,12 @@ class DecodersTest {
   void floatingPointIsSpelledAsFromParquet() throws IOException {
     String doubles = "{\"type\": \"array\", \"items\": \"double\"}";
     byte[] bytes =
-        avro(new Schema.Parser().parse(doubles), List.of(3.0, 0.0005, 1.25e7, Double.NaN));
+        avro(
+            new Schema.Parser().parse(doubles),
+            List.of(3.0, 0.0005, 1.25e7, Double.POSITIVE_INFINITY));
     assertThat(new AvroDecoder(List.of(doubles)).toJson(bytes))
         .asString(UTF_8)
-        .isEqualTo("[3,0.0005,12500000,\"NaN\"]");
+        .isEqualTo("[3,0.0005,12500000,\"Infinity\"]");
 
     var files = new ProtobufFiles(List.of(TextFormat.parse(PROTO, FileDescriptorProto.class)));
     var decoder = (ProtobufDecoder) files.decoder("ads.Outer.Event");
@@ -191,10 +195,78 @@ class DecodersTest {
             {"user_id":18446744073709551615,"kind":"ADD","raw":["a",{"base64":"/w=="}],"city":"Oslo","first":null,"s":{"7":0.1}}\
             """);
     assertThat(files.indexedToJson(new byte[] {0})).asString(UTF_8).isEqualTo("{}");
-    assertThatThrownBy(() -> decoder.toJson(new byte[] {16, 9}))
+    assertThat(field(decoder, "user_id", 16, 9)).isEqualTo("0");
+    assertThat(field(decoder, "s.7", 50, 7, 8, 7, 21, 0, 0, 0, 64, 50, 2, 8, 7)).isEqualTo("0");
+    assertThatThrownBy(() -> files.indexedToJson(new byte[] {1, 0}))
+        .hasMessageContaining("names no message");
+    assertThatThrownBy(() -> field(decoder, "kind", 16, 9))
         .hasMessageContaining("kind has no value 9");
     assertThatThrownBy(() -> decoder.toJson(new byte[] {10, 0}))
         .hasMessageContaining("user_id holds a value of another type");
     damage(indexed, files::indexedToJson, new Random(SEED), 5_000);
+  }
+
+  private static String field(ValueDecoder decoder, String name, int... record) {
+    var bytes = new ByteArrayOutputStream();
+    Arrays.stream(record).forEach(bytes::write);
+    var fields =
+        new Fields(
+            Fields.parse(decoder.toJson(bytes.toByteArray())),
+            Fields.NODES::nullNode,
+            Fields.NODES.missingNode());
+    return fields.find(Fields.Name.of(name)).toString();
+  }
+
+  @Test
+  void anAvroBigDecimalIsANumber() {
+    var decoder =
+        new AvroDecoder(List.of("{\"type\": \"bytes\", \"logicalType\": \"big-decimal\"}"));
+    assertThat(field(decoder, "@value", 8, 4, 4, 0xe2, 4)).isEqualTo("12.50");
+    assertThat(field(decoder, "@value", 6, 2, 7, 3)).isEqualTo("700");
+    assertThatThrownBy(() -> field(decoder, "@value", 10, 2, 7, 0xff, 0xff, 0x7f))
+        .hasMessageContaining("too long");
+  }
+
+  @Test
+  void nanIsRefusedAsFromParquetAndItsRecordIsNotCopiedInPart() {
+    var decoder = new AvroDecoder(List.of("\"float\""));
+    assertThatThrownBy(() -> field(decoder, "@value", 0, 0, 0xc0, 0x7f))
+        .hasMessageContaining("NaN");
+    assertThatThrownBy(
+            () -> new RecordReader(decoder, null, null, null).copy(new byte[] {0, 0, -64, 127}))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void anUnsetOptionalFieldIsNullWhateverItsDefault() throws IOException {
+    String proto =
+        "name: 'a' message_type { name: 'A' field { name: 'cap' number: 1 type: TYPE_INT32 default_value: '10' } }";
+    var decoder =
+        new ProtobufFiles(List.of(TextFormat.parse(proto, FileDescriptorProto.class))).decoder("A");
+    assertThat(field(decoder, "cap")).isEqualTo("null");
+    assertThat(field(decoder, "cap", 8, 10)).isEqualTo("10");
+  }
+
+  /** Throws a checked exception, as Kotlin can. */
+  public static final class Throwing implements Deserializer<String> {
+    @Override
+    public String deserialize(String topic, byte[] value) {
+      return Throwing.<RuntimeException>raise(
+          value.length == 0 ? new IOException() : new StackOverflowError());
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <T extends Throwable> String raise(Throwable problem) throws T {
+      throw (T) problem;
+    }
+  }
+
+  @Test
+  void whateverACustomDecoderThrowsCostsOneRecord() {
+    var decoder = Decoders.ofClass(Throwing.class.getName(), new Properties(), "t");
+    for (int length : List.of(0, 1)) {
+      assertThatThrownBy(() -> decoder.toJson(new byte[length]))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
   }
 }

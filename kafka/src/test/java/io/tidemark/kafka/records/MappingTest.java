@@ -152,4 +152,15 @@ class MappingTest {
         "{'id': 1}",
         "{'op': 'delete', 'key': '1'}");
   }
+
+  @Test
+  void aNumberLosesItsExponent() {
+    String mapping = "{'op': 'put', 'key': 'k', 'tags': '${t}'}";
+    gives(
+        mapping,
+        "{'t': {'a': 5.0E-4, 'b': -1.2e+07, 'c': '1e3'}, 'unread': 1e999999999}",
+        "{'op': 'put', 'key': 'k', 'tags': {'a': '0.0005', 'b': '-12000000', 'c': '1e3'}}");
+    assertThatThrownBy(() -> reader(mapping).read(null, json("{'t': {'a': 1e999999999}}")))
+        .hasMessageContaining("too long");
+  }
 }

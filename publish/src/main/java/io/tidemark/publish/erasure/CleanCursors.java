@@ -24,7 +24,7 @@ public final class CleanCursors {
       Erasures before = site.erasures().state();
       CapturedState state = head.get();
       Cursors cursors = state.cursors();
-      boolean anyCopy = waiting(cursors).anyMatch(Unusable::hasCopy);
+      boolean anyCopy = waiting(cursors).anyMatch(Unusable::mayQuote);
       if (!anyCopy || cursors.lastErasure() == null) {
         return state;
       }

@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the set-aside records that name any of some keys. They were set aside because they cannot
- * be parsed, so a key counts wherever it stands as a word: as it is, with JSON's escapes, or in
- * Base64. Bytes are held as Latin-1.
+ * be parsed, so a key counts wherever it stands as a word: as it is, with JSON's or a URL's
+ * escapes, or in Base64. Bytes are held as Latin-1.
  */
 final class Mentions {
   private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|(.))");
+  private static final Pattern PERCENT = Pattern.compile("%(\\p{XDigit}{2})");
   private static final Pattern INDEX = Pattern.compile("^changes\\[\\d+]");
   private static final Pattern INCREMENT = Pattern.compile("\"op\"\\s*:\\s*\"increment\"");
 
@@ -30,13 +31,16 @@ final class Mentions {
   private static final Pattern AMOUNT =
       Pattern.compile("(?<=\"by\")\\s*:\\s*-?\\d{1,3}(?=\\s*[,}])");
 
+  /** A URL that is passed in another is escaped once more. */
+  private static final int URL_LAYERS = 4;
+
   private final boolean anyCopy;
   private final Set<String> words = new HashSet<>();
   private final Set<Integer> lengths = new TreeSet<>();
 
   /** For these records, as keys need not be kept if none has a copy. */
   Mentions(Stream<Unusable> records) {
-    anyCopy = records.anyMatch(Unusable::hasCopy);
+    anyCopy = records.anyMatch(Unusable::mayQuote);
   }
 
   void seek(byte[] key) {
@@ -54,16 +58,17 @@ final class Mentions {
 
   /** Whether it could hold any key unseen. */
   static boolean isOpaque(Unusable record) {
-    return record.hasCopy()
+    return record.mayQuote()
         && Set.of(Unusable.UNDECODABLE, Unusable.NO_KEY).contains(record.error());
   }
 
   static boolean anyText(Unusable record, Predicate<String> test) {
     String message = INDEX.matcher(record.message()).replaceFirst("");
-    return record.hasCopy()
+    return record.mayQuote()
         && Stream.of(record.key(), withoutAmounts(record.value()), message.getBytes(UTF_8))
             .filter(Objects::nonNull)
             .flatMap(bytes -> Stream.of(latin(bytes), unescaped(bytes)).distinct())
+            .flatMap(Mentions::outOfUrls)
             .anyMatch(test);
   }
 
@@ -112,6 +117,22 @@ final class Mentions {
               return Matcher.quoteReplacement(String.valueOf(c));
             });
     return latin(text.getBytes(UTF_8));
+  }
+
+  /** The text, and the same with each layer of a URL's escapes undone. A plus may be a space. */
+  private static Stream<String> outOfUrls(String text) {
+    return Stream.iterate(text, Mentions::withoutPercents)
+        .limit(1 + URL_LAYERS)
+        .distinct()
+        .flatMap(layer -> Stream.of(layer, withoutPercents(layer.replace('+', ' '))))
+        .distinct();
+  }
+
+  private static String withoutPercents(String text) {
+    return PERCENT
+        .matcher(text)
+        .replaceAll(escape ->
+            Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
   }
 
   private static char plain(String escaped) {

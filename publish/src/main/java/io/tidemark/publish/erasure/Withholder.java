@@ -268,7 +268,7 @@ public final class Withholder {
     List<Unusable> bare =
         notes.unusable().stream()
             .map(one ->
-                one.hasCopy() && withheld.reaches(claim.source(), one.offset())
+                one.mayQuote() && withheld.reaches(claim.source(), one.offset())
                     ? one.redacted()
                     : one)
             .collect(Collectors.toCollection(ArrayList::new));

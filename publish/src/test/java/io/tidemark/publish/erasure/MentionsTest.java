@@ -43,4 +43,22 @@ class MentionsTest {
   void aLongerKeyIsSomeoneElses() {
     assertThat(names("{\"key\": \"user-17\", broken", "user-1")).isFalse();
   }
+
+  @Test
+  void aKeyIsFoundInAUrl() {
+    assertThat(names("?q=uid%3Duser-1%26x", "user-1")).isTrue();
+    assertThat(names("?q=uid%253DZo%25C3%25AB%2540x", "Zo\u00eb@x")).isTrue();
+    assertThat(names("?q=a+b%2Bc", "a b+c")).isTrue();
+    assertThat(names("?q=uid%3Duser-17", "user-1")).isFalse();
+  }
+
+  @Test
+  void aFeedsMessageIsSearchedButNotOneOfTheOrigins() {
+    var told = new Unusable(0, 0, 1, "bad", "17 has a bad birthday", null, null);
+    var mentions = new Mentions(Stream.of(told));
+    mentions.seek("17".getBytes(UTF_8));
+    assertThat(mentions.names(told)).isTrue();
+    assertThat(mentions.names(Unusable.notKept(0, 16, 17))).isFalse();
+    assertThat(told.redacted().mayQuote()).isFalse();
+  }
 }

@@ -77,7 +77,7 @@ public record Restoration(
   private static long copies(Cursors cursors) {
     return cursors.sources().stream()
         .flatMap(source -> source.waiting().stream())
-        .filter(Unusable::hasCopy)
+        .filter(Unusable::mayQuote)
         .count();
   }
 
@@ -181,7 +181,7 @@ public record Restoration(
     ErasureList own = checked.erasures();
     Predicate<Unusable> bare;
     if (list.entries().anyMatch(key -> key.position() == SINCE)) {
-      bare = Unusable::hasCopy;
+      bare = Unusable::mayQuote;
     } else if (own != null
         && own.position() > 0
         && own.erasureHistory().since() == own.position()) {

@@ -1,0 +1,86 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.http.Call;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands on feeds and their records confirm only what they did. */
+class FeedCommandsTest {
+  @TempDir Path dir;
+  private OneOrigin origin;
+
+  @BeforeEach
+  void start() throws IOException {
+    origin = new OneOrigin(dir, "{\"key\": \"ann\", \"tags\": {\"city\": \"Oslo\"}}\n");
+  }
+
+  @AfterEach
+  void stop() {
+    origin.close();
+  }
+
+  private static String json(String text) {
+    return text.replace('\'', '"');
+  }
+
+  private Path file(String text) throws IOException {
+    return Files.writeString(dir.resolve("input"), json(text));
+  }
+
+  private void growRange(int after) {
+    origin.write(
+        json("{'source': 's-0', 'after': %d, 'through': %d, 'set_aside': 2, 'changes': []}")
+            .formatted(after, after + 2));
+  }
+
+  private void declare(String feed) {
+    String proof = json("{'feed': '%s', 'ends': {'%s-2': -1}}").formatted(feed, feed);
+    origin.call(Call.post("/v1/feeds/proof").json(proof.getBytes(UTF_8)));
+  }
+
+  @Test
+  void aRangeThatGrowsMeanwhileIsNeitherReplayedNorDismissed() throws IOException {
+    growRange(-1);
+    try (var proxy = new HttpProxy(origin.url())) {
+      proxy.before("/v1/set-aside/replay", () -> growRange(1));
+      String value = file("{'op': 'delete', 'key': 'ann'}").toString();
+      Outcome replay = Outcome.at(proxy.url(), "set-aside", "replay", "1", "--value", value);
+      assertThat(replay.code()).isOne();
+      assertThat(replay.err()).contains("1 was not saved");
+
+      proxy.before("/v1/set-aside/dismiss", () -> growRange(3));
+      assertThat(Outcome.at(proxy.url(), "set-aside", "dismiss", "2").err()).contains("aside as 3");
+      assertThat(origin.run("set-aside", "dismiss", 3).code()).isZero();
+    }
+  }
+
+  @Test
+  void aRecordThatMatchesNoRuleStaysListed() throws IOException {
+    origin.write(
+        json(
+            "{'source': 's-0', 'after': -1, 'through': 0, 'changes': [], 'unusable': [{'offset': 0, 'error': 'bad', 'value': '1'}]}"));
+    Path mapping = file("{'when': {'@value': 2}, 'op': 'delete', 'key': 'ann'}");
+    assertThat(origin.run("set-aside", "replay", 1, "--mapping", mapping).err())
+        .contains("no rule");
+    assertThat(origin.run("set-aside").out()).contains("s-0");
+  }
+
+  @Test
+  void aNameOfBothAFeedAndAPartitionRetiresNeitherUnasked() {
+    declare("a");
+    declare("a-2");
+    assertThat(origin.run("sources", "retire", "a-2").err()).contains("--source", "a-2-2");
+    assertThat(origin.call(Call.get("/v1/feeds")).path("feeds")).hasSize(2);
+    assertThat(origin.run("sources", "retire", "a-2", "--source").code()).isZero();
+    assertThat(origin.run("sources", "retire", "a-2-2").code()).isZero();
+    assertThat(origin.call(Call.get("/v1/feeds")).path("feeds")).isEmpty();
+  }
+}

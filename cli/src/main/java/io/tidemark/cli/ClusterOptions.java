@@ -7,6 +7,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
+import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.TableSpec;
 import io.tidemark.transfer.Ticket;
@@ -141,8 +142,32 @@ public final class ClusterOptions {
 
   /** For calls about the cluster and its list of tables, whose log is the default table's. */
   public Origins connectToCluster() throws IOException {
-    return connect(TableName.DEFAULT)
-        .onlyLog(tables().stream().allMatch(TableName::isDefault) ? logId() : null);
+    if (logId() == null || tables().stream().allMatch(TableName::isDefault)) {
+      return connect(TableName.DEFAULT);
+    }
+    UUID clusterLog = logOfPinnedCluster();
+    return connect(TableName.DEFAULT).onlyLog(clusterLog);
+  }
+
+  /**
+   * Refuses a cluster in which no table has the pinned log.
+   *
+   * @return the default table's log, or null if these credentials do not reach that table
+   */
+  private @Nullable UUID logOfPinnedCluster() throws IOException {
+    try (Origins origins = connect(TableName.DEFAULT).onlyLog(null)) {
+      List<TableList.Table> listed = listTables(origins);
+      if (listed.stream().noneMatch(table -> table.logId().equals(logId()))) {
+        throw new Failure(
+            "no table here has the log %s: it belongs to another cluster, or to a dropped table"
+                .formatted(logId()));
+      }
+      return listed.stream()
+          .filter(table -> table.name().equals(TableName.DEFAULT.value()))
+          .findAny()
+          .map(TableList.Table::logId)
+          .orElse(null);
+    }
   }
 
   /** Calls one subscriber, and no origin. */
@@ -153,9 +178,13 @@ public final class ClusterOptions {
   /** The cluster's tables, as far as these credentials reach. */
   public List<TableList.Table> listTables() throws IOException {
     try (Origins origins = connectToCluster()) {
-      return Replies.as(TableList.class, Replies.tree(origins.call(Call.get(TableList.PATH))))
-          .tables();
+      return listTables(origins);
     }
+  }
+
+  private static List<TableList.Table> listTables(Origins origins) throws IOException {
+    return Replies.as(TableList.class, Replies.tree(origins.call(Call.get(TableList.PATH))))
+        .tables();
   }
 
   /** The same, also for a cluster of 0.3.0 that is being moved from, which has only one. */

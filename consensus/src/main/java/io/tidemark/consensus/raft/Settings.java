@@ -49,6 +49,11 @@ public record Settings(String self, Members founders, Set<String> startWithout, 
     this(self, founders, startWithout, Sizes.around(snapshotBytes));
   }
 
+  /** See {@link Sizes#fittedToHeap}. */
+  public Settings fittedToHeap(long heapBytes) {
+    return new Settings(self, founders, startWithout, sizes.fittedToHeap(heapBytes));
+  }
+
   /** Their addresses are still tried. */
   public Settings withoutFounders() {
     var addresses = new Members(0, founders.addresses(), Set.of(), Set.of(), false, Map.of());

@@ -22,6 +22,13 @@ public record Sizes(
     }
   }
 
+  /** The backlog is held in memory, so a member that can take no snapshot must stop in time. */
+  public Sizes fittedToHeap(long heapBytes) {
+    long backlog = Math.min(backlogBytes, heapBytes / 8);
+    return new Sizes(
+        messageBytes, windowBytes, segmentBytes, Math.min(snapshotBytes, backlog / 4), backlog);
+  }
+
   static Sizes around(long snapshotBytes) {
     return new Sizes(
         256 << 10,

@@ -391,6 +391,10 @@ public final class Consensus {
         : sickness;
   }
 
+  public boolean isDiskLow() {
+    return room.isLow();
+  }
+
   /** What this member's disk has free above its reserve. */
   public long spareBytes() {
     return room.spareBytes();

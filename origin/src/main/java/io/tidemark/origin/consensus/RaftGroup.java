@@ -48,6 +48,9 @@ public final class RaftGroup {
   /** Digests that have not changed are stated again at every so many ticks. */
   private static final int RESTATE_TICKS = 20;
 
+  /** How long a new leader waits for the others' clocks. */
+  private static final int UNDATED_TICKS = 50;
+
   /** Whoever keeps the named tables' folders. Called on Raft's loop. */
   public interface Keeper {
     void onDirectory(TableDirectory directory);
@@ -77,6 +80,7 @@ public final class RaftGroup {
   private final Map<Long, Consensus> tables = new ConcurrentSkipListMap<>();
   private volatile @Nullable Keeper keeper;
   private volatile Predicate<String> isReady = _ -> false;
+  private volatile Predicate<String> mayClaimFrom = _ -> true;
   private volatile boolean closed;
 
   // On Raft's loop.
@@ -84,6 +88,7 @@ public final class RaftGroup {
   private @Nullable String knownLeader;
   private final LeadClaim claim = new LeadClaim();
   private long ticks;
+  private int undatedTicks;
   private @Nullable CompletableFuture<Void> awaitedTick;
 
   /** Does nothing yet. {@code journal} is a folder of its own, on the same volume as the logs. */
@@ -94,7 +99,8 @@ public final class RaftGroup {
     clocks = new MemberClocks(env.clock(), clockId);
     links = newLinks();
     writeLinks = newLinks();
-    wallClocks = new PeerClocks(env.clock(), links, () -> membership().otherVoters());
+    wallClocks =
+        new PeerClocks(env.clock(), links, () -> membership().otherVoters(), this::onClockHeard);
     var clock =
         new LeaderClock(
             env.clock(), () -> status().members().voters().size(), wallClocks::readings);
@@ -158,6 +164,11 @@ public final class RaftGroup {
   /** To be called before the start. */
   public void keptBy(Keeper named) {
     keeper = named;
+  }
+
+  /** A preferred member asks only a leader that passes this test to make way. */
+  public void claimsLeadOnlyFrom(Predicate<String> leaders) {
+    mayClaimFrom = leaders;
   }
 
   /** As far as this member has applied the log. */
@@ -283,6 +294,7 @@ public final class RaftGroup {
       }
       tables.values().forEach(table -> table.proofs().restate());
       replication.raiseMark();
+      seekClocks();
       if (wallClocks.askIfDue()) {
         membership
             .otherVoters()
@@ -294,11 +306,27 @@ public final class RaftGroup {
     }
   }
 
+  private void onClockHeard() {
+    replication.setClock();
+  }
+
+  /** A leader that hears too few clocks can save nothing, and another may hear more. */
+  private void seekClocks() {
+    undatedTicks = replication.awaitsClocks() ? undatedTicks + 1 : 0;
+    if (undatedTicks > UNDATED_TICKS) {
+      undatedTicks = 0;
+      replication.raft().handOver(_ -> true);
+    } else if (undatedTicks > 0) {
+      wallClocks.ask();
+    }
+  }
+
   private void claimLead() {
     String leader = status().leader();
     boolean fit =
         leader != null
             && !status().sick().containsKey(self())
+            && mayClaimFrom.test(leader)
             && tables.values().stream().allMatch(table -> table.isAsFitAs(leader));
     if (claim.isDue(self().equals(leader), fit) && leader != null) {
       links.call(leader, new PeerRequest.HandOver(self()), answer -> answer);

@@ -56,6 +56,12 @@ final class Replication implements Machine {
   private volatile Status status;
   private boolean discarded;
 
+  /** The last term for which this member has set its clock. */
+  private volatile long datedTerm = -1;
+
+  /** Until this process has led, or has run beside other voters. */
+  private boolean wasDown = true;
+
   /** The last entry that changed the directory or a named table. */
   private long lastChange = -1;
 
@@ -89,7 +95,9 @@ final class Replication implements Machine {
     window = new FlightWindow(env.clock(), this::farthestVoterNanos);
     slots.put(TableDefinition.DEFAULT, defaultSlot);
     directoryProposer = newProposer(TableDefinition.DIRECTORY);
-    raft = new RaftDriver(env, journal, options.raft(), this);
+    raft =
+        new RaftDriver(
+            env, journal, options.raft().fittedToHeap(Runtime.getRuntime().maxMemory()), this);
     status = raft.status();
   }
 
@@ -147,7 +155,22 @@ final class Replication implements Machine {
   boolean leads(long table) {
     Status now = status;
     TableSlot slot = table <= TableDefinition.DIRECTORY ? defaultSlot : slots.get(table);
-    return defaultSlot.leads(now) && slot != null && slot.leads(now);
+    return datedTerm == now.term() && slot != null && slot.leads(now);
+  }
+
+  /** Whether this member would lead, but cannot date an entry yet. */
+  boolean awaitsClocks() {
+    return defaultSlot.leads(status) && datedTerm != status.term();
+  }
+
+  /** Lets this member lead, if it only waited for the clocks that have now been heard. */
+  void setClock() {
+    if (awaitsClocks()
+        && clock.takeOver(defaultTable().wallMillis(), defaultTable().unixMillis(), wasDown)) {
+      wasDown = false;
+      datedTerm = status.term();
+      listener.onChange();
+    }
   }
 
   @Override
@@ -272,6 +295,7 @@ final class Replication implements Machine {
   public void onStatus(Status next) {
     Status before = status;
     status = next;
+    wasDown &= !next.started() || next.members().voters().size() < 2;
     if (self.equals(before.leader())
         && (next.term() != before.term() || !self.equals(next.leader()))) {
       window.clear();
@@ -290,8 +314,14 @@ final class Replication implements Machine {
   }
 
   private void level(Map<Long, TableSlot> tables, long term) {
-    tables.forEach(
-        (number, slot) -> slot.level(term, this::mayLead, () -> listener.onLevel(number)));
+    tables.forEach((number, slot) ->
+        slot.level(
+            term,
+            this::mayLead,
+            () -> {
+              setClock();
+              listener.onLevel(number);
+            }));
   }
 
   /** Runs a new leader's first steps on a table that is never opened, and a window of its own. */
@@ -375,11 +405,6 @@ final class Replication implements Machine {
     @Override
     public long wallMillis() {
       return defaultTable().wallMillis();
-    }
-
-    @Override
-    public long unixMillis() {
-      return defaultTable().unixMillis();
     }
   }
 }

@@ -113,6 +113,8 @@ final class TableSlot {
   }
 
   void restore(Rope ledger) {
+    // The snapshot covers all that waits. Raft itself bounds what comes between two of them.
+    backlog.clear();
     inTurn(ApplyLane.HEAVY, applier -> applier.restore(ledger.toBytes()), (_, _) -> {});
   }
 

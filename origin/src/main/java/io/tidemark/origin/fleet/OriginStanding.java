@@ -19,6 +19,8 @@ import java.util.Set;
  * @param lacks what its disk is known to lack, by manifest
  * @param spareBytes what its disk has free above its reserve
  * @param cutBytes what its disk has for a fresh snapshot
+ * @param unopened why each table of the directory that it should have opened by now is not open
+ * @param defect what keeps it from saving or checking this table's writes; otherwise empty
  */
 public record OriginStanding(
     NodeInfo nodeInfo,
@@ -31,7 +33,38 @@ public record OriginStanding(
     Set<ChunkId> stored,
     Map<ChunkId, Lack> lacks,
     long spareBytes,
-    long cutBytes) {
+    long cutBytes,
+    Map<String, String> unopened,
+    String defect) {
+  /** Of an origin that has opened every table, and has no defect. */
+  public OriginStanding(
+      NodeInfo nodeInfo,
+      boolean leader,
+      boolean ready,
+      long head,
+      int children,
+      String problem,
+      Map<String, String> sick,
+      Set<ChunkId> stored,
+      Map<ChunkId, Lack> lacks,
+      long spareBytes,
+      long cutBytes) {
+    this(
+        nodeInfo,
+        leader,
+        ready,
+        head,
+        children,
+        problem,
+        sick,
+        stored,
+        lacks,
+        spareBytes,
+        cutBytes,
+        Map.of(),
+        "");
+  }
+
   void write(FieldWriter out) {
     out.message(1, nodeInfo, NodeInfo::write).bool(2, leader).bool(3, ready).uint(4, head);
     out.uint(5, children).string(6, problem).map(7, sick, (why, to) -> to.string(2, why));
@@ -42,6 +75,7 @@ public record OriginStanding(
         (each, to) ->
             to.value(1, each.getKey(), ChunkId::encode).value(2, each.getValue(), Lack::encode));
     out.uint(10, spareBytes).uint(11, cutBytes);
+    out.map(20, unopened, (why, to) -> to.string(2, why)).string(21, defect);
   }
 
   static OriginStanding read(FieldReader in) {
@@ -60,6 +94,8 @@ public record OriginStanding(
             .stream()
             .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first)),
         in.uint(10),
-        in.uint(11));
+        in.uint(11),
+        in.map(20, each -> each.string(2)),
+        in.string(21));
   }
 }

@@ -19,8 +19,10 @@ import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.stream.OriginFeed;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ public final class Member implements Peers.Local {
   private final Bulk bulk;
   private final OriginTables tables;
   private final TableChores chores;
+  private final Supplier<Map<String, String>> unopened;
   private final ChunkKeeper keeper;
   private final LostTables lost = new LostTables();
   private volatile @Nullable Catalog followed;
@@ -54,7 +57,9 @@ public final class Member implements Peers.Local {
       OriginFeed feed,
       Bulk bulk,
       OriginTables tables,
-      TableChores chores) {
+      TableChores chores,
+      Supplier<Map<String, String>> unopened) {
+    this.unopened = unopened;
     this.env = env;
     this.consensus = consensus;
     this.state = state;
@@ -150,6 +155,11 @@ public final class Member implements Peers.Local {
             tables.problem(),
             lost.problem(state.control()),
             chores.problem(),
+            unopened.get().entrySet().stream()
+                .findFirst()
+                .map(table ->
+                    "the table %s waits for %s".formatted(table.getKey(), table.getValue()))
+                .orElse(null),
             env.network().credentialsProblem())
         .filter(Objects::nonNull)
         .findFirst()
@@ -175,7 +185,19 @@ public final class Member implements Peers.Local {
         keeper.intact(),
         bulk.lacks(),
         consensus.spareBytes(),
-        consensus.cutBytes());
+        consensus.cutBytes(),
+        unopened.get(),
+        defect());
+  }
+
+  private String defect() {
+    return Stream.of(
+            consensus.isDiskLow() ? "its disk is nearly full" : null,
+            feed.problem(),
+            tables.problem())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse("");
   }
 
   @Override

@@ -38,6 +38,7 @@ public record MemberChanges(
   public MemberPlan plan() {
     Status status = membership.status();
     var troubles = new TreeMap<String, String>();
+    var defects = new TreeMap<String, String>();
     var running = new TreeSet<String>();
     for (String name : status.members().names()) {
       OriginStanding standing = peers.standing(name);
@@ -45,11 +46,14 @@ public record MemberChanges(
       Optional.ofNullable(sickness != null ? sickness : trouble(standing))
           .or(() -> Optional.ofNullable(otherTables.apply(name)))
           .ifPresent(why -> troubles.put(name, why));
+      if (standing != null && !standing.defect().isEmpty()) {
+        defects.put(name, standing.defect());
+      }
       if (standing != null && !Status.SILENT.equals(sickness)) {
         running.add(name);
       }
     }
-    return new MemberPlan(status.members(), status.settled(), troubles, running);
+    return new MemberPlan(status.members(), status.settled(), troubles, defects, running);
   }
 
   @Nullable String trouble(@Nullable OriginStanding standing) {

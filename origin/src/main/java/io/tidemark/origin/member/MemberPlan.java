@@ -4,6 +4,7 @@ import io.tidemark.consensus.raft.Members;
 import io.tidemark.origin.control.RefusedException;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -12,10 +13,15 @@ import java.util.stream.Collectors;
  *
  * @param settled whether the members are committed, and no change is under way
  * @param troubles why each member that is not healthy is not
+ * @param defects why each member that takes part, but cannot be relied on for writes, cannot
  * @param running the members that take part at their present addresses
  */
 public record MemberPlan(
-    Members members, boolean settled, Map<String, String> troubles, Set<String> running) {
+    Members members,
+    boolean settled,
+    Map<String, String> troubles,
+    Map<String, String> defects,
+    Set<String> running) {
   /** What to do next. */
   public sealed interface Step {}
 
@@ -27,6 +33,13 @@ public record MemberPlan(
   public record Propose(Members next) implements Step {}
 
   static final Wait FOR_COMMIT = new Wait("the origins to agree on a change");
+
+  /** All that is wrong with each member. */
+  public Map<String, String> ailments() {
+    var all = new TreeMap<>(defects);
+    all.putAll(troubles);
+    return all;
+  }
 
   /** A new origin is a learner until it is healthy. */
   public Step toAdd(String name, String address) {
@@ -40,8 +53,9 @@ public record MemberPlan(
       requireFree(name, address);
       return new Propose(members.with(name, address));
     }
-    if (troubles.containsKey(name)) {
-      return new Wait("%s (%s)".formatted(name, troubles.get(name)));
+    String trouble = members.voters().contains(name) ? troubles.get(name) : ailments().get(name);
+    if (trouble != null) {
+      return new Wait("%s (%s)".formatted(name, trouble));
     }
     return members.voters().contains(name) ? new Done() : new Propose(members.promoting(name));
   }
@@ -93,12 +107,17 @@ public record MemberPlan(
 
   /** The one that is added is waited for until it is healthy. */
   private void requireHealthyMajority(Members next, String subject) {
-    if (!next.isMajority(voter -> voter.equals(subject) || !troubles.containsKey(voter))) {
+    // Where writes have stopped already, replacing those origins is the cure.
+    boolean cures =
+        !members.isMajority(voter -> !ailments().containsKey(voter))
+            && (next.voters().contains(subject) || ailments().containsKey(subject));
+    Map<String, String> unfit = cures ? troubles : ailments();
+    if (!next.isMajority(voter -> voter.equals(subject) || !unfit.containsKey(voter))) {
       throw new RefusedException(
           "no_majority",
           next.voters().stream()
-              .filter(voter -> !voter.equals(subject) && troubles.containsKey(voter))
-              .map(voter -> "%s (%s)".formatted(voter, troubles.get(voter)))
+              .filter(voter -> !voter.equals(subject) && unfit.containsKey(voter))
+              .map(voter -> "%s (%s)".formatted(voter, unfit.get(voter)))
               .collect(
                   Collectors.joining(
                       " and ",

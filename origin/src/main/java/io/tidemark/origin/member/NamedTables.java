@@ -10,6 +10,7 @@ import io.tidemark.origin.consensus.RaftGroup;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.directory.TableDirectory;
+import io.tidemark.origin.fleet.OriginStanding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -42,6 +43,8 @@ public final class NamedTables implements RaftGroup.Keeper {
   private static final Pattern FOLDER = Pattern.compile(".+\\.[0-9a-f-]{36}");
   private static final Duration RENEW_EVERY = Duration.ofSeconds(20);
   private static final Duration RETRY = Duration.ofSeconds(1);
+  private static final Duration OPEN_WITHIN = Duration.ofSeconds(10);
+  private static final String OPENING = "its folder to open";
   private static final Duration STOP_WITHIN = Duration.ofSeconds(3);
 
   /** What the process around the origin does for each table. */
@@ -65,7 +68,7 @@ public final class NamedTables implements RaftGroup.Keeper {
   private final Disk disk;
   private final Host host;
   private final Map<TableName, Running> running = new ConcurrentSkipListMap<>();
-  private final Map<TableName, String> problems = new ConcurrentHashMap<>();
+  private final Map<TableDefinition, String> problems = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
   private volatile boolean wasReady;
 
@@ -85,7 +88,7 @@ public final class NamedTables implements RaftGroup.Keeper {
     env = first.loops().control();
     threads = first.loops().threads();
     first.consensus().group().keptBy(this);
-    first.alsoJudgeMembersBy(this::trouble);
+    first.alsoJudgeMembersBy(this::trouble, this::unopened);
     first.chores().every(RETRY, "delete a dropped table", this::sweep);
     first
         .chores()
@@ -121,7 +124,7 @@ public final class NamedTables implements RaftGroup.Keeper {
       return null;
     }
     boolean knowsAll = first.consensus().caughtUp();
-    String reason = firstTrouble(origin -> origin.member().whyNotReady());
+    String reason = firstTrouble(this::awaitedBy);
     if (reason == null && knowsAll) {
       wasReady = true;
     }
@@ -133,18 +136,52 @@ public final class NamedTables implements RaftGroup.Keeper {
     return running.values().stream().mapToLong(open -> open.origin.feed().bytes()).sum();
   }
 
-  /** Why a member, as this one hears it, does not have every named table whole; or null. */
-  private @Nullable String trouble(String member) {
-    return firstTrouble(origin -> origin.memberChanges().trouble(origin.peers().standing(member)));
+  /** The tables that have failed to open or are overdue, and what each waits for. */
+  private Map<String, String> unopened() {
+    var unopened = new TreeMap<String, String>();
+    problems.forEach((table, problem) -> {
+      if (get(table).isEmpty()) {
+        unopened.put(table.name().value(), problem);
+      }
+    });
+    return unopened;
   }
 
-  private @Nullable String firstTrouble(Function<Origin, @Nullable String> test) {
+  /** Why a member, as this one hears it, does not have every named table whole; or null. */
+  private @Nullable String trouble(String member) {
+    OriginStanding standing = first.peers().standing(member);
+    Map<String, String> unopened = standing == null ? Map.of() : standing.unopened();
+    return firstTrouble(table -> {
+      String awaited = unopened.get(table.name().value());
+      if (awaited != null) {
+        return "it waits for " + awaited;
+      }
+      return get(table).isEmpty()
+          ? "the origin that was asked cannot tell"
+          : troubleIn(table, member);
+    });
+  }
+
+  /** Null also if the table is not open here. */
+  private @Nullable String troubleIn(TableDefinition table, String member) {
+    return get(table)
+        .map(origin -> origin.memberChanges().trouble(origin.peers().standing(member)))
+        .orElse(null);
+  }
+
+  /** One that is no worse off in any table, or two tables could pass the lead back and forth. */
+  private boolean mayLead(String member) {
+    return first.isReady(member) && firstTrouble(table -> troubleIn(table, member)) == null;
+  }
+
+  private @Nullable String awaitedBy(TableDefinition table) {
+    Origin origin = get(table).orElse(null);
+    return origin == null ? problems.getOrDefault(table, OPENING) : origin.member().whyNotReady();
+  }
+
+  private @Nullable String firstTrouble(Function<TableDefinition, @Nullable String> test) {
     for (TableDefinition table : directory().tables()) {
-      Origin origin = get(table).orElse(null);
-      String trouble =
-          origin == null
-              ? problems.getOrDefault(table.name(), "its folder to open")
-              : test.apply(origin);
+      String trouble = test.apply(table);
       if (trouble != null) {
         return "%s (table %s)".formatted(trouble, table.name());
       }
@@ -159,6 +196,7 @@ public final class NamedTables implements RaftGroup.Keeper {
 
   private void reconcile() {
     List<TableDefinition> wanted = closed ? List.of() : directory().tables();
+    problems.keySet().retainAll(wanted);
     for (Running open : running.values()) {
       if (!wanted.contains(open.table)) {
         change(open.table.name(), () -> stop(open));
@@ -191,14 +229,22 @@ public final class NamedTables implements RaftGroup.Keeper {
     TableScope scope = host.open(table.name());
     Origin.Loops loops = host.loops(scope);
     loops.stream().network().belongTo(table.logId());
+    env.loop()
+        .schedule(
+            OPEN_WITHIN,
+            () -> {
+              if (get(table).isEmpty() && directory().tables().contains(table)) {
+                problems.putIfAbsent(table, OPENING);
+              }
+            });
     return CompletableFuture.completedFuture(table)
         .thenRunAsync(() -> open(table, scope, loops), threads)
         .exceptionallyCompose(failure -> {
-          String problem = "its folder to open: " + Failures.describe(failure);
+          String problem = OPENING + ": " + Failures.describe(failure);
           if (!(Failures.cause(failure) instanceof IOException
               || Failures.cause(failure) instanceof UncheckedIOException)) {
             failed.completeExceptionally(failure);
-          } else if (!problem.equals(problems.put(table.name(), problem))) {
+          } else if (!problem.equals(problems.put(table, problem))) {
             LOG.warn("The table {} waits for {}", table.name(), problem);
           }
           scope.close();
@@ -218,10 +264,9 @@ public final class NamedTables implements RaftGroup.Keeper {
               table.number());
       Service service = host.serve(table, origin);
       origin.chores().failed().whenComplete((_, failure) -> failed.completeExceptionally(failure));
-      // To one that is ready in all tables, or two tables could pass the lead back and forth.
-      origin.start(service.rollbacks, name -> first.isReady(name) && trouble(name) == null);
+      origin.start(service.rollbacks, this::mayLead);
       running.put(table.name(), new Running(table, scope, origin, service));
-      problems.remove(table.name());
+      problems.remove(table);
       LOG.info("table {}: closed -> open, with log {}", table.name(), table.logId());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

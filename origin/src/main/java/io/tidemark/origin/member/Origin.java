@@ -114,6 +114,7 @@ public final class Origin {
   private final OriginVersions versions;
   private final SnapshotCutter cutter;
   private volatile Function<String, @Nullable String> otherTables = _ -> null;
+  private volatile Supplier<Map<String, String>> unopened = Map::of;
 
   /**
    * Opens the default table's folders and the journal's, which blocks.
@@ -169,7 +170,9 @@ public final class Origin {
     tableChores =
         new TableChores(loops.control.clock(), self.name(), this::spareBytes, consensus::handOver);
     sweeper = new Sweeper(loops.tables.loop(), tables, consensus, loops.control.clock().nanos());
-    member = new Member(loops.control, consensus, state, feed, bulk, tables, tableChores);
+    member =
+        new Member(
+            loops.control, consensus, state, feed, bulk, tables, tableChores, () -> unopened.get());
     watch =
         new FleetWatch(
             loops.control.clock(),
@@ -211,7 +214,23 @@ public final class Origin {
 
   /** Returns at once. It is ready later, when it has caught up with the others. */
   public void start(Rollbacks rollbacks) {
-    start(rollbacks, _ -> true);
+    consensus.group().claimsLeadOnlyFrom(leader -> tablesAhead(leader) <= 0);
+    // One that is not ready is never handed the lead back.
+    start(rollbacks, name -> tablesAhead(name) >= 0 || !consensus.caughtUp());
+    chores.repeat(SELDOM, "make way for an origin with more tables", asLeader(this::makeWay));
+  }
+
+  /** How many more of the directory's tables that origin has opened than this one. */
+  private int tablesAhead(String origin) {
+    OriginStanding standing = peers.standing(origin);
+    return unopened.get().size() - (standing == null ? 0 : standing.unopened().size());
+  }
+
+  /** Only for one that is better off, so some origin leads even if none has every table. */
+  private CompletableFuture<?> makeWay() {
+    List<String> heirs =
+        readyVoters().keySet().stream().filter(name -> tablesAhead(name) > 0).toList();
+    return heirs.isEmpty() ? NOTHING : consensus.handOver(heirs::contains);
   }
 
   /** It hands the lead only to an origin that also passes this test. */
@@ -259,8 +278,10 @@ public final class Origin {
         () -> watch.prune(state.control().roster().nodes().keySet()));
   }
 
-  /** See {@link MemberChanges#otherTables}. */
-  void alsoJudgeMembersBy(Function<String, @Nullable String> trouble) {
+  /** See {@link MemberChanges#otherTables} and {@link OriginStanding#unopened}. */
+  void alsoJudgeMembersBy(
+      Function<String, @Nullable String> trouble, Supplier<Map<String, String>> unopenedHere) {
+    unopened = unopenedHere;
     otherTables = trouble;
   }
 

@@ -68,11 +68,6 @@ public final class EntryBatcher {
     /** The ledger's time. */
     long wallMillis();
 
-    /** The ledger's time for deadlines. */
-    default long unixMillis() {
-      return wallMillis();
-    }
-
     /** The Raft entries that carry one of this table's. */
     default Iterator<byte[]> cut(byte[] entry) {
       return List.of(entry).iterator();
@@ -213,7 +208,7 @@ public final class EntryBatcher {
     var out = new Encoder(64 + batch.stream().mapToInt(Waiting::weight).sum());
 
     long millis = clock.millis(log.wallMillis());
-    long down = clock.downMillis(millis, log.unixMillis());
+    long down = clock.downMillis();
     new Entry(log.offer(), millis, maxWriters, List.of(), FeatureLevel.CURRENT, down)
         .encode(out, batch.stream().map(Waiting::encoded).toList());
     batch.replaceAll(Waiting::withoutBytes);

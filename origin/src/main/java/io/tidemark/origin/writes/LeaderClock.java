@@ -25,8 +25,7 @@ public final class LeaderClock {
   /** The moment at which the time was {@code timeNanos}. */
   private long atNanos;
 
-  /** See {@link #downMillis}; below zero until it is worked out. */
-  private long downMillis = -1;
+  private long downMillis;
 
   public LeaderClock(Clock clock, IntSupplier voters, Supplier<long[]> peerClocks) {
     this.clock = clock;
@@ -34,15 +33,46 @@ public final class LeaderClock {
     this.peerClocks = peerClocks;
   }
 
+  /**
+   * Sets the time for a new term. Until that has succeeded, no entry may be dated.
+   *
+   * @param wasDown whether the ledger's time may have stood still since before this process
+   *     started. A lone origin has no witness, but tags must expire while it is down, so it then
+   *     reads its wall clock
+   * @return false if too few of the voters' clocks have been heard
+   */
+  public boolean takeOver(long ledgerMillis, long ledgerUnixMillis, boolean wasDown) {
+    boolean alone = voters.getAsInt() == 1;
+    long[] peers = peerClocks.get();
+    if (!alone && peers.length + 1 < witnesses()) {
+      return false;
+    }
+    if (ledgerMillis > NANOSECONDS.toMillis(timeNanos)) {
+      downMillis = Math.max(0, ledgerUnixMillis - ledgerMillis);
+    }
+    long millis = millis(ledgerMillis, peers);
+    if (alone && wasDown) {
+      downMillis = Math.max(downMillis, clock.wallMillis() - millis);
+    }
+    return true;
+  }
+
+  private int witnesses() {
+    return Math.max(2, Majority.of(voters.getAsInt()));
+  }
+
   /** The ledger's time is 0 before its first entry, when nothing is there to expire. */
   long millis(long ledgerMillis) {
+    return millis(ledgerMillis, peerClocks.get());
+  }
+
+  private long millis(long ledgerMillis, long[] peers) {
     long now = clock.nanos();
     long own = clock.wallMillis();
-    long[] peers = peerClocks.get();
     long[] walls = Arrays.copyOf(peers, peers.length + 1);
     walls[peers.length] = own;
     Arrays.sort(walls);
-    int witnesses = Math.max(2, Majority.of(voters.getAsInt()));
+    int witnesses = witnesses();
     boolean witnessed = walls.length >= witnesses;
     if (ledgerMillis > NANOSECONDS.toMillis(timeNanos)) {
       // Another member has led since.
@@ -54,25 +84,15 @@ public final class LeaderClock {
     timeNanos += elapsed;
     if (witnessed) {
       long slowest = timeNanos - elapsed / 10;
-      long reached = MILLISECONDS.toNanos(walls[walls.length - witnesses]);
-      long notPassed = MILLISECONDS.toNanos(walls[witnesses - 1]);
+      long reached = MILLISECONDS.toNanos(walls[walls.length - witnesses] - downMillis);
+      long notPassed = MILLISECONDS.toNanos(walls[witnesses - 1] - downMillis);
       timeNanos = Math.max(Math.max(reached, slowest), Math.min(timeNanos, notPassed));
     }
     return NANOSECONDS.toMillis(timeNanos);
   }
 
-  /**
-   * By how much Unix time leads this time of its own. A lone origin has no witness to step forward
-   * by, but tags must expire while it is down. So for them it reads its wall clock, once.
-   */
-  long downMillis(long millis, long ledgerUnixMillis) {
-    if (voters.getAsInt() > 1) {
-      downMillis = -1;
-      return 0;
-    }
-    if (downMillis < 0) {
-      downMillis = Math.max(0, Math.max(clock.wallMillis(), ledgerUnixMillis) - millis);
-    }
+  /** By how much Unix time leads this time: all the downtime from when there was one origin. */
+  long downMillis() {
     return downMillis;
   }
 }

@@ -23,7 +23,7 @@ class MemberPlanTest {
       troubles.put(name, "dead");
       running.remove(name);
     }
-    return new MemberPlan(members, true, troubles, running);
+    return new MemberPlan(members, true, troubles, Map.of(), running);
   }
 
   @Test
@@ -38,7 +38,7 @@ class MemberPlanTest {
 
   @Test
   void nothingIsDecidedOnMembersThatAreNotAgreed() {
-    var plan = new MemberPlan(THREE, false, Map.of(), Set.of());
+    var plan = new MemberPlan(THREE, false, Map.of(), Map.of(), Set.of());
     assertThat(plan.toAdd("c", "c:1")).isInstanceOf(Wait.class);
     assertThat(plan.toRemove("c")).isInstanceOf(Wait.class);
   }
@@ -73,5 +73,18 @@ class MemberPlanTest {
   void anEighthIsRefused() {
     Members seven = THREE.with("d", "d:1").with("e", "e:1").with("f", "f:1").with("g", "g:1");
     assertThatThrownBy(() -> plan(seven).toAdd("h", "h:1")).hasMessageContaining("at most 7");
+  }
+
+  @Test
+  void aFullOriginMakesNoMajorityButCanBeReplaced() {
+    var one = new MemberPlan(THREE, true, Map.of(), Map.of("c", "full"), THREE.names());
+    assertThatThrownBy(() -> one.toRemove("b")).hasMessageContaining("c (full)");
+    assertThat(one.toRemove("c")).isEqualTo(new Propose(THREE.without("c")));
+
+    var all =
+        new MemberPlan(
+            THREE, true, Map.of(), Map.of("a", "full", "b", "full", "c", "full"), THREE.names());
+    assertThat(all.toAdd("d", "d:1")).isEqualTo(new Propose(THREE.with("d", "d:1")));
+    assertThat(all.toRemove("c")).isEqualTo(new Propose(THREE.without("c")));
   }
 }

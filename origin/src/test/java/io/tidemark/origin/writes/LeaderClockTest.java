@@ -81,4 +81,35 @@ class LeaderClockTest implements Clock {
     elapsed = elapsed.plusSeconds(10);
     return leader.millis(before) - before;
   }
+
+  @Test
+  void nobodyLeadsPeersBeforeTheirClocksAreHeard() {
+    elapsed = Duration.ofDays(10);
+    ownSkewMillis = DAYS;
+    assertThat(leader().takeOver(0, 0, true)).isFalse();
+    assertThat(leader().takeOver(1000, 1000, true)).isFalse();
+    var leader = leader(0);
+    assertThat(leader.takeOver(0, 0, true)).isTrue();
+    assertThat(leader.millis(0)).isEqualTo(elapsed.toMillis());
+  }
+
+  @Test
+  void aLoneOriginReadsItsWallClockOnlyAfterDowntime() {
+    ownSkewMillis = DAYS;
+    for (boolean wasDown : new boolean[] {false, true}) {
+      var lone = new LeaderClock(this, () -> 1, () -> new long[0]);
+      lone.takeOver(1000, 1000, wasDown);
+      assertThat(lone.millis(1000) + lone.downMillis()).isEqualTo(wasDown ? DAYS : 1000);
+    }
+  }
+
+  @Test
+  void aLoneOriginsDowntimeStaysOutOfTheLedgersTimeOnceItHasPeers() {
+    elapsed = Duration.ofDays(10);
+    long ledger = elapsed.toMillis() - DAYS;
+    var leader = leader(0, 0);
+    leader.takeOver(ledger, elapsed.toMillis(), false);
+    assertThat(leader.millis(ledger)).isEqualTo(ledger);
+    assertThat(leader.downMillis()).isEqualTo(DAYS);
+  }
 }

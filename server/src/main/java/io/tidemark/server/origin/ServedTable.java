@@ -47,9 +47,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +62,9 @@ import org.jspecify.annotations.Nullable;
 final class ServedTable {
 
   private static final Duration OFTEN = Duration.ofMillis(100);
+
+  /** Enough for a table that was created a moment ago. */
+  private static final int OPEN_TRIES = 10;
 
   private final Origin origin;
   private final Publisher publisher;
@@ -158,12 +165,7 @@ final class ServedTable {
         "/v1/read",
         Permission.READ,
         new Lookups(versions, origin.tables(), consensus, SystemClock.INSTANCE)::read);
-    Supplier<List<StatusAssembler>> others =
-        () ->
-            all.stream()
-                .filter(other -> table == null && !other.equals(this))
-                .map(other -> other.observer)
-                .toList();
+    Supplier<List<StatusAssembler>> others = () -> table == null ? namedObservers(all) : List.of();
     new StatusRoutes(observer, timeline, proposer, others).register(http);
 
     new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed).register(http);
@@ -197,6 +199,26 @@ final class ServedTable {
               EmptyVersion.publish(publisher.site(), firstVersion);
             }
           });
+    }
+  }
+
+  /** Refuses unless there is one for each table of the directory, as a verdict must cover all. */
+  private List<StatusAssembler> namedObservers(Collection<ServedTable> all) {
+    for (int tries = 1; ; tries++) {
+      var open = new HashMap<@Nullable UUID, StatusAssembler>();
+      all.stream()
+          .filter(other -> other.origin.state().applied().catalog() != null)
+          .forEach(other -> open.put(other.origin.consensus().logId(), other.observer));
+      List<TableDefinition> named = origin.consensus().group().directory().tables();
+      if (named.stream().allMatch(table -> open.containsKey(table.logId()))) {
+        return named.stream()
+            .map(table -> Objects.requireNonNull(open.get(table.logId())))
+            .toList();
+      } else if (tries == OPEN_TRIES) {
+        throw ApiException.unavailable(
+            "this origin has not opened every table: try another, or name one with --table");
+      }
+      LockSupport.parkNanos(OFTEN.toNanos());
     }
   }
 

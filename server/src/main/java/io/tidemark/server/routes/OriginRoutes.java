@@ -57,7 +57,7 @@ public record OriginRoutes(MemberChanges changes, CommandSender proposer) {
                   node == null ? null : node.http(),
                   plan.members().counts(name),
                   name.equals(status.leader()),
-                  plan.troubles().get(name)));
+                  plan.ailments().get(name)));
         });
     return new OriginList(logId, !plan.settled(), origins);
   }

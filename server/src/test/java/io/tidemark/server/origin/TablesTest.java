@@ -31,6 +31,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -244,5 +245,34 @@ class TablesTest {
     call(1, "POST", "/v1/tables/spend/limits?max_writer_rate=0", "");
     assertThat(count(2, "spend", seq, 1000).body.get("last").asLong()).isEqualTo(seq * 1000);
     awaitCount(subscribe("s1", "spend"), seq * 1000);
+  }
+
+  @Test
+  void aLeaderThatCannotOpenATableMakesWayAndGivesNoVerdict() throws Exception {
+    call(0, "GET", "/v1/tables", "");
+    int sick =
+        await()
+            .until(
+                () ->
+                    IntStream.range(0, 3)
+                        .filter(
+                            i -> call(i, "GET", "/v1/status", "").body.get("leader").asBoolean())
+                        .findAny()
+                        .orElse(-1),
+                i -> i >= 0);
+    int sound = (sick + 1) % 3;
+    Path folder = dir.resolve("o" + sick).resolve("tables");
+    FileTrees.delete(folder);
+    Files.createFile(folder);
+
+    call(sound, "POST", "/v1/tables/spend?builds=false", "");
+    assertThat(count(sound, "spend", 1, 1).status).isEqualTo(200);
+    var fleet = HttpRequest.newBuilder(URI.create(urls().get(sick) + "/v1/fleet")).build();
+    assertThat(http.send(fleet, HttpResponse.BodyHandlers.ofString()).body())
+        .contains("has not opened every table");
+
+    Files.delete(folder);
+    assertThat(count(sick, "spend", 2, 1).body.get("last").asLong()).isEqualTo(2);
+    assertThat(call(sick, "GET", "/v1/fleet", "").body.get("tables")).hasSize(2);
   }
 }

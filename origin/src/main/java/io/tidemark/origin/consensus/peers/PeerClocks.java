@@ -18,9 +18,12 @@ public final class PeerClocks {
   private final PeerLinks links;
   private final Supplier<List<String>> peers;
   private final Map<String, Reading> latest = new ConcurrentHashMap<>();
+  private final Runnable onReading;
   private long dueNanos;
 
-  public PeerClocks(Clock clock, PeerLinks links, Supplier<List<String>> peers) {
+  public PeerClocks(
+      Clock clock, PeerLinks links, Supplier<List<String>> peers, Runnable onReading) {
+    this.onReading = onReading;
     this.clock = clock;
     this.links = links;
     this.peers = peers;
@@ -31,14 +34,22 @@ public final class PeerClocks {
     boolean due = clock.nanos() >= dueNanos;
     if (due) {
       dueNanos = clock.nanos() + ASK_EVERY_NANOS;
-      latest.keySet().retainAll(peers.get());
-      for (String peer : peers.get()) {
-        links
-            .call(peer, new PeerRequest.AskTime(), answer -> answer.uint(1))
-            .thenAccept(millis -> latest.put(peer, new Reading(millis, clock.nanos())));
-      }
+      ask();
     }
     return due;
+  }
+
+  /** Asks now. */
+  public void ask() {
+    latest.keySet().retainAll(peers.get());
+    for (String peer : peers.get()) {
+      links
+          .call(peer, new PeerRequest.AskTime(), answer -> answer.uint(1))
+          .thenAccept(millis -> {
+            latest.put(peer, new Reading(millis, clock.nanos()));
+            onReading.run();
+          });
+    }
   }
 
   /** One for each peer that has answered lately. Safe on any thread. */

@@ -1,5 +1,6 @@
 package io.tidemark.cli.fleet;
 
+import java.io.InterruptedIOException;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
@@ -37,7 +38,7 @@ public final class AdoptCommand extends TablesAction {
 
   private Result adopt(TableName table) throws IOException {
     try (Origins origins = cluster.connect(table)) {
-      var cost = Replies.as(AdoptionCost.class, Replies.tree(origins.call(Call.get("/v1/adopt"))));
+      AdoptionCost cost = count(origins);
       if (dryRun) {
         return new Result(
             cost, words(cost).stream().map(Text::printable).collect(Collectors.joining("\n")));
@@ -50,9 +51,23 @@ public final class AdoptCommand extends TablesAction {
     }
   }
 
-  private static List<String> words(AdoptionCost cost) {
+  /** Origins that have just begun to serve a table have not heard from all of its hosts. */
+private AdoptionCost count(Origins origins) throws IOException {
+while (true) {
+var cost = Replies.as(AdoptionCost.class, Replies.tree(origins.call(Call.get("/v1/adopt"))));
+Long millis = cost.completeInMs();
+if (millis == null || millis == 0) { return cost; }
+progress("Waiting %d s for the subscribers to find this table.".formatted(Math.ceilDiv(millis, 1000)));
+try { Thread.sleep(millis); } catch (InterruptedException _) {
+Thread.currentThread().interrupt();
+throw new InterruptedIOException();
+}
+}
+}
+
+private static List<String> words(AdoptionCost cost) {
     if (cost.subscribers() == 0) {
-      return List.of("No subscriber of a former log is heard from.");
+      return List.of("No subscriber of a former log is heard from.", "What any that is down or cut off would give up is not counted.");
     }
     var lines = new ArrayList<String>();
     String heard = "%d subscribers of a former log are heard from".formatted(cost.subscribers());

@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import java.time.Duration;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
@@ -38,7 +39,10 @@ public final class Adoption {
     }
   }
 
-  private Adoption() {}
+  /** A subscriber looks for a table that the origins lack at least every 12 s, and then reports. */
+private static final Duration ALL_HEARD = Duration.ofSeconds(16);
+
+private Adoption() {}
 
   public static AdoptionCost cost(Survey survey, UUID logId, @Nullable RestorePoint sown) {
     RestorePoint seed = RestorePoint.ofRestore(sown);
@@ -56,7 +60,7 @@ public final class Adoption {
       }
     }
     return new AdoptionCost(
-        logId, waiting.size(), givenUp(waiting, seed), onNewerVersion, choose(groups), groups);
+        logId, waiting.size(), givenUp(waiting, seed), onNewerVersion, choose(groups), groups, Math.max(0, ALL_HEARD.minus(survey.listened()).toMillis()));
   }
 
   /** The most changes that any of them has and the backup lacks; null if that cannot be told. */
@@ -168,15 +172,19 @@ public final class Adoption {
       return null;
     }
     for (Group other : groups) {
-      boolean lesser =
-          (other.unfit() || other.sliced())
-              ? other.furthest().version() <= best.furthest().version()
-              : other.furthest().version() < best.furthest().version()
-                  && other.subscribers() < best.subscribers();
+      long version = other.furthest().version();
+boolean lesser = version < best.furthest().version()
+ ? other.unfit() || serving(other, groups) < serving(best, groups)
+ : version == best.furthest().version() && (other.unfit() || other.sliced());
       if (!other.equals(best) && !(lesser && other.logId().equals(best.logId()))) {
         return null;
       }
     }
     return best.furthest();
   }
+
+/** How many fit hosts serve this group's version, whole or in slices. */
+private static int serving(Group one, List<Group> groups) {
+return groups.stream().filter(group -> !group.unfit() && group.furthest().version() == one.furthest().version()).mapToInt(Group::subscribers).sum();
+}
 }

@@ -9,8 +9,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 
 /** A new origin, and a folder on a tmpfs for an agent to share its tables in. */
-abstract class AgentStory extends TableStory {
-  static final class InMemory implements TempDirFactory {
+public abstract class AgentStory extends TableStory {
+  public static final class InMemory implements TempDirFactory {
     @Override
     public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context)
         throws IOException {

@@ -37,6 +37,11 @@ final class DropWatch implements Directory {
     this.droppable = droppable;
   }
 
+  /** Names the log that attached readers have, until the host serves one itself. */
+  void readersHave(@Nullable UUID log) {
+    served = served == null ? log : served;
+  }
+
   /** Takes the health of the table that is shown, and asks the origins if that is due. */
   void review(Health health, long nowNanos) {
     served = health.logId() == null ? served : health.logId();

@@ -2,6 +2,9 @@ package io.tidemark.client;
 
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Clock;
+import io.tidemark.core.io.Disk;
+import io.tidemark.replica.Subscription;
+import io.tidemark.store.LeftState;
 import io.tidemark.store.SharedTables;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
@@ -11,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -23,17 +28,31 @@ record SharedFolder(Path path) {
     return path.resolve(table.value() + SUFFIX);
   }
 
-  /** Opens the table as its writer, to hold the groups of shards that have these bits. */
-  BiFunction<TableSettings, Clock, Table> opener(TableName table, long groups) {
+  /**
+   * Opens the table as its writer, to hold the groups of shards that have these bits. Only an
+   * earlier process can have taken the disk past the file, so a reload does not wait for a disk
+   * that may hang.
+   */
+  BiFunction<TableSettings, Clock, Table> opener(TableName table, long groups, Disk root) {
     Path file = fileOf(table);
+    Disk disk = table.isDefault() ? root : root.folder(TableName.FOLDER).folder(table.value());
+    var first = new AtomicBoolean(true);
+    var outdated = new AtomicReference<LeftState>();
     return (settings, clock) -> {
       try {
         create();
+        boolean asksDisk = first.getAndSet(false);
         return SharedTables.open(
             file,
             groups,
             settings,
             clock,
+            left -> {
+              if (asksDisk && Subscription.hasPassed(disk, left)) {
+                outdated.set(left);
+              }
+              return left.equals(outdated.get());
+            },
             why ->
                 LoggerFactory.getLogger(SharedFolder.class)
                     .warn("not taking over {}: {}", file, why));

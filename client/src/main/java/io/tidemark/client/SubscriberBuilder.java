@@ -9,6 +9,7 @@ import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.net.Address;
+import io.tidemark.net.FileDisk;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.replica.Subscription;
@@ -342,7 +343,12 @@ public final class SubscriberBuilder {
                     streams.getOrDefault(each, stream),
                     replica,
                     staging,
-                    share == null ? Table::new : share.opener(each, sliceOf(each).groups().bits())),
+                    share == null
+                        ? Table::new
+                        : share.opener(
+                            each,
+                            sliceOf(each).groups().bits(),
+                            new FileDisk(Objects.requireNonNull(directory)))),
                 List.copyOf(listeners.getOrDefault(each, List.of())),
                 reviews.get(each)))
         .toList();

@@ -260,6 +260,7 @@ final class Supervisor {
 
   private synchronized void tend(long nowNanos) throws IOException {
     Incarnation life = running;
+    directory.readersHave(shown.subscription.displacedLog());
     directory.review(shown.health(), nowNanos);
     if (closed) {
       return;

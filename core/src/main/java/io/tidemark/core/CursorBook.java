@@ -42,25 +42,32 @@ public final class CursorBook {
 
   /** The same, for a batch that has been saved. */
   public void apply(Batch.Contents batch, @Nullable BatchId id) {
-    for (Write write : batch.writes()) {
-      time = Math.max(time, write.time());
-      hasDeadlines = hasDeadlines || write.hasDeadlines();
-      if (!write.offsets().isEmpty()) {
-        Cursors.Source known = sources.get(write.source());
-        long last = write.offsets().getLast();
-        sources.put(
-            write.source(),
-            known == null ? Cursors.Source.at(write.source(), "", last) : known.movedTo(last));
-      } else if (write.hasData()) {
-        sourceless = true;
-      }
+    apply(CursorMove.of(batch), id);
+  }
+
+  /** The same, from all that is kept of a batch. */
+  public void apply(CursorMove batch, @Nullable BatchId id) {
+    time = Math.max(time, batch.time());
+    hasDeadlines |= batch.hasDeadlines();
+    batch
+        .offsets()
+        .forEach((name, last) -> {
+          if (last != null) {
+            sources.compute(
+                name,
+                (_, known) ->
+                    known == null ? Cursors.Source.at(name, "", last) : known.movedTo(last));
+          }
+        });
+    if (batch.sourceless()) {
+      sourceless = true;
     }
     position = batch.stated().position();
     epochs = EpochHistory.append(epochs, batch.stated().epochs());
     if (batch.stated().count() > 0) {
       state(batch.stated());
     }
-    if (Write.anyErasure(batch.writes())) {
+    if (batch.erases()) {
       lastErasure = position;
       erasings = id == null ? List.of() : Erasing.append(erasings, position, id);
     }

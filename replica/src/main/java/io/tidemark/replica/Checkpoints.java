@@ -11,9 +11,11 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.Problem;
 import io.tidemark.core.VersionChain;
 import io.tidemark.core.io.Disk;
+import io.tidemark.store.LeftState;
 import io.tidemark.store.Table;
 import java.io.IOException;
 import java.time.Duration;
@@ -72,7 +74,11 @@ final class Checkpoints implements Keeper {
    *
    * @param logId null if an earlier release wrote the file
    */
-  private record Saved(Step step, @Nullable UUID logId, long version, long position) {}
+  private record Saved(Step step, @Nullable UUID logId, long version, long position) {
+    boolean isOf(@Nullable UUID log, EpochHistory history) {
+      return Objects.equals(logId, log) && !step.commit().forksFrom(history);
+    }
+  }
 
   private final ReplicaParts parts;
   private final Table table;
@@ -80,6 +86,7 @@ final class Checkpoints implements Keeper {
   private final LongConsumer keepLogAfter;
   private final Supplier<CompletableFuture<Void>> syncLog;
   private final ServedFile lastServed;
+  private final LogGap gap;
 
   /**
    * What the catalog names. Whatever of that is on the disk, fetched by this process or an earlier
@@ -116,6 +123,10 @@ final class Checkpoints implements Keeper {
   private boolean urgent;
   private long seenLogAfter;
   private boolean obsolete;
+
+  /** Whether a shared table was taken over that does not descend from the checkpoint. */
+  private boolean ofAnotherHistory;
+
   private boolean busy = true;
   private long settledAtNanos;
   private long notBeforeNanos;
@@ -144,6 +155,7 @@ final class Checkpoints implements Keeper {
     this.disk = disk;
     this.syncLog = syncLog;
     this.keepLogAfter = keepLogAfter;
+    this.gap = new LogGap(parts);
     this.lastServed = new ServedFile(parts, disk, syncLog, this::dropAfter);
   }
 
@@ -173,6 +185,21 @@ final class Checkpoints implements Keeper {
               busy = false;
               return kept;
             });
+  }
+
+  static boolean hasPassed(Disk disk, LeftState left) {
+    try {
+      byte[] bytes = disk.load(FILE);
+      Resumption note = Resumption.of(left);
+      if (bytes == null || note == null) {
+        return false;
+      }
+      Saved saved = decode(bytes);
+      return saved.isOf(note.logId(), note.history())
+          && (saved.version() > left.version() || saved.position() > left.position());
+    } catch (IOException | MalformedException _) {
+      return false;
+    }
   }
 
   private CompletableFuture<Void> findStrays() {
@@ -337,9 +364,12 @@ final class Checkpoints implements Keeper {
   @Override
   public void resumed() {
     Served served = parts.served();
+    ofAnotherHistory =
+        found
+            .filter(saved -> saved.logId() != null && !saved.isOf(served.logId(), served.history()))
+            .isPresent();
     found
-        .filter(saved -> Objects.equals(saved.logId(), served.logId()))
-        .filter(saved -> !saved.step().commit().forksFrom(served.history()))
+        .filter(saved -> saved.isOf(served.logId(), served.history()))
         .ifPresent(saved -> {
           position = saved.position();
           keptVersion = saved.version();
@@ -365,6 +395,7 @@ final class Checkpoints implements Keeper {
   private CompletableFuture<Void> dropAfter(CompletableFuture<Void> noted) {
     int adopted = era + 1;
     era = adopted;
+    ofAnotherHistory = false;
     position = Health.NONE;
     obsolete = true;
     postpone(1);
@@ -401,6 +432,7 @@ final class Checkpoints implements Keeper {
     }
     retain();
     expire();
+    gap.review(position);
     if (parts.served().logId() != null && due()) {
       var writer = parts.chunks().write();
       var state = parts.served().capture();
@@ -422,6 +454,13 @@ final class Checkpoints implements Keeper {
   /** Keeps nothing older than the origins' log, so that erased rows leave this disk with it. */
   private void expire() {
     Catalog catalog = parts.feed().catalog();
+    if (catalog != null
+        && !table.loaded()
+        && manifests.isEmpty()
+        && catalog.logAfter() != seenLogAfter) {
+      seenLogAfter = catalog.logAfter();
+      keepLogAfter.accept(seenLogAfter);
+    }
     if (catalog == null || !catalog.logId().equals(parts.served().logId())) {
       return;
     }
@@ -466,10 +505,16 @@ final class Checkpoints implements Keeper {
     if (parts.integrity().diverged() || parts.env().clock().nanos() < fromNanos) {
       return false;
     }
+    // It may be the last copy of its history, or the last from which a backup can be made.
+    if (foreign
+        && (ofAnotherHistory || (position != Health.NONE && !parts.served().hasLevelCursors()))) {
+      return false;
+    }
     long logBytes = parts.served().appliedBytes() - appliedBytes;
     long worthwhile = foreign ? 0 : worthwhileBytes();
     double factor = isBeingReplaced() ? MAX_STAGGER : stagger;
     return obsolete
+        || gap.exists()
         || (!foreign && manifests.stream().anyMatch(strays::contains))
         || logBytes > worthwhile * factor
         || replaysTooLong(0.8 + 0.2 * factor);
@@ -526,6 +571,7 @@ final class Checkpoints implements Keeper {
 
   private void keep(CompletableFuture<Saved> durable, long bytesAt, Runnable finished) {
     int begunIn = era;
+    ofAnotherHistory = false;
     busy = true;
     obsolete = false;
     urgent = false;
@@ -546,6 +592,7 @@ final class Checkpoints implements Keeper {
                 keptVersion = saved.version();
                 appliedBytes = bytesAt;
                 problem = "";
+                gap.review(position);
                 lastServed.checkpointed(Objects.requireNonNull(saved.logId()), keptVersion);
                 retain();
                 keepLogFor(position);
@@ -631,6 +678,10 @@ final class Checkpoints implements Keeper {
 
   @Override
   public List<Problem> problems() {
-    return Problem.Kind.DISK.of(problem.isEmpty() ? lastServed.unsaved() : problem);
+    return Problem.Kind.DISK.of(
+        Stream.of(problem, lastServed.unsaved(), gap.problem())
+            .filter(words -> !words.isEmpty())
+            .findFirst()
+            .orElse(""));
   }
 }

@@ -3,9 +3,12 @@ package io.tidemark.replica;
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.CursorBook;
+import io.tidemark.core.CursorMove;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.MalformedException;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ final class CursorTracker {
   private TableCursors table = new TableCursors(0);
   private @Nullable Cursors manifest;
 
+  /** The hash chain after the last batch that was read to catch up, if any. */
+  private @Nullable Long readChain;
+
   CursorTracker(LogReader reader) {
     this.reader = reader;
   }
@@ -28,26 +34,39 @@ final class CursorTracker {
   /** The table has switched to a state at this position, from a manifest with these cursors. */
   void loaded(@Nullable Cursors offered, boolean sameHistory, long position) {
     if (!sameHistory || book == null || book.position() < position) {
-      book = offered == null ? null : new CursorBook(offered);
-      table = new TableCursors(offered == null ? 0 : offered.position());
+      startFrom(offered);
     }
     manifest = offered;
   }
 
-  private void apply(CursorBook to, Batch batch, Batch.Contents contents) {
-    to.apply(contents, BatchId.of(batch));
-    table.applied(contents);
+  private void startFrom(@Nullable Cursors start) {
+    book = start == null ? null : new CursorBook(start);
+    table = new TableCursors(start == null ? 0 : start.position());
+    readChain = null;
+  }
+
+  /** Goes on by what the last writer of a shared table noted of these batches. */
+  void replay(List<CursorMargin.Entry> noted) {
+    noted.forEach(entry -> apply(entry.move(), entry.id()));
+  }
+
+  private void apply(CursorMove move, BatchId id) {
+    Objects.requireNonNull(book).apply(move, id);
+    table.applied(move);
   }
 
   /** The table has applied a batch. */
   void applied(Batch batch, Batch.Contents contents) {
     if (book != null && book.position() == batch.after()) {
-      apply(book, batch, contents);
+      apply(CursorMove.of(contents), BatchId.of(batch));
     }
   }
 
-  /** Reads some of the log that a stage replayed, and tells whether more is at hand. */
-  boolean catchUp(long position, long logAfter) {
+  /**
+   * Reads some of the log that the table has already, and tells whether more is at hand. That log
+   * counts only if it leads to the table's hash chain, as the origins may have gone back since.
+   */
+  boolean catchUp(long position, long chain, long logAfter) {
     var limit = new UnpackLimit(SLICE_CHANGES);
     while (book != null && book.position() < position) {
       if (limit.full()) {
@@ -59,13 +78,31 @@ final class CursorTracker {
         return false;
       }
       limit.add(batch);
+      boolean follows = readChain == null || readChain == batch.chainBefore();
+      boolean leadsThere =
+          batch.through() < position || (batch.through() == position && batch.chain() == chain);
+      if (!follows || !leadsThere) {
+        startFrom(manifest);
+        reader.backOff();
+        return false;
+      }
       try {
-        apply(book, batch, batch.contents());
+        apply(CursorMove.of(batch.contents()), BatchId.of(batch));
+        readChain = batch.chain();
       } catch (MalformedException e) {
         reader.backOff();
       }
     }
     return false;
+  }
+
+  /** How far it has come; {@link Long#MAX_VALUE} if it has nothing to carry on. */
+  long position() {
+    return book == null ? Long.MAX_VALUE : book.position();
+  }
+
+  boolean isStuck() {
+    return reader.failing();
   }
 
   /** That of the last change at whichever position the cursors are known. */

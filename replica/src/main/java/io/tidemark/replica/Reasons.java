@@ -13,6 +13,10 @@ final class Reasons {
   static final String FOREIGN =
       "the origins offer another log than the one it serves; run `tidemark adopt` to load theirs";
 
+  static final String FOREIGN_FILE =
+      "the origins offer another log than its readers have, in a file that it cannot take over;"
+          + " start it with its former slice and memory cap, or run"
+          + " `tidemark adopt` to load theirs";
   private static final String OTHER_SLICE = "its disk lacks some of its slice";
   private static final Duration UNVERIFIED = Duration.ofSeconds(10);
 

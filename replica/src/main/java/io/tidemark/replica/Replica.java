@@ -3,6 +3,7 @@ package io.tidemark.replica;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
@@ -146,6 +147,7 @@ public final class Replica {
       boolean restoring = staging != null && staging.step().kind() == Step.Kind.CHECKPOINT;
       return rebuilding.underWay()
           || restoring
+          || parts.served().cursorsReadOwnLog()
           || (!readiness.ready()
               && !parts.integrity().diverged()
               && parts.served().replayingOwnLog());
@@ -158,6 +160,13 @@ public final class Replica {
       }
       Step next = keeper.lastServed().nextStep();
       return Math.min(table.position(), next == null ? Long.MAX_VALUE : next.transfer().position());
+    }
+
+    @Override
+    public void onForked(EpochHistory ofDisk) {
+      if (table.loaded() && table.position() < parts.feed().restoredHead()) {
+        parts.served().strand(ofDisk);
+      }
     }
 
     @Override
@@ -194,7 +203,6 @@ public final class Replica {
     parts.served().resume();
     keeper.resumed();
     planner.admission().tookOver();
-    rebuilding.end();
   }
 
   private void wake() {

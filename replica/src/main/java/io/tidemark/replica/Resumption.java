@@ -6,6 +6,8 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.MalformedException;
+import io.tidemark.store.LeftState;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,20 @@ record Resumption(UUID logId, EpochHistory commit, @Nullable Cursors cursors) {
       fields.message(3, cursors::write);
     }
     return out.toBytes();
+  }
+
+  /** Null if the file has no note that this release can read. */
+  static @Nullable Resumption of(@Nullable LeftState left) {
+    try {
+      return left == null || !left.note().hasRemaining() ? null : decode(left.note().array());
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  /** That of its version or of its last change, whichever came later. */
+  EpochHistory history() {
+    return cursors == null ? commit : commit.orLater(cursors.history());
   }
 
   static Resumption decode(byte[] bytes) {

@@ -29,7 +29,7 @@ final class Served {
   /** About a millisecond of applying, after which other work gets its turn on the loop. */
   private static final int SLICE_CHANGES = 1000;
 
-  /** A successor reads the log of at most so long again, for its cursors. */
+  /** A successor of release 0.4.0 reads the log of at most so long again, for its cursors. */
   private static final Duration MARK_EVERY = Duration.ofSeconds(10);
 
   /**
@@ -52,6 +52,7 @@ final class Served {
   private final Feed feed;
   private final Table table;
   private final @Nullable Bookmark bookmark;
+  private final @Nullable CursorMargin margin;
   private final LogReader reader;
   private final Freshness freshness;
   private final CursorTracker cursors;
@@ -65,6 +66,9 @@ final class Served {
 
   private @Nullable UUID logId;
   private EpochHistory commit = EpochHistory.NONE;
+
+  /** That of lost log on this disk, which a gap keeps the table from reaching. */
+  private EpochHistory stranded = EpochHistory.NONE;
 
   /** The last catalog that was asked whether it has lost the version, and its answer. */
   private @Nullable Catalog judgedBy;
@@ -95,6 +99,7 @@ final class Served {
     this.feed = feed;
     this.table = table;
     this.bookmark = table.bookmark();
+    this.margin = bookmark == null ? null : new CursorMargin(bookmark);
     this.freshness = new Freshness(table);
     this.reader = new LogReader(env, feed, wake);
     this.cursors = new CursorTracker(new LogReader(env, feed, wake));
@@ -105,6 +110,7 @@ final class Served {
   void switching(long newChain, Resumption state) {
     if (bookmark != null) {
       bookmark.beforeSwitching(newChain, state.encode());
+      Objects.requireNonNull(margin).forget();
       markedEpoch = 0;
     }
   }
@@ -116,25 +122,42 @@ final class Served {
     switched(state.logId(), left.chain(), true, state.commit());
     tickEpoch = left.tickEpoch();
     cursors.loaded(state.cursors(), false, table.position());
+    cursors.replay(
+        Objects.requireNonNull(margin).between(cursors.position(), table.position(), chain));
     restored();
   }
 
   /** Keeps the bookmark's cursors recent, and above all in the epoch of the last change. */
   private void mark() {
-    if (bookmark == null || logId == null) {
+    if (margin == null || logId == null) {
       return;
     }
     long now = env.clock().nanos();
     long epoch = cursors.history().head().epoch();
-    if (epoch != markedEpoch || now - markedAtNanos > MARK_EVERY.toNanos()) {
+    boolean caughtUp = hasLevelCursors() && !margin.reaches(table.position());
+    if (caughtUp || epoch != markedEpoch || now - markedAtNanos > MARK_EVERY.toNanos()) {
       markedEpoch = epoch;
       markedAtNanos = now;
-      try {
-        bookmark.amend(new Resumption(logId, commit, cursors.cursors()).encode());
-      } catch (TableFullException e) {
-        // The older ones are of the same history.
-      }
+      margin.restart(resumption(), 0);
     }
+  }
+
+  private Resumption resumption() {
+    return new Resumption(Objects.requireNonNull(logId), commit, cursors.cursors());
+  }
+
+  /** Whether the cursors need no more of the log that the table has applied. */
+  boolean hasLevelCursors() {
+    return cursors.position() >= table.position();
+  }
+
+  /** Whether they are still being carried on by the log on this node's own disk. */
+  boolean cursorsReadOwnLog() {
+    return onOfferedLog()
+        && !hasLevelCursors()
+        && !cursors.isStuck()
+        && feed.restoredHead() > cursors.position()
+        && feed.heldThrough(cursors.position()) > cursors.position();
   }
 
   /** Starts again from the state that the table has just switched to. */
@@ -149,6 +172,7 @@ final class Served {
     if (!sameHistory) {
       freshness.forget();
       unconfirmedThrough = -1;
+      stranded = EpochHistory.NONE;
     }
     switchedAtNanos = env.clock().nanos();
     trail.clear();
@@ -182,8 +206,9 @@ final class Served {
       // A gap may have been filled.
       unconfirmedThrough = Math.min(feed.restoredHead(), feed.heldThrough(unconfirmedThrough));
     }
-    if ((!lost() || replayingOwnLog())
-        && cursors.catchUp(table.position(), Objects.requireNonNull(feed.catalog()).logAfter())) {
+    if ((!lost() || replayingOwnLog() || cursorsReadOwnLog())
+        && cursors.catchUp(
+            table.position(), chain, Objects.requireNonNull(feed.catalog()).logAfter())) {
       env.loop().schedule(Duration.ZERO, wake);
     }
     forgetAbandonedTick();
@@ -303,6 +328,9 @@ final class Served {
     if (bookmark != null) {
       bookmark.beforeApplying(last.through(), linked);
     }
+    if (margin != null && hasLevelCursors()) {
+      margin.add(run, contents, this::resumption);
+    }
     try {
       table.apply(changes, last.through());
     } catch (TableFullException e) {
@@ -412,7 +440,16 @@ final class Served {
   private boolean lost() {
     Catalog catalog = feed.catalog();
     return versionIsLost()
-        || (catalog != null && onOfferedLog() && catalog.history().forksFrom(cursors.history()));
+        || (catalog != null && onOfferedLog() && catalog.history().forksFrom(lastChange()));
+  }
+
+  private EpochHistory lastChange() {
+    return cursors.history().orLater(stranded);
+  }
+
+  /** Has it await adoption though the table itself is of the origins' history. */
+  void strand(EpochHistory ofDisk) {
+    stranded = ofDisk;
   }
 
   /** Whether a batch or a tick has contradicted what was applied. */
@@ -468,7 +505,7 @@ final class Served {
 
   /** That of its version or of its last change, whichever came later. */
   EpochHistory history() {
-    return commit.orLater(cursors.history());
+    return commit.orLater(lastChange());
   }
 
   /** By the log alone. */

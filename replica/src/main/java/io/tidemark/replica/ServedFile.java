@@ -122,6 +122,9 @@ final class ServedFile implements LastServed {
     UUID logId = Objects.requireNonNull(parts.served().logId());
     served = true;
     spoilt = false;
+    if (note != null && !note.logId().equals(logId) && parts.served().foreign()) {
+      return; // A shared table was taken over, and the disk may have the last copy of another log.
+    }
     if (note == null || !note.logId().equals(logId) || note.version() != table.version()) {
       change(noteOf(logId).serving(table.version()));
     }

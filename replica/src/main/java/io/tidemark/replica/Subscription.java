@@ -2,17 +2,20 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.store.LeftState;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.stream.Directory;
 import io.tidemark.stream.Follower;
 import io.tidemark.stream.StreamSettings;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -45,6 +48,7 @@ public final class Subscription {
   private final Bulk bulk;
   private final Follower follower;
   private final Replica replica;
+  private final Target.ByRollout target;
   private final @Nullable Succession succession;
 
   /** Starts the first one of a process. */
@@ -69,7 +73,6 @@ public final class Subscription {
       Settings settings,
       Observer observer,
       @Nullable Predecessor former) {
-    var target = new Target.ByRollout(self.name(), former);
 
     var budget = new Pacer(streamEnv, settings.replica().stagingCores(), settings.stagingAccount());
     var errands = new Errands();
@@ -81,6 +84,7 @@ public final class Subscription {
     Table table = settings.tables().apply(settings.table(), streamEnv.clock());
     try {
       table.holdGroups(self.slice().groups());
+      target = new Target.ByRollout(self.name(), former, Displaced.by(table));
       replica =
           Replica.subscribing(
               env,
@@ -113,7 +117,27 @@ public final class Subscription {
 
   /** The replica's health, with the problems of the other parts. */
   public Health health() {
-    return replica.health().with(Problem.Kind.DISK.of(bulk.problem())).with(follower.problems());
+    Health own = replica.health();
+    Displaced displaced = target.displaced();
+    Catalog catalog = follower.catalog();
+    if (own.logId() == null
+        && displaced != null
+        && catalog != null
+        && displaced.awaitsAdoption(catalog, target)) {
+      own = own.with(Problem.Kind.TABLE.of(Reasons.FOREIGN_FILE));
+    }
+    return own.with(Problem.Kind.DISK.of(bulk.problem())).with(follower.problems());
+  }
+
+  /** The log of a shared file that it could not take over; null if there was none. */
+  public @Nullable UUID displacedLog() {
+    Displaced displaced = target.displaced();
+    return displaced == null ? null : displaced.logId();
+  }
+
+  /** Whether a table's folder has a checkpoint that is past a shared file's state. Blocks. */
+  public static boolean hasPassed(Disk disk, LeftState left) {
+    return Checkpoints.hasPassed(disk, left);
   }
 
   public Replica replica() {

@@ -1,11 +1,10 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Batch;
+import io.tidemark.core.CursorMove;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import io.tidemark.core.Standing;
-import io.tidemark.core.Write;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +29,9 @@ final class TableCursors {
     this.start = start;
   }
 
-  void applied(Batch.Contents batch) {
+  void applied(CursorMove batch) {
     Long end = batch.stated().position();
-    for (Write write : batch.writes()) {
-      sourcesMoved.put(write.source(), end);
-    }
+    batch.offsets().keySet().forEach(source -> sourcesMoved.put(source, end));
     batch.stated().sources().forEach(source -> sourcesMoved.put(source.name(), end));
     batch.stated().standings().forEach(standing -> standingsMoved.put(standing.source(), end));
   }

@@ -43,14 +43,18 @@ sealed interface Target {
   }
 
   /** A subscriber's: whichever version the rollout gives its name. */
-  record ByRollout(String name, @Nullable Predecessor former) implements Target {
+  record ByRollout(String name, @Nullable Predecessor former, @Nullable Displaced displaced)
+      implements Target {
     ByRollout(String name) {
-      this(name, null);
+      this(name, null, null);
     }
 
     /** A table that the host could not be shown would only take the room of the one that it has. */
     @Override
     public boolean startsAt(Catalog catalog, long version) {
+      if (displaced != null && displaced.awaitsAdoption(catalog, this)) {
+        return false;
+      }
       return former == null
           || former.leadsTo(catalog, version)
           || (former.isForeignTo(catalog) && former.isInvited(catalog, this));

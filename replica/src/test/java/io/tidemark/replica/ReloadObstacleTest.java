@@ -29,7 +29,7 @@ class ReloadObstacleTest {
     var former = new Predecessor(failed, shown);
     WholeLog.loadEmpty(next.table(), next.served());
     next.served().switched(WholeLog.ID, Batch.FIRST_CHAIN, true, at(3));
-    succession = new Succession(former, next, new Target.ByRollout("s", former));
+    succession = new Succession(former, next, new Target.ByRollout("s", former, null));
   }
 
   @AfterEach

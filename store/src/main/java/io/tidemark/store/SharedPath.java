@@ -3,6 +3,7 @@ package io.tidemark.store;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tidemark.core.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -63,6 +64,21 @@ final class SharedPath implements AutoCloseable {
     long total = Files.getFileStore(path.toAbsolutePath().resolveSibling("")).getTotalSpace();
     return Math.max(
         Space.UNIT_BYTES, (total > 0 ? Math.min(wanted, total) : wanted) & -Space.UNIT_BYTES);
+  }
+
+  /** The last state of the file that is there; null if it has none that can be read. */
+  @Nullable LeftState leftState() {
+    try {
+      int descriptor = Libc.open(path, false);
+      try (MappedFile file =
+          MappedFile.map(descriptor, false, FileLabel.read(descriptor, path).limitBytes())) {
+        FileState last =
+            FileState.read(file.origin, FileLayout.load(file.origin + FileLayout.STEP));
+        return last == null ? null : Bookmark.leftWith(last);
+      }
+    } catch (IOException | MalformedException _) {
+      return null;
+    }
   }
 
   /** Maps the file that is there, if a table with this cap can go on in it. */

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Clock;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Opens tables that live in a file, which outlives them and which an {@link AttachedTable} reads.
@@ -30,9 +32,23 @@ public final class SharedTables {
   public static Table open(
       Path path, long groups, TableSettings settings, Clock clock, Consumer<String> onUnfit)
       throws IOException {
+    return open(path, groups, settings, clock, _ -> false, onUnfit);
+  }
+
+  /** The same, but does not take over a file whose state the caller knows to be outdated. */
+  public static Table open(
+      Path path,
+      long groups,
+      TableSettings settings,
+      Clock clock,
+      Predicate<LeftState> isOutdated,
+      Consumer<String> onUnfit)
+      throws IOException {
     var owned = new SharedPath(path);
     try {
+      LeftState left = owned.leftState();
       try {
+        Decoder.require(left == null || !isOutdated.test(left), "the disk has a later state");
         return takeOver(owned, groups, settings, clock);
       } catch (NoSuchFileException e) {
         // It is the first.
@@ -46,6 +62,7 @@ public final class SharedTables {
       engine.closeWith(owned);
       engine.groups = groups;
       engine.shared().names.catchUp();
+      engine.shared().bookmark.displacing(left);
       return new Table(engine, settings);
     } catch (IOException | RuntimeException | Error e) {
       owned.close();

@@ -45,6 +45,11 @@ public interface Feed {
     return after;
   }
 
+  /** Whether this node keeps the log on its disk, and that works at present. */
+  default boolean logIsBeingWritten() {
+    return false;
+  }
+
   /** Where the log ends that an earlier process left on the disk; 0 if none is being read. */
   default long restoredHead() {
     return 0;

@@ -59,6 +59,11 @@ public final class Follower extends LocalFeed {
   }
 
   @Override
+  public boolean logIsBeingWritten() {
+    return uplink.log().problem() == null && !uplink.log().isStalled();
+  }
+
+  @Override
   public @Nullable String upstream() {
     return uplink.upstream();
   }

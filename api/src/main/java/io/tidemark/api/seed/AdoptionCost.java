@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param onNewerVersion how many serve a later version than the one that this log was seeded with
  * @param furthest the one to back up; null if there is none, or if only a person can choose
  * @param groups the largest first
- * @param completeInMs how much longer running subscribers may take to be heard from; null from release 0.4.0
+ * @param completeInMs how much longer running subscribers may take to be heard from; null from
+ *     release 0.4.0
  */
 public record AdoptionCost(
     UUID logId,
@@ -21,7 +22,8 @@ public record AdoptionCost(
     @Nullable Long changesGivenUp,
     int onNewerVersion,
     @Nullable Furthest furthest,
-    List<Group> groups, @Nullable Long completeInMs) {
+    List<Group> groups,
+    @Nullable Long completeInMs) {
   /**
    * A subscriber, with the address of its HTTP port if it has one.
    *

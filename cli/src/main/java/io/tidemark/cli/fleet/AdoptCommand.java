@@ -1,6 +1,5 @@
 package io.tidemark.cli.fleet;
 
-import java.io.InterruptedIOException;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
@@ -10,6 +9,7 @@ import io.tidemark.core.TableName;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,22 +52,30 @@ public final class AdoptCommand extends TablesAction {
   }
 
   /** Origins that have just begun to serve a table have not heard from all of its hosts. */
-private AdoptionCost count(Origins origins) throws IOException {
-while (true) {
-var cost = Replies.as(AdoptionCost.class, Replies.tree(origins.call(Call.get("/v1/adopt"))));
-Long millis = cost.completeInMs();
-if (millis == null || millis == 0) { return cost; }
-progress("Waiting %d s for the subscribers to find this table.".formatted(Math.ceilDiv(millis, 1000)));
-try { Thread.sleep(millis); } catch (InterruptedException _) {
-Thread.currentThread().interrupt();
-throw new InterruptedIOException();
-}
-}
-}
+  private AdoptionCost count(Origins origins) throws IOException {
+    while (true) {
+      var cost = Replies.as(AdoptionCost.class, Replies.tree(origins.call(Call.get("/v1/adopt"))));
+      Long millis = cost.completeInMs();
+      if (millis == null || millis == 0) {
+        return cost;
+      }
+      progress(
+          "Waiting %d s for the subscribers to find this table."
+              .formatted(Math.ceilDiv(millis, 1000)));
+      try {
+        Thread.sleep(millis);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      }
+    }
+  }
 
-private static List<String> words(AdoptionCost cost) {
+  private static List<String> words(AdoptionCost cost) {
     if (cost.subscribers() == 0) {
-      return List.of("No subscriber of a former log is heard from.", "What any that is down or cut off would give up is not counted.");
+      return List.of(
+          "No subscriber of a former log is heard from.",
+          "What any that is down or cut off would give up is not counted.");
     }
     var lines = new ArrayList<String>();
     String heard = "%d subscribers of a former log are heard from".formatted(cost.subscribers());

@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import java.time.Duration;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
@@ -14,6 +13,7 @@ import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.stream.Report;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -40,9 +40,9 @@ public final class Adoption {
   }
 
   /** A subscriber looks for a table that the origins lack at least every 12 s, and then reports. */
-private static final Duration ALL_HEARD = Duration.ofSeconds(16);
+  private static final Duration ALL_HEARD = Duration.ofSeconds(16);
 
-private Adoption() {}
+  private Adoption() {}
 
   public static AdoptionCost cost(Survey survey, UUID logId, @Nullable RestorePoint sown) {
     RestorePoint seed = RestorePoint.ofRestore(sown);
@@ -60,7 +60,13 @@ private Adoption() {}
       }
     }
     return new AdoptionCost(
-        logId, waiting.size(), givenUp(waiting, seed), onNewerVersion, choose(groups), groups, Math.max(0, ALL_HEARD.minus(survey.listened()).toMillis()));
+        logId,
+        waiting.size(),
+        givenUp(waiting, seed),
+        onNewerVersion,
+        choose(groups),
+        groups,
+        Math.max(0, ALL_HEARD.minus(survey.listened()).toMillis()));
   }
 
   /** The most changes that any of them has and the backup lacks; null if that cannot be told. */
@@ -173,9 +179,10 @@ private Adoption() {}
     }
     for (Group other : groups) {
       long version = other.furthest().version();
-boolean lesser = version < best.furthest().version()
- ? other.unfit() || serving(other, groups) < serving(best, groups)
- : version == best.furthest().version() && (other.unfit() || other.sliced());
+      boolean lesser =
+          version < best.furthest().version()
+              ? other.unfit() || serving(other, groups) < serving(best, groups)
+              : version == best.furthest().version() && (other.unfit() || other.sliced());
       if (!other.equals(best) && !(lesser && other.logId().equals(best.logId()))) {
         return null;
       }
@@ -183,8 +190,11 @@ boolean lesser = version < best.furthest().version()
     return best.furthest();
   }
 
-/** How many fit hosts serve this group's version, whole or in slices. */
-private static int serving(Group one, List<Group> groups) {
-return groups.stream().filter(group -> !group.unfit() && group.furthest().version() == one.furthest().version()).mapToInt(Group::subscribers).sum();
-}
+  /** How many fit hosts serve this group's version, whole or in slices. */
+  private static int serving(Group one, List<Group> groups) {
+    return groups.stream()
+        .filter(group -> !group.unfit() && group.furthest().version() == one.furthest().version())
+        .mapToInt(Group::subscribers)
+        .sum();
+  }
 }

@@ -97,25 +97,25 @@ class AdoptionTest {
   }
 
   @Test
-void theOnlyWholeHostIsNotNamedIfMostSlicesServeAnEarlierVersion() {
-heard("canary", LOST, 2, 100, 9_000, false);
-slice = new Slice(1, 4);
-heard("a", LOST, 1, 100, 9_000, false);
-heard("b", LOST, 1, 100, 9_000, false);
-assertThat(named()).isEqualTo("nobody");
+  void theOnlyWholeHostIsNotNamedIfMostSlicesServeAnEarlierVersion() {
+    heard("canary", LOST, 2, 100, 9_000, false);
+    slice = new Slice(1, 4);
+    heard("a", LOST, 1, 100, 9_000, false);
+    heard("b", LOST, 1, 100, 9_000, false);
+    assertThat(named()).isEqualTo("nobody");
 
-heard("b", LOST, 2, 100, 9_000, false);
-assertThat(named()).isEqualTo("canary");
-}
+    heard("b", LOST, 2, 100, 9_000, false);
+    assertThat(named()).isEqualTo("canary");
+  }
 
-@Test
-void aCountIsCompleteOnlyOnceEveryRunningHostHasLookedForTheTable() {
-var early = new Survey(0, Duration.ofSeconds(12), fleet, Map.of());
-assertThat(Adoption.cost(early, NEW, null).completeInMs()).isPositive();
-assertThat(cost(null).completeInMs()).isZero();
-}
+  @Test
+  void aCountIsCompleteOnlyOnceEveryRunningHostHasLookedForTheTable() {
+    var early = new Survey(0, Duration.ofSeconds(12), fleet, Map.of());
+    assertThat(Adoption.cost(early, NEW, null).completeInMs()).isPositive();
+    assertThat(cost(null).completeInMs()).isZero();
+  }
 
-@Test
+  @Test
   void aHigherPositionOfAnOlderLogIsNotFurther() {
     heard("good", LOST, 1, 100, 9_000, false);
     heard("away", OLDER, 1, 500, Health.NONE, false);

@@ -85,7 +85,7 @@ class InnerGapStoriesTest {
   }
 
   @Test
-  void aGapThatEndsPastTheForkCannotBeFilledSoItFollowsTheOriginsWithoutDelay() {
+  void aGapThatEndsPastTheForkCannotBeFilledSoItKeepsItsLogUntilItAdopts() {
     DiskCopies copies = fleet.copyOrigins();
     Set<String> gap = writeWholeSegment();
     refresh();
@@ -95,9 +95,19 @@ class InnerGapStoriesTest {
       write();
     }
 
-    host.start();
+    List<String> lastCopy = segments();
 
-    assertLevelWithin(20);
+    for (int starts = 0; starts < 2; starts++) {
+      host.start();
+      sim.runFor(ofSeconds(60));
+      assertThat(host.health().state()).isEqualTo(CUT_OFF);
+      assertThat(host.health().reason()).contains("tidemark adopt");
+      assertThat(segments())
+          .anyMatch(name -> name.startsWith(lastCopy.getLast().replaceAll("_[^_]+$", "")));
+    }
+
+    fleet.adopt();
+    assertLevelWithin(60);
   }
 
   private void assertRebuilds(Set<String> gap, DiskCopies copies, boolean wentOn, int awaySeconds) {

@@ -6,6 +6,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Change;
 import io.tidemark.core.Health;
 import io.tidemark.origin.control.Command;
 import io.tidemark.replica.AppliedLog;
@@ -51,6 +52,23 @@ class RestartStoriesTest {
   @AfterEach
   void freeMemory() {
     fleet.freeMemory();
+  }
+
+  @Test
+  void aGapThatAFullDiskLeftInItsLogIsMendedByACheckpoint() {
+    fleet.writing(false);
+    sim.runFor(ofSeconds(60));
+    for (boolean full : new boolean[] {true, true, true, false}) {
+      canary.host.disk().full(full);
+      fleet.write(List.of(Change.increment("count", "n", 1)));
+      sim.runFor(ofSeconds(1));
+    }
+    sim.runFor(ofSeconds(45));
+
+    canary.host.kill();
+    restartCutOff();
+
+    assertThat(canary.health().position()).isEqualTo(fleet.truth().head());
   }
 
   @Test

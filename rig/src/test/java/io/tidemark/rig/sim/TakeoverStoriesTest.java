@@ -5,9 +5,11 @@ import static io.tidemark.core.Health.State.LIVE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Cursors;
 import io.tidemark.origin.control.Command;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;
+import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
 import java.io.IOException;
 import java.util.List;
@@ -143,6 +145,50 @@ class TakeoverStoriesTest {
 
     assertThat(agent.reader().snapshotLoads()).isOne();
     agent.reader().requireExact();
+  }
+
+  @ParameterizedTest(name = "its disk is emptied: {0}")
+  @ValueSource(booleans = {false, true})
+  void itsCursorsAreThoseOfItsRowsThoughTheOriginsWentBack(boolean wiped) {
+    DiskCopies copies = fleet.copyOrigins();
+    sim.runFor(ofSeconds(3));
+    Cursors before = cursors();
+    agent.host.kill();
+    if (wiped) {
+      agent.wipe();
+    }
+    fleet.goBackTo(copies);
+    writeFor(10);
+
+    agent.start();
+    until(this::isReady);
+
+    assertThat(cursors()).isEqualTo(before).returns(view().position(), Cursors::position);
+  }
+
+  @Test
+  void aFileThatItCannotTakeOverGivesWayToAnotherHistoryOnlyByAdoption() {
+    DiskCopies copies = fleet.copyOrigins();
+    long reached = writeFor(2);
+    agent.host.kill();
+    agent.wipe();
+    fleet.goBackTo(copies);
+    agent.table = new TableSettings(8L << 30, ofSeconds(10));
+
+    agent.start();
+    sim.runFor(ofSeconds(40));
+    assertThat(view().position()).isEqualTo(reached);
+    assertThat(agent.health().reason()).contains("tidemark adopt");
+
+    fleet.adopt();
+    until(() -> agent.health().state() == LIVE);
+  }
+
+  private Cursors cursors() {
+    var captured = agent.subscription().replica().capture();
+    until(captured::isDone);
+    captured.join().scan().close();
+    return captured.join().cursors();
   }
 
   private long writeFor(int seconds) {

@@ -1,6 +1,7 @@
 package io.tidemark.stream.tree;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Features;
 import io.tidemark.core.Role;
@@ -162,9 +163,17 @@ final class Lineage {
   }
 
   private void giveUp(Catalog catalog) {
-    if (reader == null) {
+    FormerLogReader former = reader;
+    if (former == null) {
       forgetHeld(catalog);
     } else {
+      if (restoredHead > 0 && isOfThisLog(catalog)) {
+        EpochHistory ofDisk =
+            Objects.requireNonNull(live.catalog()).history().reaching(0, restoredHead);
+        if (ofDisk.sharedPosition(catalog.history()).orElse(restoredHead) < restoredHead) {
+          former.onForked(ofDisk);
+        }
+      }
       setAside();
     }
   }

@@ -1,0 +1,36 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Catalog;
+import io.tidemark.core.EpochHistory;
+import io.tidemark.store.Bookmark;
+import io.tidemark.store.LeftState;
+import io.tidemark.store.Table;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that attached readers still have, in a shared file that this agent could not take over.
+ * It may be the last copy, so another history takes its place only by an adoption.
+ */
+record Displaced(UUID logId, long version, EpochHistory commit, EpochHistory history) {
+  static @Nullable Displaced by(Table table) {
+    Bookmark bookmark = table.bookmark();
+    LeftState left = bookmark == null ? null : bookmark.displaced();
+    Resumption note = Resumption.of(left);
+    return left == null || note == null
+        ? null
+        : new Displaced(
+            note.logId(),
+            left.version(),
+            note.commit(),
+            note.history().reaching(0, left.position()));
+  }
+
+  boolean awaitsAdoption(Catalog catalog, Target target) {
+    boolean foreign =
+        !catalog.logId().equals(logId)
+            || catalog.history().forksFrom(history)
+            || catalog.hasLost(version, commit);
+    return foreign && !target.adopts(catalog, logId, history);
+  }
+}

@@ -1,5 +1,15 @@
 package io.tidemark.s3;
 
+import java.io.UncheckedIOException;
+import java.util.function.Predicate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+import software.amazon.awssdk.core.SdkSystemSetting;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -29,6 +39,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class Bucket {
   static final int ATTEMPTS = 8;
   private static final int PRECONDITION_FAILED = 412;
+  private static final String REPLACED_CHARACTER = Character.toString(0xFFFD);
 
   final String name;
   private final Map<String, Entry> seen = new ConcurrentHashMap<>();
@@ -62,6 +73,11 @@ final class Bucket {
   }
 
   private static Region region() {
+    // The AWS command line reads this variable, and the library does not.
+    String preset = System.getenv().getOrDefault("AWS_DEFAULT_REGION", "");
+    if (!preset.isEmpty() && SdkSystemSetting.AWS_REGION.getStringValue().isEmpty()) {
+      return Region.of(preset);
+    }
     try {
       return new DefaultAwsRegionProviderChain().getRegion();
     } catch (SdkClientException unset) {
@@ -69,23 +85,49 @@ final class Bucket {
     }
   }
 
-  /** Makes a request about a key. The library repeats one that may yet succeed. */
-  <T> T call(String key, Function<S3Client, T> request) throws IOException {
-    try {
-      return request.apply(client());
-    } catch (SdkException e) {
-      boolean changed =
-          e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED;
-      IOException failure =
-          e instanceof NoSuchKeyException
-              ? new NoSuchFileException(url(key))
-              : new FileSystemException(
-                  url(key),
-                  null,
-                  changed ? "it was written by another program meanwhile" : e.getMessage());
-      failure.initCause(e);
-      throw failure;
+  /** Makes a request about a key, whose status is all of its answer. */
+  void call(String key, Function<S3Client, ?> request) throws IOException {
+    var _ = call(key, request, _ -> true);
+  }
+
+  /**
+   * Repeats a request until its answer is whole. The library takes an answer that broke off in its
+   * headers for one with no fields, and gives up on one that broke off in its body.
+   */
+  <T> T call(String key, Function<S3Client, T> request, Predicate<T> isWhole) throws IOException {
+    for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
+      try {
+        T answer = request.apply(client());
+        if (isWhole.test(answer)) {
+          return answer;
+        }
+      } catch (SdkException | UncheckedIOException e) {
+        if (attempt == ATTEMPTS || !deservesAnotherAttempt(e)) {
+          throw failure(key, e);
+        }
+      }
     }
+    throw new FileSystemException(url(key), null, "the store's answers are incomplete");
+  }
+
+  private static boolean deservesAnotherAttempt(RuntimeException failure) {
+    if (failure instanceof SdkException e && Objects.equals(e.numAttempts(), ATTEMPTS)) {
+      return false;
+    }
+    return failure instanceof ApiCallTimeoutException
+        || Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+            .anyMatch(cause -> cause instanceof IOException || cause instanceof XMLStreamException);
+  }
+
+  private IOException failure(String key, RuntimeException e) {
+    boolean changed = e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED;
+    IOException failure =
+        e instanceof NoSuchKeyException
+            ? new NoSuchFileException(url(key))
+            : new FileSystemException(
+                url(key), null, changed ? "it was written by another program meanwhile" : e.getMessage());
+    failure.initCause(e);
+    return failure;
   }
 
   Entry find(String key) throws IOException {
@@ -95,8 +137,8 @@ final class Bucket {
     }
     IOException noObject = null;
     try {
-      var head = call(key, s3 -> s3.headObject(ask -> ask.bucket(name).key(key)));
-      entry = new Entry(key, head.contentLength(), head.eTag(), FileTime.from(head.lastModified()));
+      var head = call(key, s3 -> s3.headObject(ask -> ask.bucket(name).key(key)), it -> it.contentLength() != null && it.lastModified() != null);
+      entry = Entry.object(key, head.contentLength(), head.eTag(), head.lastModified());
     } catch (IOException e) {
       // A grant for a prefix does not cover the key of that name, and AWS then answers 403.
       if (!(e.getCause() instanceof S3Exception refusal) || refusal.statusCode() / 100 != 4) {
@@ -104,17 +146,8 @@ final class Bucket {
       }
       noObject = e;
     }
-    // Some tools mark a folder with an empty object of its name.
-    if (entry == null || entry.size() == 0) {
-      var first =
-          call(
-              key,
-              s3 ->
-                  s3.listObjectsV2(
-                      ask -> ask.bucket(name).prefix(key + "/").delimiter("/").maxKeys(1)));
-      if (!first.contents().isEmpty() || !first.commonPrefixes().isEmpty()) {
-        entry = Entry.folder(key);
-      }
+    if (pages(key + "/", true).stream().anyMatch(Bucket::hasEntries)) {
+      entry = folderInPlaceOf(entry, key);
     }
     if (entry == null) {
       throw Objects.requireNonNull(noObject);
@@ -122,40 +155,56 @@ final class Bucket {
     return Objects.requireNonNullElse(seen.putIfAbsent(key, entry), entry);
   }
 
+  /** Some tools mark a folder with an empty object of its name. Any other namesake is ambiguous. */
+  private Entry folderInPlaceOf(@Nullable Entry namesake, String key) throws IOException {
+    if (key.isEmpty() || key.endsWith("/") || (namesake != null && namesake.size() > 0)) {
+      throw new FileSystemException(url(key + "/"), null, "this folder has no name, or that of a file");
+    }
+    return Entry.folder(key);
+  }
+
+  /** A listing up to its stated end, or else up to its first entry. */
+  private List<ListObjectsV2Response> pages(String prefix, boolean firstEntryOnly) throws IOException {
+    var pages = new ArrayList<ListObjectsV2Response>();
+    do {
+      String token = pages.isEmpty() ? null : pages.getLast().nextContinuationToken();
+      pages.add(call(prefix,
+          s3 -> s3.listObjectsV2(ask -> ask.bucket(name).prefix(prefix).delimiter("/")
+              .encodingType(EncodingType.URL).maxKeys(firstEntryOnly ? 1 : null).continuationToken(token)),
+          page -> page.isTruncated() != null && (!page.isTruncated() || page.nextContinuationToken() != null || (firstEntryOnly && hasEntries(page)))));
+    } while (pages.getLast().isTruncated() && !(firstEntryOnly && hasEntries(pages.getLast())));
+    return pages;
+  }
+
+  private static boolean hasEntries(ListObjectsV2Response page) {
+    return !page.contents().isEmpty() || !page.commonPrefixes().isEmpty();
+  }
+
   /** The keys of the objects and folders directly in a folder. */
   Set<String> list(String folder) throws IOException {
     String prefix = folder.isEmpty() ? "" : folder + "/";
     var entries = new TreeMap<String, Entry>();
-    var pages =
-        call(
-            folder,
-            s3 ->
-                s3
-                    .listObjectsV2Paginator(ask -> ask.bucket(name).prefix(prefix).delimiter("/"))
-                    .stream()
-                    .toList());
+    var pages = pages(prefix, false);
+    if (folder.contains(REPLACED_CHARACTER) && pages.stream().noneMatch(Bucket::hasEntries)) {
+      throw new FileSystemException(url(prefix), null, "the store cannot list a folder with such a character in its name");
+    }
     for (var object : pages.stream().flatMap(page -> page.contents().stream()).toList()) {
       if (!object.key().endsWith("/")) {
         entries.put(
             object.key(),
-            new Entry(
-                object.key(), object.size(), object.eTag(), FileTime.from(object.lastModified())));
+Entry.object(object.key(), object.size(), object.eTag(), object.lastModified()));
       }
     }
     for (var inner : pages.stream().flatMap(page -> page.commonPrefixes().stream()).toList()) {
       String key = inner.prefix().substring(0, inner.prefix().length() - 1);
-      Entry namesake = entries.put(key, Entry.folder(key));
-      if (key.equals(prefix) || (namesake != null && namesake.size() > 0)) {
-        throw new FileSystemException(
-            url(inner.prefix()), null, "this folder has no name, or that of a file");
-      }
+      entries.put(key, folderInPlaceOf(entries.get(key), key));
     }
     entries.forEach(seen::putIfAbsent);
     return entries.keySet();
   }
 
   void delete(String key) throws IOException {
-    var _ = call(key, s3 -> s3.deleteObject(ask -> ask.bucket(name).key(key)));
+    call(key, s3 -> s3.deleteObject(ask -> ask.bucket(name).key(key)));
     forget(key);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.s3;
 
+import java.time.Instant;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import org.jspecify.annotations.Nullable;
@@ -7,22 +8,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * An object as it was first seen, or a folder.
  *
- * @param tag the object's ETag; null for a folder
+ * @param tag the object's ETag, if the store gave one
  */
-record Entry(String key, long size, @Nullable String tag, FileTime lastModifiedTime)
+record Entry(String key, boolean isDirectory, long size, @Nullable String tag, FileTime lastModifiedTime)
     implements BasicFileAttributes {
   static Entry folder(String key) {
-    return new Entry(key, 0, null, FileTime.fromMillis(0));
+    return new Entry(key, true, 0, null, FileTime.fromMillis(0));
+  }
+
+  static Entry object(String key, long size, @Nullable String tag, Instant modified) {
+    return new Entry(key, false, size, tag, FileTime.from(modified));
   }
 
   @Override
   public boolean isRegularFile() {
-    return tag != null;
-  }
-
-  @Override
-  public boolean isDirectory() {
-    return tag == null;
+    return !isDirectory;
   }
 
   @Override

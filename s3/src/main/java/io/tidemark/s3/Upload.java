@@ -1,5 +1,11 @@
 package io.tidemark.s3;
 
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,6 +29,8 @@ import software.amazon.awssdk.utils.Md5Utils;
 public final class Upload extends OutputStream {
   private static final int PART_BYTES = 8 << 20;
   private static final int PARTS_AT_ONCE = 4;
+  private static final Duration PART_TIME = Duration.ofSeconds(30);
+  private static final String MARK = "tidemark-upload";
 
   private final Bucket bucket;
   private final String key;
@@ -30,6 +38,7 @@ public final class Upload extends OutputStream {
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final List<Future<CompletedPart>> parts = new ArrayList<>();
   private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
+  private final String mark = UUID.randomUUID().toString();
   private @Nullable String id;
 
   Upload(Bucket bucket, String key, boolean replace) {
@@ -56,7 +65,7 @@ public final class Upload extends OutputStream {
     if (id == null) {
       id =
           bucket
-              .call(key, s3 -> s3.createMultipartUpload(ask -> ask.bucket(bucket.name).key(key)))
+              .call(key, s3 -> s3.createMultipartUpload(ask -> ask.bucket(bucket.name).key(key).metadata(Map.of(MARK, mark))), it -> it.uploadId() != null)
               .uploadId();
     }
     if (parts.size() >= PARTS_AT_ONCE) {
@@ -66,6 +75,7 @@ public final class Upload extends OutputStream {
     int number = parts.size() + 1;
     byte[] part = buffer.toByteArray();
     buffer.reset();
+    var deadline = deadline(part);
     parts.add(
         senders.submit(() -> {
           var sent =
@@ -77,14 +87,24 @@ public final class Upload extends OutputStream {
                               ask.bucket(bucket.name)
                                   .key(key)
                                   .uploadId(upload)
-                                  .partNumber(number)
+                                  .partNumber(number).overrideConfiguration(deadline)
                                   .contentMD5(Md5Utils.md5AsBase64(part)),
-                          RequestBody.fromBytes(part)));
+                          RequestBody.fromBytes(part)), it -> it.eTag() != null);
           return CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build();
         }));
   }
 
-  private static CompletedPart await(Future<CompletedPart> part) throws IOException {
+  /**
+   * Limits each attempt to send the bytes, to twice as long each time, so that a slow link gets
+   * through. The limit ends a stalled write only on a virtual thread, such as a sender's.
+   */
+  private static Consumer<AwsRequestOverrideConfiguration.Builder> deadline(byte[] bytes) {
+    Duration first = PART_TIME.multipliedBy(1 + bytes.length / PART_BYTES);
+    var attempts = new AtomicInteger();
+    return limits -> limits.apiCallTimeout(first.multipliedBy(1L << attempts.getAndIncrement()));
+  }
+
+  private static <T> T await(Future<T> part) throws IOException {
     try {
       return part.get();
     } catch (ExecutionException e) {
@@ -97,40 +117,51 @@ public final class Upload extends OutputStream {
 
   /** Makes the whole object appear. */
   public void commit() throws IOException {
-    if (parts.isEmpty()) {
-      byte[] all = buffer.toByteArray();
-      var _ =
-          bucket.call(
-              key,
-              s3 ->
-                  s3.putObject(
-                      ask ->
-                          ask.bucket(bucket.name)
-                              .key(key)
-                              .ifNoneMatch(ifNoneMatch)
-                              .contentMD5(Md5Utils.md5AsBase64(all)),
-                      RequestBody.fromBytes(all)));
-    } else {
-      if (buffer.size() > 0) {
-        sendPart();
+    try {
+      if (parts.isEmpty()) {
+        sendWhole();
+      } else {
+        joinParts();
       }
-      var sent = new ArrayList<CompletedPart>();
-      for (var part : parts) {
-        sent.add(await(part));
+    } catch (IOException e) {
+      // After a lost answer, the store refuses the repeated request because the first succeeded.
+      if (!isStored()) {
+        throw e;
       }
-      var _ =
-          bucket.call(
-              key,
-              s3 ->
-                  s3.completeMultipartUpload(ask ->
-                      ask.bucket(bucket.name)
-                          .key(key)
-                          .uploadId(id)
-                          .ifNoneMatch(ifNoneMatch)
-                          .multipartUpload(all -> all.parts(sent))));
-      id = null;
     }
+    id = null;
     bucket.forget(key);
+  }
+
+  private void sendWhole() throws IOException {
+    byte[] all = buffer.toByteArray();
+    var deadline = deadline(all);
+    var _ = await(senders.submit(() -> bucket.call(key,
+        s3 -> s3.putObject(ask -> ask.bucket(bucket.name).key(key).ifNoneMatch(ifNoneMatch).metadata(Map.of(MARK, mark))
+            .overrideConfiguration(deadline).contentMD5(Md5Utils.md5AsBase64(all)), RequestBody.fromBytes(all)),
+        it -> it.eTag() != null)));
+  }
+
+  private void joinParts() throws IOException {
+    if (buffer.size() > 0) {
+      sendPart();
+    }
+    var sent = new ArrayList<CompletedPart>();
+    for (var part : parts) {
+      sent.add(await(part));
+    }
+    var _ = bucket.call(key,
+        s3 -> s3.completeMultipartUpload(ask -> ask.bucket(bucket.name).key(key).uploadId(id).ifNoneMatch(ifNoneMatch).multipartUpload(all -> all.parts(sent))),
+        it -> it.eTag() != null);
+  }
+
+  private boolean isStored() {
+    try {
+      var head = bucket.call(key, s3 -> s3.headObject(ask -> ask.bucket(bucket.name).key(key)), it -> it.contentLength() != null);
+      return head.sdkHttpResponse().matchingHeaders("x-amz-meta-" + MARK).contains(mark);
+    } catch (IOException unknown) {
+      return false;
+    }
   }
 
   /** Discards the parts, unless they were committed. */
@@ -138,11 +169,7 @@ public final class Upload extends OutputStream {
     senders.close();
     try {
       if (id != null) {
-        var _ =
-            bucket.call(
-                key,
-                s3 ->
-                    s3.abortMultipartUpload(ask -> ask.bucket(bucket.name).key(key).uploadId(id)));
+bucket.call(key, s3 -> s3.abortMultipartUpload(ask -> ask.bucket(bucket.name).key(key).uploadId(id)));
       }
     } catch (IOException e) {
       // The failure that led here says more. Nobody can read the parts that are left.

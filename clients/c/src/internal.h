@@ -48,7 +48,6 @@ typedef struct {
   atomic_size_t holders;
   atomic_bool closed;
   atomic_int failure;  // The errno of the last try to map more, or 0.
-  pthread_mutex_t lock;
   int descriptor;
 } mapping;
 
@@ -58,7 +57,7 @@ struct tidemark_table {
   _Atomic int64_t latest_time, guessed_time;
   _Atomic int64_t check_at_nanos;  // By the coarse clock, as is `former_until_nanos`.
   atomic_size_t holders;
-  pthread_mutex_t lock;  // Guards changes to the rest.
+  // `tables_lock` guards changes to the rest.
   mapping *_Atomic current, *_Atomic former;
   int64_t former_until_nanos;
   _Atomic int64_t declined_nanos;  // An earlier state must have been the head after this time, to be taken.
@@ -181,6 +180,9 @@ static inline bool resolve(tidemark_matcher *matcher, mapping *file) {
 
 // Says whether a row with these tags exists at the view's time.
 bool tdm_is_live(tidemark_view *view, bytes tags, bool *live);
+
+// Guards the growing and closing of every mapping.
+extern pthread_mutex_t tdm_mappings_lock;
 
 #pragma GCC visibility pop
 #endif

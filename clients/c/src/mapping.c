@@ -84,7 +84,7 @@ static tidemark_status open_file(const char *path, mapping *file) {
 tidemark_status tdm_map(const char *path, mapping **out) {
   mapping *file = malloc(sizeof *file);
   if (!file) return TIDEMARK_SYSTEM;
-  *file = (mapping){.holders = 1, .lock = PTHREAD_MUTEX_INITIALIZER};
+  *file = (mapping){.holders = 1};
   tidemark_status status = open_file(path, file);
   if (status) {
     tdm_release(file);
@@ -94,22 +94,24 @@ tidemark_status tdm_map(const char *path, mapping **out) {
   return status;
 }
 
+pthread_mutex_t tdm_mappings_lock = PTHREAD_MUTEX_INITIALIZER;
+
 bool tdm_grow(mapping *file, uint64_t size) {
-  pthread_mutex_lock(&file->lock);
+  pthread_mutex_lock(&tdm_mappings_lock);
   if (!file->closed) file->failure = map_the_rest(file) ? 0 : errno;
   bool grown = !file->closed && size <= file->mapped;
-  pthread_mutex_unlock(&file->lock);
+  pthread_mutex_unlock(&tdm_mappings_lock);
   return grown;
 }
 
 // Gives the file's memory back at once, although idle views may hold the mapping for ever.
 void tdm_close(mapping *file) {
-  pthread_mutex_lock(&file->lock);
+  pthread_mutex_lock(&tdm_mappings_lock);
   file->closed = true;
   map_zeros(file->base, file->limit);
   close(file->descriptor);
   file->descriptor = -1;
-  pthread_mutex_unlock(&file->lock);
+  pthread_mutex_unlock(&tdm_mappings_lock);
 }
 
 void tdm_release(mapping *file) {

@@ -3,6 +3,7 @@
 #include <inttypes.h>
 #include <stdio.h>
 #include <time.h>
+#include <unistd.h>
 
 #include "internal.h"
 
@@ -13,6 +14,21 @@ static const int64_t LINGER_NANOS = 10000000000;
 static const int64_t CHECK_NANOS = 1000000000;
 static const int64_t LEAST_PAUSE_MS = 1000, LONGEST_PAUSE_MS = INT64_C(365) * 24 * 3600 * 1000;
 static const int64_t MOST_SKEW_SECONDS = 60;
+
+static pthread_mutex_t tables_lock = PTHREAD_MUTEX_INITIALIZER;
+
+static void lock_all(void) {
+  pthread_mutex_lock(&tables_lock);
+  pthread_mutex_lock(&tdm_mappings_lock);
+}
+
+static void unlock_all(void) {
+  pthread_mutex_unlock(&tdm_mappings_lock);
+  pthread_mutex_unlock(&tables_lock);
+}
+
+// A child must not inherit a lock from a thread that it lacks.
+__attribute__((constructor)) static void guard_forks(void) { pthread_atfork(lock_all, unlock_all, unlock_all); }
 
 const char *tidemark_message(tidemark_status status) {
   switch (status) {
@@ -125,16 +141,24 @@ static bool is_table_name(const char *name) {
   return name[0] >= 'a' && !name[size] && size <= 63;
 }
 
+static char *absolute_path(const char *folder, const char *name) {
+  char *start = folder[0] == '/' ? strdup("") : getcwd(NULL, 0), *path;
+  if (!start || asprintf(&path, "%s/%s/%s.table", start, folder, name) < 0) path = NULL;
+  free(start);
+  return path;
+}
+
 tidemark_status tidemark_attach(const char *folder, const char *name, tidemark_table **out) {
   *out = NULL;
   if (!folder || !name || !is_table_name(name)) return TIDEMARK_INVALID;
   tidemark_table *table = malloc(sizeof *table);
-  char *path;
-  if (!table || asprintf(&path, "%s/%s.table", folder, name) < 0) {
+  char *path = absolute_path(folder, name);
+  if (!table || !path) {
+    free(path);
     free(table);
     return TIDEMARK_SYSTEM;
   }
-  *table = (tidemark_table){.path = path, .declined_nanos = INT64_MAX, .holders = 1, .lock = PTHREAD_MUTEX_INITIALIZER};
+  *table = (tidemark_table){.path = path, .declined_nanos = INT64_MAX, .holders = 1};
   tidemark_status status = read_boot_offset(&table->boot_offset_nanos);
   if (!status) status = follow(table);
   if (status && status != TIDEMARK_NOT_READY) {
@@ -147,11 +171,11 @@ tidemark_status tidemark_attach(const char *folder, const char *name, tidemark_t
 
 void tidemark_detach(tidemark_table *table) {
   if (!table) return;
-  pthread_mutex_lock(&table->lock);
+  pthread_mutex_lock(&tables_lock);
   table->detached = true;
   let_go(&table->current);
   let_go(&table->former);
-  pthread_mutex_unlock(&table->lock);
+  pthread_mutex_unlock(&tables_lock);
   release_table(table);
 }
 
@@ -185,7 +209,7 @@ static bool must_look_at_path(const tidemark_table *table, const mapping *curren
 static tidemark_status take_current_file(tidemark_view *view) {
   tidemark_table *table = view->table;
   tidemark_status status = TIDEMARK_OK;
-  pthread_mutex_lock(&table->lock);
+  pthread_mutex_lock(&tables_lock);
   if (must_look_at_path(table, table->current)) {
     int64_t now = nanos(CLOCK_MONOTONIC_COARSE);
     table->check_at_nanos = now + CHECK_NANOS;
@@ -197,7 +221,7 @@ static tidemark_status take_current_file(tidemark_view *view) {
     tdm_release(view->file);
     view->file = table->current;
   }
-  pthread_mutex_unlock(&table->lock);
+  pthread_mutex_unlock(&tables_lock);
   return status;
 }
 

@@ -9,6 +9,7 @@ import ctypes
 import os
 import threading
 from collections.abc import Iterable, Iterator
+from typing import Any, TypeVar
 
 from . import _c
 from ._c import library as _library
@@ -68,18 +69,39 @@ def _arguments(texts: Iterable[bytes | str]) -> ctypes.Array[_c.Argument]:
     return (_c.Argument * len(items))(*items)
 
 
-class Row(dict[bytes, bytes]):
+_V = TypeVar("_V")
+
+
+class _ByName(dict[bytes, _V]):
+    """Its keys are bytes, and can be looked up as text too."""
+
+    def __getitem__(self, name: bytes | str) -> _V:
+        return super().__getitem__(_bytes(name))
+
+    def __contains__(self, name: Any) -> bool:
+        return super().__contains__(_bytes(name))
+
+    def get(self, name: bytes | str, default: Any = None) -> Any:
+        return super().get(_bytes(name), default)
+
+
+class Row(_ByName[bytes]):
     """Values by name. `deadlines` has the Unix second from which a tag is gone, for those that have one."""
 
     def __init__(self) -> None:
         super().__init__()
-        self.deadlines: dict[bytes, int] = {}
+        self.deadlines = _ByName[int]()
 
 
 class _Owner:
     """Owns something of the library's, which a copy would free twice."""
 
     _handle: int | None = None
+
+    def _take(self) -> int | None:
+        """Forgets it before it is freed, as a forked child collects what the other threads held."""
+        handle, self._handle = self._handle, None
+        return handle
 
     def __reduce__(self) -> str:
         raise TypeError(f"a {type(self).__name__} cannot be copied or pickled")
@@ -95,7 +117,7 @@ class Matcher(_Owner):
         self._handle = handle.value
 
     def __del__(self) -> None:
-        _library.tidemark_matcher_free(self._handle)
+        _library.tidemark_matcher_free(self._take())
 
 
 class View(_Owner):
@@ -161,8 +183,7 @@ class View(_Owner):
         return self._handle
 
     def close(self) -> None:
-        handle, self._handle = self._handle, None
-        _library.tidemark_view_free(handle)
+        _library.tidemark_view_free(self._take())
 
     __del__ = close
 
@@ -176,8 +197,11 @@ class View(_Owner):
 class Table(_Owner):
     """A table that an agent shares. Safe on any thread."""
 
+    # Reentrant, as a collection can close one table while another holds it. No child inherits it from another thread.
+    _lock = threading.RLock()
+    os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release)
+
     def __init__(self, folder: str | os.PathLike[str], name: str) -> None:
-        self._lock = threading.Lock()
         if "\0" in os.fsdecode(folder) + name:
             raise ValueError("embedded null byte")
         handle = ctypes.c_void_p()
@@ -207,8 +231,7 @@ class Table(_Owner):
     def close(self) -> None:
         """Lets go of the table's memory. Its views expire."""
         with self._lock:
-            _library.tidemark_detach(self._handle)
-            self._handle = None
+            _library.tidemark_detach(self._take())
 
     __del__ = close
 

@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
+import io.tidemark.net.tls.Credentials;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
 public abstract class TablesAction extends Action {
   @Mixin protected ClusterOptions cluster;
 
-  @Option(names = "--all-tables", description = "Every table that the credentials reach.")
+  @Option(names = "--all-tables", description = "Every table. The credentials must reach all.")
   boolean allTables;
 
   /** What came of it for one table. */
@@ -41,6 +42,13 @@ public abstract class TablesAction extends Action {
   }
 
   protected final List<TableName> chosenTables() throws IOException {
+    if (allTables
+        && cluster.credentials() instanceof Credentials given
+        && given.isLimitedToTables()) {
+      throw new Failure(
+          "nothing was done: these credentials reach only some tables, so --all-tables could miss"
+              + " others. Use credentials for every table, or name each with --table");
+    }
     return !isForSeveral() ? List.of(cluster.table()) : allTables ? everyTable() : cluster.tables();
   }
 

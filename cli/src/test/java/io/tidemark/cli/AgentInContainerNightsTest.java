@@ -47,7 +47,8 @@ class AgentInContainerNightsTest extends AgentStory {
   void readersOfAnotherUserOrClockGetItsRowsAndTheirTrueAge() throws Exception {
     String[] stranger =
         ("unshare --time --boottime 5000 --net --ipc --pid --fork --mount-proc env ASAN_OPTIONS=detect_leaks=0"
-                + " setpriv --reuid 65534 --regid 65534 --clear-groups")
+                + " setpriv --reuid 65534 --clear-groups --regid "
+                + Files.getAttribute(dir, "unix:gid"))
             .split(" ");
     ReaderProcess.assumePossible(stranger);
     long startNanos = System.nanoTime();

@@ -11,6 +11,7 @@ import io.tidemark.client.Review;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
 import io.tidemark.client.View;
+import io.tidemark.client.Writer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Health;
@@ -19,12 +20,14 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.net.FileTrees;
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
 import io.tidemark.store.ViewExpiredException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,6 +95,65 @@ class AttachTest extends AgentStory {
       assertThat(next.status().snapshotLoads()).isZero();
       await().atMost(LIMIT).until(() -> reader.tables().equals(List.of("default")));
       assertThatThrownBy(reader.table("spend")::view).isInstanceOf(NotReadyException.class);
+    }
+  }
+
+  @Test
+  void aWaitForAWriteToATablesSuccessorDoesNotEndOnTheDroppedOne() throws Exception {
+    create("spend");
+    try (Subscriber host = ready(agent("spend"))) {
+      for (int turn = 0; turn < 6; turn++) {
+        long position = put("spend", "turn " + turn);
+        for (Subscriber each : List.of(host.table("spend"), reader.table("spend"))) {
+          await()
+              .atMost(LIMIT)
+              .pollDelay(Duration.ZERO)
+              .ignoreException(NotHeldException.class)
+              .until(() -> {
+                each.awaitPosition(position, LIMIT);
+                return true;
+              });
+          assertThat(value(each)).isEqualTo("turn " + turn);
+        }
+        run("table", "drop", "spend", "--yes");
+        create("spend");
+      }
+    }
+  }
+
+  @Test
+  void aViewIsNeverBehindAnEarlierScanOfANewFile() throws Exception {
+    run("publish", build("monday"), "--at", 0);
+    try (Subscriber _ = ready(agent("default"))) {
+      reader.awaitReady(LIMIT);
+    }
+    Files.delete(shared.resolve("default.table"));
+    long later = put("default", "tuesday");
+    assertThat(value(reader)).isEqualTo("monday");
+    try (Subscriber next = ready(agent("default"))) {
+      next.awaitPosition(later, LIMIT);
+      await()
+          .atMost(LIMIT)
+          .ignoreException(NotReadyException.class)
+          .until(reader::scan, _ -> true)
+          .close();
+      assertThat(value(reader)).isEqualTo("tuesday");
+    }
+  }
+
+  @Test
+  void aCaptureHidesWhatHadExpiredAtItsPosition() throws Exception {
+    run("publish", build("monday"), "--at", 0);
+    try (Subscriber host = ready(agent("default"));
+        var writer = Writer.connect(origin.url())) {
+      Instant past = Instant.now().minusSeconds(5);
+      host.awaitPosition(
+          writer.write(Change.put("gone", Map.of("v", "1")).withDeadline(past)).join().last(),
+          LIMIT);
+      try (Scan scan = host.capture().scan()) {
+        assertThat(values(scan)).containsKey("k").doesNotContainKey("gone");
+        assertThat(scan.time()).isGreaterThan(past.getEpochSecond());
+      }
     }
   }
 

@@ -148,7 +148,9 @@ class TableGrantsTest {
   void theAdminOfOneTableChangesNothingOfTheCluster() {
     TableStory.done(as("owner", "cut", "--table", "users"));
     TableStory.done(
-        as("owner", "backup", "--all-tables", "--to", dir.resolve("backup").toString()));
+        as("owner", "backup", "--table", "users", "--to", dir.resolve("backup").toString()));
+    assertForbidden("owner", "backup", "--all-tables", "--to", dir.resolve("all").toString());
+    TableStory.done(as("admin", "backup", "--all-tables", "--to", dir.resolve("all").toString()));
     assertForbidden("owner", "cut", "--table", "spend");
     assertForbidden("owner", "table", "create", "more");
     assertForbidden("owner", "table", "drop", "users", "--yes");
@@ -174,6 +176,13 @@ class TableGrantsTest {
         }
       }
     }
+  }
+
+  @Test
+  void theRefusalOfAnUnknownTableNamesNoOther() {
+    assertThatThrownBy(() -> sidecar.subscriber().table("ids"))
+        .hasMessageContaining("ids")
+        .hasMessageNotContaining("spend");
   }
 
   @Test

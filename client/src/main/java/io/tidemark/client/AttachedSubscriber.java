@@ -106,7 +106,7 @@ final class AttachedSubscriber extends TableSubscriber {
   @Override
   boolean followedOriginsAt(long nanos) {
     try (TableView view = table.open(null)) {
-      return view.freshAsOfNanos() >= nanos - SAME_ORIGINS.toNanos();
+      return view.freshAsOfNanos() >= nanos;
     } catch (NotReadyException | DivergedException e) {
       return false;
     }
@@ -164,7 +164,23 @@ final class AttachedSubscriber extends TableSubscriber {
         scan.close();
         throw new NotReadyException("the agent has yet to reach the state that views show");
       }
-      return scan;
+      try {
+        requireViewsAt(scan.position());
+        return scan;
+      } catch (RuntimeException e) {
+        scan.close();
+        throw e;
+      }
+    }
+  }
+
+  /** The agent may scan a new file, for which views look only once a second. */
+  private void requireViewsAt(long position) {
+    table.check();
+    try (View later = view()) {
+      if (later.position() < position) {
+        throw new NotReadyException("the agent has yet to share the state that it scans");
+      }
     }
   }
 

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,16 +105,18 @@ final class HeldTable extends StoreSubscriber {
 
   @Override
   boolean followedOriginsAt(long nanos) {
-    return supervisor.shown().replica.provenAsOfNanos() >= nanos - SAME_ORIGINS.toNanos();
+    return supervisor.shown().replica.provenAsOfNanos() >= nanos;
   }
 
   @Override
   public Scan scan() {
-
-    Scan scan = pinned().scan();
     // A view that is opened later has a time no earlier than the scan's last change.
+    return withoutExpired(pinned().scan(), this::time);
+  }
+
+  private static Scan withoutExpired(Scan scan, LongSupplier seconds) {
     try {
-      return scan.hideExpiredBy(time());
+      return scan.hideExpiredBy(seconds.getAsLong());
     } catch (RuntimeException e) {
       scan.close();
       throw e;
@@ -128,7 +131,10 @@ final class HeldTable extends StoreSubscriber {
     ExactState state = pinned();
     Cursors cursors = state.cursors();
     boolean level = cursors != null && cursors.position() == state.scan().position();
-    return new Capture(state.scan(), state.logId(), level ? cursors : null);
+    // A backup goes by its position's time, so that later changes can be applied to it.
+    Scan scan =
+        withoutExpired(state.scan(), () -> cursors == null || !level ? time() : cursors.time());
+    return new Capture(scan, state.logId(), level ? cursors : null);
   }
 
   private long time() {

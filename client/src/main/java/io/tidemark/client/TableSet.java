@@ -25,7 +25,7 @@ sealed class TableSet<T extends TableSubscriber> implements Subscriber permits F
   public T table(String name) {
     T table = held.get(name);
     if (table == null) {
-      throw NotHeldException.ofTable(name, held.keySet());
+      throw NotHeldException.ofTable(name);
     }
     return table;
   }

@@ -44,7 +44,7 @@ abstract sealed class TableSubscriber implements Subscriber
   @Override
   public Subscriber table(String name) {
     if (!name.equals(name().value())) {
-      throw NotHeldException.ofTable(name, tables());
+      throw NotHeldException.ofTable(name);
     }
     return this;
   }
@@ -76,7 +76,8 @@ abstract sealed class TableSubscriber implements Subscriber
   @Override
   public void awaitPosition(long position, Duration timeout)
       throws InterruptedException, TimeoutException {
-    long asked = clock().nanos();
+    // A named table can be dropped, created again and written to at any moment.
+    long asked = clock().nanos() - (name().isDefault() ? SAME_ORIGINS.toNanos() : 0);
     await(
         () -> isReady() && followedOriginsAt(asked) && status().health().position() >= position,
         timeout,

@@ -1,34 +1,33 @@
 package io.tidemark.s3;
 
-import java.io.UncheckedIOException;
-import java.util.function.Predicate;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
-import javax.xml.stream.XMLStreamException;
-import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
-import software.amazon.awssdk.core.SdkSystemSetting;
-import software.amazon.awssdk.services.s3.model.EncodingType;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -120,12 +119,15 @@ final class Bucket {
   }
 
   private IOException failure(String key, RuntimeException e) {
-    boolean changed = e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED;
+    boolean changed =
+        e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED;
     IOException failure =
         e instanceof NoSuchKeyException
             ? new NoSuchFileException(url(key))
             : new FileSystemException(
-                url(key), null, changed ? "it was written by another program meanwhile" : e.getMessage());
+                url(key),
+                null,
+                changed ? "it was written by another program meanwhile" : e.getMessage());
     failure.initCause(e);
     return failure;
   }
@@ -137,7 +139,11 @@ final class Bucket {
     }
     IOException noObject = null;
     try {
-      var head = call(key, s3 -> s3.headObject(ask -> ask.bucket(name).key(key)), it -> it.contentLength() != null && it.lastModified() != null);
+      var head =
+          call(
+              key,
+              s3 -> s3.headObject(ask -> ask.bucket(name).key(key)),
+              it -> it.contentLength() != null && it.lastModified() != null);
       entry = Entry.object(key, head.contentLength(), head.eTag(), head.lastModified());
     } catch (IOException e) {
       // A grant for a prefix does not cover the key of that name, and AWS then answers 403.
@@ -158,20 +164,34 @@ final class Bucket {
   /** Some tools mark a folder with an empty object of its name. Any other namesake is ambiguous. */
   private Entry folderInPlaceOf(@Nullable Entry namesake, String key) throws IOException {
     if (key.isEmpty() || key.endsWith("/") || (namesake != null && namesake.size() > 0)) {
-      throw new FileSystemException(url(key + "/"), null, "this folder has no name, or that of a file");
+      throw new FileSystemException(
+          url(key + "/"), null, "this folder has no name, or that of a file");
     }
     return Entry.folder(key);
   }
 
   /** A listing up to its stated end, or else up to its first entry. */
-  private List<ListObjectsV2Response> pages(String prefix, boolean firstEntryOnly) throws IOException {
+  private List<ListObjectsV2Response> pages(String prefix, boolean firstEntryOnly)
+      throws IOException {
     var pages = new ArrayList<ListObjectsV2Response>();
     do {
       String token = pages.isEmpty() ? null : pages.getLast().nextContinuationToken();
-      pages.add(call(prefix,
-          s3 -> s3.listObjectsV2(ask -> ask.bucket(name).prefix(prefix).delimiter("/")
-              .encodingType(EncodingType.URL).maxKeys(firstEntryOnly ? 1 : null).continuationToken(token)),
-          page -> page.isTruncated() != null && (!page.isTruncated() || page.nextContinuationToken() != null || (firstEntryOnly && hasEntries(page)))));
+      pages.add(
+          call(
+              prefix,
+              s3 ->
+                  s3.listObjectsV2(ask ->
+                      ask.bucket(name)
+                          .prefix(prefix)
+                          .delimiter("/")
+                          .encodingType(EncodingType.URL)
+                          .maxKeys(firstEntryOnly ? 1 : null)
+                          .continuationToken(token)),
+              page ->
+                  page.isTruncated() != null
+                      && (!page.isTruncated()
+                          || page.nextContinuationToken() != null
+                          || (firstEntryOnly && hasEntries(page)))));
     } while (pages.getLast().isTruncated() && !(firstEntryOnly && hasEntries(pages.getLast())));
     return pages;
   }
@@ -186,13 +206,14 @@ final class Bucket {
     var entries = new TreeMap<String, Entry>();
     var pages = pages(prefix, false);
     if (folder.contains(REPLACED_CHARACTER) && pages.stream().noneMatch(Bucket::hasEntries)) {
-      throw new FileSystemException(url(prefix), null, "the store cannot list a folder with such a character in its name");
+      throw new FileSystemException(
+          url(prefix), null, "the store cannot list a folder with such a character in its name");
     }
     for (var object : pages.stream().flatMap(page -> page.contents().stream()).toList()) {
       if (!object.key().endsWith("/")) {
         entries.put(
             object.key(),
-Entry.object(object.key(), object.size(), object.eTag(), object.lastModified()));
+            Entry.object(object.key(), object.size(), object.eTag(), object.lastModified()));
       }
     }
     for (var inner : pages.stream().flatMap(page -> page.commonPrefixes().stream()).toList()) {

@@ -72,7 +72,8 @@ final class Download implements SeekableByteChannel {
             object.key(),
             s3 ->
                 s3.getObject(ask ->
-                    ask.bucket(bucket.name).key(object.key()).range(bytes).ifMatch(object.tag())), it -> it.response().contentLength() != null);
+                    ask.bucket(bucket.name).key(object.key()).range(bytes).ifMatch(object.tag())),
+            it -> it.response().contentLength() != null);
     if (!Objects.equals(answer.response().contentLength(), rangeEnd - position)) {
       answer.abort();
       throw new FileSystemException(

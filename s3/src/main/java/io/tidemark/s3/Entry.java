@@ -1,8 +1,8 @@
 package io.tidemark.s3;
 
-import java.time.Instant;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag the object's ETag, if the store gave one
  */
-record Entry(String key, boolean isDirectory, long size, @Nullable String tag, FileTime lastModifiedTime)
+record Entry(
+    String key, boolean isDirectory, long size, @Nullable String tag, FileTime lastModifiedTime)
     implements BasicFileAttributes {
   static Entry folder(String key) {
     return new Entry(key, true, 0, null, FileTime.fromMillis(0));

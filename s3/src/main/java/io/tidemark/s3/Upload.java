@@ -1,22 +1,22 @@
 package io.tidemark.s3;
 
-import java.time.Duration;
-import java.util.Map;
-import java.util.UUID;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicInteger;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -65,7 +65,12 @@ public final class Upload extends OutputStream {
     if (id == null) {
       id =
           bucket
-              .call(key, s3 -> s3.createMultipartUpload(ask -> ask.bucket(bucket.name).key(key).metadata(Map.of(MARK, mark))), it -> it.uploadId() != null)
+              .call(
+                  key,
+                  s3 ->
+                      s3.createMultipartUpload(
+                          ask -> ask.bucket(bucket.name).key(key).metadata(Map.of(MARK, mark))),
+                  it -> it.uploadId() != null)
               .uploadId();
     }
     if (parts.size() >= PARTS_AT_ONCE) {
@@ -87,9 +92,11 @@ public final class Upload extends OutputStream {
                               ask.bucket(bucket.name)
                                   .key(key)
                                   .uploadId(upload)
-                                  .partNumber(number).overrideConfiguration(deadline)
+                                  .partNumber(number)
+                                  .overrideConfiguration(deadline)
                                   .contentMD5(Md5Utils.md5AsBase64(part)),
-                          RequestBody.fromBytes(part)), it -> it.eTag() != null);
+                          RequestBody.fromBytes(part)),
+                  it -> it.eTag() != null);
           return CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build();
         }));
   }
@@ -136,10 +143,22 @@ public final class Upload extends OutputStream {
   private void sendWhole() throws IOException {
     byte[] all = buffer.toByteArray();
     var deadline = deadline(all);
-    var _ = await(senders.submit(() -> bucket.call(key,
-        s3 -> s3.putObject(ask -> ask.bucket(bucket.name).key(key).ifNoneMatch(ifNoneMatch).metadata(Map.of(MARK, mark))
-            .overrideConfiguration(deadline).contentMD5(Md5Utils.md5AsBase64(all)), RequestBody.fromBytes(all)),
-        it -> it.eTag() != null)));
+    var _ =
+        await(
+            senders.submit(() ->
+                bucket.call(
+                    key,
+                    s3 ->
+                        s3.putObject(
+                            ask ->
+                                ask.bucket(bucket.name)
+                                    .key(key)
+                                    .ifNoneMatch(ifNoneMatch)
+                                    .metadata(Map.of(MARK, mark))
+                                    .overrideConfiguration(deadline)
+                                    .contentMD5(Md5Utils.md5AsBase64(all)),
+                            RequestBody.fromBytes(all)),
+                    it -> it.eTag() != null)));
   }
 
   private void joinParts() throws IOException {
@@ -150,14 +169,26 @@ public final class Upload extends OutputStream {
     for (var part : parts) {
       sent.add(await(part));
     }
-    var _ = bucket.call(key,
-        s3 -> s3.completeMultipartUpload(ask -> ask.bucket(bucket.name).key(key).uploadId(id).ifNoneMatch(ifNoneMatch).multipartUpload(all -> all.parts(sent))),
-        it -> it.eTag() != null);
+    var _ =
+        bucket.call(
+            key,
+            s3 ->
+                s3.completeMultipartUpload(ask ->
+                    ask.bucket(bucket.name)
+                        .key(key)
+                        .uploadId(id)
+                        .ifNoneMatch(ifNoneMatch)
+                        .multipartUpload(all -> all.parts(sent))),
+            it -> it.eTag() != null);
   }
 
   private boolean isStored() {
     try {
-      var head = bucket.call(key, s3 -> s3.headObject(ask -> ask.bucket(bucket.name).key(key)), it -> it.contentLength() != null);
+      var head =
+          bucket.call(
+              key,
+              s3 -> s3.headObject(ask -> ask.bucket(bucket.name).key(key)),
+              it -> it.contentLength() != null);
       return head.sdkHttpResponse().matchingHeaders("x-amz-meta-" + MARK).contains(mark);
     } catch (IOException unknown) {
       return false;
@@ -169,7 +200,9 @@ public final class Upload extends OutputStream {
     senders.close();
     try {
       if (id != null) {
-bucket.call(key, s3 -> s3.abortMultipartUpload(ask -> ask.bucket(bucket.name).key(key).uploadId(id)));
+        bucket.call(
+            key,
+            s3 -> s3.abortMultipartUpload(ask -> ask.bucket(bucket.name).key(key).uploadId(id)));
       }
     } catch (IOException e) {
       // The failure that led here says more. Nobody can read the parts that are left.

@@ -23,7 +23,8 @@ import org.junitpioneer.jupiter.RestoreSystemProperties;
 
 @RestoreSystemProperties
 class BrokenAnswersTest {
-  private final HttpServer store = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final HttpServer store =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
   BrokenAnswersTest() throws IOException {}
 
@@ -61,9 +62,15 @@ class BrokenAnswersTest {
 
   /** Its entry has no ETag. */
   private static String page(String key, boolean last) {
-    return "<ListBucketResult><IsTruncated>%s</IsTruncated>%s%s</ListBucketResult>".formatted(!last,
-        last ? "" : "<NextContinuationToken>more</NextContinuationToken>",
-        key.isEmpty() ? "" : "<Contents><Key>build/" + key + "</Key><Size>1</Size><LastModified>2027-01-08T00:00:00Z</LastModified></Contents>");
+    return "<ListBucketResult><IsTruncated>%s</IsTruncated>%s%s</ListBucketResult>"
+        .formatted(
+            !last,
+            last ? "" : "<NextContinuationToken>more</NextContinuationToken>",
+            key.isEmpty()
+                ? ""
+                : "<Contents><Key>build/"
+                    + key
+                    + "</Key><Size>1</Size><LastModified>2027-01-08T00:00:00Z</LastModified></Contents>");
   }
 
   private S3Path listing(boolean namesake, String... pages) {
@@ -88,12 +95,14 @@ class BrokenAnswersTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "<ListBucketResult><IsTrunc"})
   void repeatsAPageThatBrokeOff(String cut) throws IOException {
-    assertThat(files(listing(false, page("a", false), cut, page("b", true)))).containsExactly("a", "b");
+    assertThat(files(listing(false, page("a", false), cut, page("b", true))))
+        .containsExactly("a", "b");
   }
 
   @Test
   void refusesAListingWithNoEnd() {
-    assertThatThrownBy(() -> files(listing(false, page("a", false), ""))).hasMessageContaining("incomplete");
+    assertThatThrownBy(() -> files(listing(false, page("a", false), "")))
+        .hasMessageContaining("incomplete");
   }
 
   @Test
@@ -103,17 +112,25 @@ class BrokenAnswersTest {
 
   @Test
   void refusesAnObjectAndAFolderOfOneName() {
-    assertThatThrownBy(() -> Files.size(listing(true, page("a", true)))).hasMessageContaining("that of a file");
+    assertThatThrownBy(() -> Files.size(listing(true, page("a", true))))
+        .hasMessageContaining("that of a file");
   }
 
   @Test
   void failsIfThePartsWereNeverJoined() throws IOException {
-    Upload upload = served(call -> {
-      call.getResponseHeaders().add("ETag", "\"part\"");
-      call.getResponseHeaders().add("x-amz-server-side-encryption", "aws:kms");
-      answer(call, call.getRequestMethod().equals("HEAD") ? 404 : 200,
-          call.getRequestURI().toString().contains("?uploads") ? "<Result><UploadId>1</UploadId></Result>" : "");
-    }).upload(true);
+    Upload upload =
+        served(
+                call -> {
+                  call.getResponseHeaders().add("ETag", "\"part\"");
+                  call.getResponseHeaders().add("x-amz-server-side-encryption", "aws:kms");
+                  answer(
+                      call,
+                      call.getRequestMethod().equals("HEAD") ? 404 : 200,
+                      call.getRequestURI().toString().contains("?uploads")
+                          ? "<Result><UploadId>1</UploadId></Result>"
+                          : "");
+                })
+            .upload(true);
     upload.write(new byte[8 << 20]);
     assertThatThrownBy(upload::commit).hasMessageContaining("incomplete");
     upload.end();
@@ -123,14 +140,17 @@ class BrokenAnswersTest {
   @ValueSource(booleans = {true, false})
   void tellsItsOwnObjectFromAnothers(boolean own) throws IOException {
     var mark = new AtomicReference<String>();
-    Upload upload = served(call -> {
-      if (call.getRequestMethod().equals("PUT")) {
-        mark.set(call.getRequestHeaders().getFirst("x-amz-meta-tidemark-upload"));
-        answer(call, 412, "");
-      } else {
-        describe(call, own ? mark.get() : "other");
-      }
-    }).upload(false);
+    Upload upload =
+        served(
+                call -> {
+                  if (call.getRequestMethod().equals("PUT")) {
+                    mark.set(call.getRequestHeaders().getFirst("x-amz-meta-tidemark-upload"));
+                    answer(call, 412, "");
+                  } else {
+                    describe(call, own ? mark.get() : "other");
+                  }
+                })
+            .upload(false);
     if (own) {
       upload.commit();
     } else {

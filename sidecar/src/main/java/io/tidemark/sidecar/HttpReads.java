@@ -5,7 +5,6 @@ import static io.tidemark.node.Figures.known;
 import io.tidemark.client.Capture;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Slice;
@@ -64,7 +63,7 @@ final class HttpReads {
     // The captured state is no older than a view that was opened before it.
     try (View before = served(subscriber::view)) {
       capture = withCursors ? served(subscriber::capture) : null;
-      scan = capture == null ? served(subscriber::scan) : served(() -> asOfItsPosition(capture));
+      scan = capture == null ? served(subscriber::scan) : capture.scan();
       staleness = known(before.staleness().millis());
     }
 
@@ -113,12 +112,6 @@ final class HttpReads {
       RowJson.writeRow(out, chunk.entries(), row.rowOffset(), row.rowLength());
       out.writeRaw('\n');
     }
-  }
-
-  /** A backup goes by its position's time, so that later changes can be applied to it. */
-  private static Scan asOfItsPosition(Capture capture) {
-    Cursors cursors = capture.cursors();
-    return capture.scan().hideExpiredBy(cursors == null ? 0 : cursors.time());
   }
 
   static <T> T served(Supplier<T> read) {

@@ -78,6 +78,26 @@ class RenewalTest {
   }
 
   @Test
+  void aReplacedAuthorityReturnsOnlyBesideThePresentOne() throws Exception {
+    Path own = issue("r1", Grant.RELAY);
+    Path trusted = own.resolve("ca.crt");
+    String old = Files.readString(trusted);
+    Credentials node = Credentials.load(own);
+    Authority.openOrCreate(dir.resolve("new"))
+        .issueTied(own, "r1", Set.of(Grant.RELAY), List.of(), YEAR);
+    String present = Files.readString(trusted);
+    Files.writeString(trusted, old + present);
+    assertThat(node.reread()).isEqualTo(1);
+    Files.writeString(trusted, present);
+    assertThat(node.reread()).isEqualTo(2);
+
+    issue("r1", Grant.RELAY);
+    assertThat(node.reread()).isEqualTo(2);
+    Files.writeString(trusted, old + present);
+    assertThat(node.reread()).isEqualTo(3);
+  }
+
+  @Test
   void aRenewalThatANodeWouldNotStartWithIsPassedOver() throws Exception {
     Credentials own = Credentials.load(issue("o2", Grant.ORIGIN));
     own.requireRole(Role.ORIGIN);

@@ -90,7 +90,8 @@ public final class AttachedTable implements AutoCloseable {
     return (reused != null && reused.isOf(current) ? reused : new TableView(current)).open();
   }
 
-  private synchronized void check() {
+  /** Moves to the file at the path now, if that is another. */
+  public synchronized void check() {
     checkedNanos = clock.nanos();
     if (checkedNanos - replacedNanos > LINGER_NANOS) {
       closeFormer();

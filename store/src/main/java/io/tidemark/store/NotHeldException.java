@@ -1,7 +1,6 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Slice;
-import java.util.Collection;
 
 /** This host does not hold what was asked for. That says nothing of whether the row exists. */
 public final class NotHeldException extends RuntimeException {
@@ -11,9 +10,9 @@ public final class NotHeldException extends RuntimeException {
     super(message);
   }
 
-  public static NotHeldException ofTable(String name, Collection<String> held) {
-    return new NotHeldException(
-        "this host does not hold the table %s, only %s".formatted(name, String.join(", ", held)));
+  /** It names no other table, as the caller may have no right to know of them. */
+  public static NotHeldException ofTable(String name) {
+    return new NotHeldException("this host does not hold the table " + name);
   }
 
   public static NotHeldException beyond(String name, Slice held) {

@@ -14,7 +14,10 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,10 @@ final class SharedPath implements AutoCloseable {
   private static final int LOCK_EXCLUSIVE_AT_ONCE = 6;
   private static final long MAX_FILE_BYTES = 512L << 30;
   private static final long MIN_FILE_BYTES = 64 << 20;
+
+  /** Users outside the file's group get no rights, whatever the umask. */
+  private static final FileAttribute<Set<PosixFilePermission>> MOST_RIGHTS =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----"));
 
   private final Path path;
   private final Path draft;
@@ -86,6 +93,11 @@ final class SharedPath implements AutoCloseable {
     Files.deleteIfExists(draft);
     long neededBytes = Math.min(capBytes, limitBytes(capBytes));
     fileKey = keyOf(path);
+    Set<PosixFilePermission> rights =
+        Files.getPosixFilePermissions(path, LinkOption.NOFOLLOW_LINKS);
+    if (!Files.isSymbolicLink(path) && rights.retainAll(MOST_RIGHTS.value())) {
+      Files.setPosixFilePermissions(path, rights);
+    }
     int descriptor = Libc.open(path, true);
     MappedFile file =
         MappedFile.map(descriptor, true, FileLabel.read(descriptor, path).limitBytes());
@@ -106,7 +118,8 @@ final class SharedPath implements AutoCloseable {
             limitBytes(capBytes), ThreadLocalRandom.current().nextLong(), FileLabel.thisBoot());
     drafting = true;
     MappedFile file =
-        MappedFile.map(Libc.open(Files.createFile(draft), true), true, label.limitBytes());
+        MappedFile.map(
+            Libc.open(Files.createFile(draft, MOST_RIGHTS), true), true, label.limitBytes());
     try {
       file.grow();
     } catch (IOException e) {

@@ -153,6 +153,14 @@ class OtherLanguagesTest {
   }
 
   @Test
+  void aReaderSurvivesForksAndAChangeOfDirectory() throws IOException {
+    ProcessBuilder python = Language.PYTHON.build(built, "driver");
+    python.command(
+        "python3", "-B", "-Xfaulthandler", "../clients/python/test/forks.py", folder.toString());
+    assertThat(ReaderProcess.run(python)).endsWith("read\n");
+  }
+
+  @Test
   void oldAndNewViewsAgreeThroughChangesRefreshesRenewalsAndATakeover() throws IOException {
     lookFor(
         IntStream.range(0, 400).mapToObj(i -> bytes("topic." + i % 40 + "." + i / 40)).toList());

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -62,6 +63,16 @@ class SharedTableTest {
   private void passALifetime() {
     clock.advance(SETTINGS.viewLifetime());
     settle(table);
+  }
+
+  @Test
+  void otherUsersHaveNoRightsToANewFileOrOneThatIsTakenOver() throws IOException {
+    var most = PosixFilePermissions.fromString("rw-r-----");
+    assertThat(Files.getPosixFilePermissions(path)).isSubsetOf(most);
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-r--r--"));
+    replaceWriter(SETTINGS);
+    assertThat(Files.getPosixFilePermissions(path)).isEqualTo(most);
+    assertThat(unfit).isEmpty();
   }
 
   @Test

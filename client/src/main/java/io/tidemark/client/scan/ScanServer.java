@@ -81,15 +81,13 @@ public final class ScanServer implements AutoCloseable {
     }
   }
 
-  /** Connecting takes the right to write, which goes to those whom the umask lets read. */
+  /** Connecting takes the right to write, which goes to the group if the umask lets it read. */
   private void openToReaders() throws IOException {
     Set<PosixFilePermission> rights = Files.getPosixFilePermissions(socket);
     if (rights.contains(GROUP_READ)) {
       rights.add(GROUP_WRITE);
     }
-    if (rights.contains(OTHERS_READ)) {
-      rights.add(OTHERS_WRITE);
-    }
+    rights.removeAll(Set.of(OTHERS_READ, OTHERS_WRITE));
     Files.setPosixFilePermissions(socket, rights);
   }
 

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class Credentials {
   private final Path folder;
   private final Set<Role> requiredRoles = EnumSet.noneOf(Role.class);
   private final Set<String> requiredNames = new HashSet<>();
+  private final Set<X509Certificate> replacedAuthorities = new HashSet<>();
   private final Map<Object, SslContext> contexts = new ConcurrentHashMap<>();
   private final AtomicLong readAtNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong edition = new AtomicLong();
@@ -125,6 +127,11 @@ public final class Credentials {
   /** Whether its own certificate gives one of these roles for the table. */
   public boolean mayUse(TableName table, Set<Grant> roles) {
     return current().access().covers(table, roles);
+  }
+
+  /** Whether each of its roles is for some tables only, so that nodes hide the rest from it. */
+  public boolean isLimitedToTables() {
+    return current().access().everywhere().isEmpty();
   }
 
   /** Refuses a table of which others would give this node nothing. */
@@ -252,6 +259,7 @@ public final class Credentials {
         for (String name : requiredNames) {
           checkName(offered, name);
         }
+        changeAuthoritiesTo(offered);
         identity = offered;
         loaded = texts;
         edition.incrementAndGet();
@@ -261,6 +269,18 @@ public final class Credentials {
       problem = null;
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       passOver(e.toString());
+    }
+  }
+
+  /** A replaced authority returns only beside a present one, which no renewal does by mistake. */
+  private void changeAuthoritiesTo(Identity offered) throws IOException {
+    var present = List.of(identity.authorities().getAcceptedIssuers());
+    var next = List.of(offered.authorities().getAcceptedIssuers());
+    if (!Collections.disjoint(present, next)) {
+      replacedAuthorities.addAll(present);
+      next.forEach(replacedAuthorities::remove);
+    } else if (!Collections.disjoint(replacedAuthorities, next)) {
+      throw new IOException("they come from an authority that was replaced");
     }
   }
 

@@ -169,8 +169,8 @@ final class Answers {
     for (int at = from; at + 1 < words.size(); at += 2) {
       String option = RedisCommand.text(words.get(at));
       if (option.equals("SETNAME")) {
-        limit.setFromName(words.get(at + 1));
         choice.inName(words.get(at + 1)).ifPresent(this::choose);
+        limit.setFromName(words.get(at + 1));
         withinLimit = false;
       } else if (option.equals("AUTH")) {
         at++;
@@ -180,7 +180,7 @@ final class Answers {
 
   private void choose(TableChoice next) {
     require(
-        next.equals(choice) || (view == null && notReady == null),
+        next.name().equals(choice.name()) || (view == null && notReady == null),
         "ERR a transaction reads only one table");
     choice = next;
   }

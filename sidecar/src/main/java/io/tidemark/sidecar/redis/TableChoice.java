@@ -14,13 +14,14 @@ import java.util.regex.Pattern;
  * one which is not here gets errors, and never another's rows.
  *
  * @param granted the tables that the connection's certificate may read
+ * @param home the table that {@code SELECT 0} returns to
  */
-record TableChoice(Subscriber host, Predicate<String> granted, String name) {
+record TableChoice(Subscriber host, Predicate<String> granted, String name, String home) {
   /** Clients send their name again on each new connection, so a table in it is never lost. */
-  private static final Pattern IN_NAME = Pattern.compile("(?:^|[,;:])table=([^,;:]{0,64})");
+  private static final Pattern IN_NAME = Pattern.compile("(?:^|[,;:\\s])table=([^,;:]{0,64})");
 
   TableChoice(Subscriber host, Predicate<String> granted) {
-    this(host, granted, TableName.DEFAULT.value());
+    this(host, granted, TableName.DEFAULT.value(), TableName.DEFAULT.value());
   }
 
   Subscriber table() {
@@ -45,11 +46,11 @@ record TableChoice(Subscriber host, Predicate<String> granted, String name) {
   TableChoice select(byte[] word) {
     String text = new String(word, ISO_8859_1);
     if (text.equals("0")) {
-      return new TableChoice(host, granted);
+      return new TableChoice(host, granted, home, home);
     } else if (!TableName.isValid(text)) {
       throw new Refusal("ERR DB index is out of range: give 0, or the name of a table");
     }
-    var choice = new TableChoice(host, granted, text);
+    var choice = new TableChoice(host, granted, text, home);
     var _ = choice.table();
     return choice;
   }
@@ -60,6 +61,6 @@ record TableChoice(Subscriber host, Predicate<String> granted, String name) {
         .matcher(new String(clientName, ISO_8859_1))
         .results()
         .findFirst()
-        .map(found -> new TableChoice(host, granted, found.group(1)));
+        .map(found -> new TableChoice(host, granted, found.group(1), found.group(1)));
   }
 }

@@ -77,6 +77,17 @@ class RedisTablesTest {
   }
 
   @Test
+  void selectZeroReturnsToTheTableInTheClientsName() {
+    try (Jedis redis = connect("bidder,table=spend")) {
+      redis.sendCommand(SELECT, "users");
+      redis.select(0);
+      assertThat(redis.hget("k", "in")).isEqualTo("spend");
+      redis.clientSetname("bidder, table=users");
+      assertThat(redis.hget("k", "in")).isEqualTo("users");
+    }
+  }
+
+  @Test
   void aTransactionReadsOneTable() {
     try (Jedis redis = connect("table=users")) {
       redis.sendCommand(MULTI, new String[0]);

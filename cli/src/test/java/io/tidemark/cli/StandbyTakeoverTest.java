@@ -1,5 +1,8 @@
 package io.tidemark.cli;
 
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Timeout;
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -88,12 +91,11 @@ class StandbyTakeoverTest {
         .orElseThrow();
   }
 
-  private void awaitFeatures() {
+  static void awaitStrictRules(OneOrigin origin) {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() ->
-            standby
-                .call(Call.get("/v1/fleet"))
+            origin.call(Call.get("/v1/fleet"))
                 .path("features")
                 .valueStream()
                 .anyMatch(each ->
@@ -103,7 +105,7 @@ class StandbyTakeoverTest {
 
   @Test
   void onlyAFollowerThatStartsAfterATakeoverIsHeard() {
-    awaitFeatures();
+    awaitStrictRules(standby);
     retire(standby, Copy.SOURCE);
     UUID log = UUID.fromString(source(Copy.SOURCE).path("identity").asString());
     var late =
@@ -174,4 +176,68 @@ class StandbyTakeoverTest {
     assertThat(source("t").path("offset").asLong()).isEqualTo(9);
     assertThat(source("t").path("retired").asBoolean()).isTrue();
   }
+
+@Test
+void aFeedWithNoSourcesIsTakenOver() {
+declare(primary, "silent");
+follow();
+awaitStrictRules(standby);
+retire(standby, Copy.SOURCE);
+assertThat(feeds(standby)).isEqualTo(feeds(primary));
+}
+
+@Test
+void aLoadThatWentBackIsNotSavedAgainAndMayGoOnThere() throws IOException {
+Path load = Files.writeString(dir.resolve("load"), ONE_MORE.replace('\'', '"') + "}\n");
+awaitStrictRules(standby);
+try (var _ = new FollowerStandIn(standby)) {
+assertThat(standby.run("write", load, "--name", "day").code()).isZero();
+assertThat(standby.run("follow", "--from", primary.url(), "--send-erasures-back").code()).isZero();
+}
+long head = primary.head();
+assertThat(primary.run("write", load, "--name", "day").code()).isZero();
+assertThat(primary.head()).isEqualTo(head);
+assertThat(primary.run("write", load, "--name", "day", "--again").code()).isZero();
+follow();
+}
+
+private void publish(int n) {
+try {
+Path build = Files.writeString(dir.resolve("build.jsonl"), "{\"key\":\"u\",\"tags\":{\"n\":\"%d\"}}\n".formatted(n));
+assertThat(primary.run("publish", build, "--at", primary.head(), "--force", "--wait").code()).isZero();
+} catch (IOException e) { throw new UncheckedIOException(e); }
+}
+
+@Test
+void aTableThatIsReplacedDuringItsDownloadIsStillTaken() throws IOException {
+publish(2);
+try (var proxy = new HttpProxy(primary.url())) {
+proxy.edit("/v1/export", rows -> { publish(3); return rows; });
+assertThat(standby.run("follow", "--from", proxy.url(), "--until-end", "--reload").code()).isZero();
+}
+assertThat(standby.call(Call.get("/v1/versions")).toString()).contains("follow-v2-", "follow-v3-");
+}
+
+@Test
+@Timeout(120)
+void anOriginThatGivesNoLogIsLeftForAnother() throws IOException {
+count(0);
+count(1);
+try (var first = new HttpProxy(primary.url())) {
+IntStream.range(0, 10_000).forEach(_ -> first.cut("/v1/log"));
+assertThat(standby.run("follow", "--from", first.url() + "," + primary.url(), "--until-end").code()).isZero();
+}
+}
+
+@Test
+void aRefusalOfAReloadThatPassesIsWaitedOut() throws IOException {
+publish(2);
+assertThatThrownBy(() -> IntStream.range(0, 10_000).forEach(i -> primary.call(Call.post("/v1/cuts").query("name", "cut-" + i)))).hasMessageContaining("holds are in force");
+try (var proxy = new HttpProxy(primary.url())) {
+proxy.before("/v1/cuts", () -> {});
+proxy.before("/v1/cuts", () -> IntStream.range(0, 10).forEach(i -> primary.call(Call.of("DELETE", "/v1/cuts/cut-" + i))));
+Outcome outcome = standby.run("follow", "--from", proxy.url(), "--until-end", "--reload");
+assertThat(outcome.code()).as(outcome.err()).isZero();
+}
+}
 }

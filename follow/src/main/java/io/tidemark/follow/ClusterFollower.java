@@ -1,5 +1,6 @@
 package io.tidemark.follow;
 
+import io.tidemark.api.status.TableList;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.RefusedException;
@@ -85,16 +86,32 @@ public final class ClusterFollower {
     log = begin();
   }
 
-  private UUID begin() throws InterruptedException {
+  /** Release 0.3.0 would pass over the name, and give its one table. */
+  public static void requireTables(Origins followed) {
+    if (!followed.table().isDefault()) {
+      try {
+        followed.call(Call.get(TableList.PATH));
+      } catch (RefusedException e) {
+        throw e.code().equals("not_found")
+            ? new Failure("the followed cluster has only one table: add --from-table default", e)
+            : e;
+      }
+    }
+  }
+
+private UUID begin() throws InterruptedException {
     Boolean resumes = null;
     for (boolean failing = false; ; failing = true) {
       try {
-        if (resumes == null) {
-          resumes = ownSource().filter(own -> own.path("retired").asBoolean(false)).isPresent();
-        }
+        if (resumes == null) { resumes = ownSource().filter(own -> own.path("retired").asBoolean(false)).isPresent(); }
+requireTables(upstream.origins());
+if (resumes && !options.allowDoubles()) {
+RunBookmarks.requireNoneRepeated(upstream, new Upstream(origins));
+}
         return tables.begin(resumes);
-      } catch (IOException | UnavailableException e) {
-        if (!failing) {
+      } catch (IOException | UnavailableException | RefusedException e) {
+if (e instanceof RefusedException refusal && !Tables.passes(refusal)) { throw refusal; }
+if (!failing) {
           progress.accept("retrying, after " + Failures.describe(e));
         }
         Thread.sleep(FIRST_PAUSE);
@@ -158,7 +175,10 @@ public final class ClusterFollower {
         }
       } catch (IOException | UnavailableException | RefusedException e) {
         copier = null;
-        if (e instanceof RefusedException refusal) {
+upstream.moveOn();
+        if (e instanceof RefusedException passing && Tables.passes(passing)) {
+postponeReload(passing);
+} else if (e instanceof RefusedException refusal) {
           if (!refusal.code().equals("wrong_offset")) {
             throw refusal;
           }
@@ -202,13 +222,14 @@ public final class ClusterFollower {
             || e.getCause() instanceof UnavailableException)) {
           throw e;
         }
-        progress.accept("retrying the table, after " + Failures.describe(e));
+        postponeReload(e); } }
+return Taken.read(origins); }
+
+private void postponeReload(Exception failure) {
+progress.accept("retrying the table, after " + Failures.describe(failure));
         pausedUntilNanos = System.nanoTime() + pause.toNanos();
         pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE));
-      }
-    }
-    return Taken.read(origins);
-  }
+}
 
   /** Returns whether this cluster has the followed one's version, and all that the round saw. */
   private boolean round(Taken taken) throws IOException {

@@ -1,5 +1,8 @@
 package io.tidemark.follow;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.Deadlines;
+import io.tidemark.core.TagCursor;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.api.seed.LogCursors;
@@ -29,13 +32,14 @@ public record ErasuresBack(Upstream upstream, Origins origins) {
   /**
    * @param sent how many keys were changed there
    * @param unknown how many may still differ, as only their hashes are left
-   */
-  public record Result(int sent, long unknown) {}
+   * @param trimmed how many went without their tags that have deadlines
+ */
+public record Result(int sent, long unknown, int trimmed) {}
 
   public Result send() throws IOException {
     LogCursors head = new Upstream(origins).cursors();
     if (head.cursors().lastErasure() == null) {
-      return new Result(0, 0);
+      return new Result(0, 0, 0);
     }
     Upstream.Look look = upstream.look();
     long copied = copied(head.cursors(), look);
@@ -55,16 +59,21 @@ public record ErasuresBack(Upstream upstream, Origins origins) {
     var rewrites = new Rewrites(upstream, copied);
     rewrites.resume(); // Another run may have begun since this one.
     var found = new HashSet<KeyHash>();
+int trimmed = 0;
     for (Key key : keys) {
       KeyHash hash = ourHasher.of(key.bytes());
       found.add(hash);
       boolean erasedThere = stands(theirs, theirHasher.of(key.bytes()));
       Tags row = here.get(key);
-      if (stands(ours, hash) && !(erasedThere && Objects.equals(row, there.get(key)))) {
-        rewrites.add(key, row, /* lifted= */ false);
-      } else if (!stands(ours, hash) && erasedThere && ours.find(hash) != null) {
-        rewrites.add(key, row, /* lifted= */ true);
-      }
+      boolean lifted = !stands(ours, hash);
+boolean differs = lifted ? erasedThere && ours.find(hash) != null : !(erasedThere && Objects.equals(row, there.get(key)));
+if (differs) {
+if (look.isRelease3() && row != null && row.hasDeadlines()) {
+row = lasting(row);
+trimmed++;
+}
+rewrites.add(key, row, lifted);
+}
     }
     boolean comparable = ours.sharesSecret(theirs);
     long unknown =
@@ -72,10 +81,19 @@ public record ErasuresBack(Upstream upstream, Origins origins) {
             .filter(key -> !found.contains(key.hash()))
             .filter(key -> key.lifted() == (comparable && stands(theirs, key.hash())))
             .count();
-    return new Result(rewrites.finish(), unknown);
-  }
+    return new Result(rewrites.finish(), unknown, trimmed); }
 
-  private static boolean stands(ErasureList list, KeyHash key) {
+/** The tags that have no deadline; null if there is none. */
+static @Nullable Tags lasting(Tags row) {
+var kept = new Tags.Builder();
+for (TagCursor tag = row.cursor(); tag.next(); ) {
+if (tag.deadline() == Deadlines.NEVER) { kept.put(tag.name(), tag.value()); }
+}
+Tags rest = kept.build();
+return rest.equals(Tags.EMPTY) ? null : rest;
+}
+
+private static boolean stands(ErasureList list, KeyHash key) {
     return list.erasedAt(key) != ErasureList.NOT_ERASED;
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.follow;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Cursors;
@@ -23,6 +25,9 @@ final class NamedWriters {
   private boolean completeThere;
   private boolean asked;
   private @Nullable Cursors listed;
+
+/** Those that the log has moved since the list was made. */
+private final Set<String> pastList = new HashSet<>();
 
   NamedWriters(Upstream upstream, Upstream.Look own) {
     this.upstream = upstream;
@@ -52,10 +57,16 @@ final class NamedWriters {
   /** Those that the copy of a piece moves, which ends at this position. */
   List<Cursors.Writer> take(List<LoggedChange> piece, long through) {
     var moved = new TreeMap<String, Cursors.Writer>();
-    takeList(through - piece.size(), moved);
+    // While numbers are missing here, the list goes in a copy of its own. Beside changes, a number
+// that is merely new would pass for a write among them.
+boolean takesList = complete || piece.isEmpty();
+if (takesList) { takeList(through - piece.size(), moved); }
     for (LoggedChange change : piece) {
       change.writers().forEach(writer -> take(writer, moved));
-      takeList(change.position(), moved);
+      if (takesList) { takeList(change.position(), moved); }
+      else if (listed != null && listed.position() < change.position()) {
+      change.writers().forEach(writer -> pastList.add(writer.name()));
+      }
     }
     return List.copyOf(moved.values());
   }
@@ -67,7 +78,8 @@ final class NamedWriters {
 
   private void takeList(long position, Map<String, Cursors.Writer> moved) {
     if (listed != null && listed.position() <= position) {
-      listed.writers().forEach(writer -> take(writer, moved));
+      listed.writers().stream().filter(writer -> !pastList.contains(writer.name())).forEach(writer -> take(writer, moved));
+pastList.clear();
       listed = null;
       complete = completeThere;
     }

@@ -1,5 +1,6 @@
 package io.tidemark.follow;
 
+import java.util.Set;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
@@ -36,6 +37,13 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   private static final List<String> PLACES = List.of("the followed table's line");
 
   private static final Duration TIMEOUT = Duration.ofHours(6);
+
+/** The refusals that a later try, with a later state, need not meet. */
+private static final Set<String> PASSING = Set.of("too_many_queued", "too_many_holds", "no_room", "hold_expired", "version_moved", "source_missing", "source_started");
+
+static boolean passes(RefusedException refusal) {
+return PASSING.contains(refusal.code());
+}
 
   /**
    * Starts an empty cluster's log where the followed one stands, unless that has been done. Returns
@@ -84,7 +92,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   }
 
   /**
-   * Publishes a table, unless the followed cluster or another follower has gone on to a newer one.
+   * Publishes a table, unless the followed cluster has rolled it back, or another follower was first. One that was merely replaced there is published, as builds may come faster than they are copied.
    *
    * @param at the position here at which the copy stood at the state's position there
    * @param offsets null if the table holds every change up to that position
@@ -95,7 +103,9 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
         "copying version %d at position %d".formatted(state.version(), state.position()));
     List<String> identities = upstream.identities(upstream.look(), state.version());
     undoFirst(state);
-    try (var file = new NamelessFile()) {
+    long ageMs = TableAge.millis(upstream.origins(), upstream.look().origin());
+long agedNanos = System.nanoTime();
+try (var file = new NamelessFile()) {
       if (identities.isEmpty() || !download(state, file.path())) {
         return;
       }
@@ -105,12 +115,13 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       Upstream.Look look = upstream.look();
       Upstream.requireLog(state.log(), look.log());
       state.place().require(upstream, look);
-      if (look.version() != state.version()
-          || !identities.equals(upstream.identities(look, state.version()))
+      if (look.version() < state.version()
+|| (look.version() > state.version() && upstream.oldestRestoredSince(state.version()) < state.version())
+|| !identities.equals(upstream.identities(look, state.version()))
           || Taken.read(origins).version() >= state.version()) {
         return;
       }
-      long ageMs = TableAge.millis(upstream.origins(), look.origin());
+      ageMs += Duration.ofNanos(System.nanoTime() - agedNanos).toMillis();
       List<TableFile> table = TableFile.find(List.of(file.path()), TableFile.Format.JSONL);
       String id = Taken.id(state, identities.getFirst(), direct.areOpen() ? direct.settled() : at);
       upload(
@@ -163,7 +174,9 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     } catch (Failure outcomeUnknown) {
       throw new IOException(outcomeUnknown.getMessage(), outcomeUnknown);
     } catch (RefusedException e) {
-      if (!e.code().equals("not_newer") && !e.code().equals("replayed_records")) {
+      if (passes(e)) {
+throw new IOException(e.getMessage(), e);
+} else if (!e.code().equals("not_newer") && !e.code().equals("replayed_records")) {
         throw e;
       }
     }

@@ -1,5 +1,6 @@
 package io.tidemark.follow;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.UnavailableException;
@@ -57,10 +58,11 @@ public final class Upstream {
   /**
    * One origin's view, which holds all that was saved before it was asked for.
    *
-   * @param isRelease3 whether it runs 0.3.0
+   * @param unixMillis no write past the head is dated before this; 0 if that is not known
+ * @param isRelease3 whether it runs 0.3.0
    */
   record Look(
-      URI origin, UUID log, long version, long head, List<Source> sources, boolean isRelease3) {
+      URI origin, UUID log, long version, long head, List<Source> sources, boolean isRelease3, long unixMillis) {
     /** See {@link Copy#ALL_WRITERS}. */
     boolean knowsAllWriters() {
       return sources.stream()
@@ -80,7 +82,7 @@ public final class Upstream {
   }
 
   private final Origins origins;
-  private volatile int preferred;
+  private final AtomicInteger preferred = new AtomicInteger();
 
   public Upstream(Origins origins) {
     this.origins = origins;
@@ -93,12 +95,12 @@ public final class Upstream {
   /** Asks each origin at most once, starting with the last that answered. */
   Look look() {
     List<URI> urls = origins.known();
-    int first = preferred;
+    int first = preferred.get();
     for (int tried = 1; ; tried++) {
       int index = (first + tried - 1) % urls.size();
       try {
         Look look = lookAt(urls.get(index));
-        preferred = index;
+        preferred.set(index);
         return look;
       } catch (UnavailableException e) {
         if (tried == urls.size()) {
@@ -108,16 +110,19 @@ public final class Upstream {
     }
   }
 
-  private Look lookAt(URI origin) {
+  /** Starts the next look at another origin, as one that answers looks may still give no log. */
+void moveOn() { preferred.incrementAndGet(); }
+
+private Look lookAt(URI origin) {
     // The list of sources goes through the log, so the status after it is not behind.
     long moves = origins.moves();
-    JsonNode listed = get(origin, "/v1/sources").path("sources");
+    JsonNode listed = get(origin, "/v1/sources");
     JsonNode status = status(origin);
     if (origins.moves() != moves) {
       return lookAt(origin);
     }
     var sources = new ArrayList<Source>();
-    for (JsonNode source : listed) {
+    for (JsonNode source : listed.path("sources")) {
       sources.add(
           new Source(
               source.path("name").asString(),
@@ -139,7 +144,8 @@ public final class Upstream {
         status.path("version").asLong(0),
         head,
         sources,
-        status.path("release").asString().equals("0.3.0"));
+        status.path("release").asString().equals("0.3.0"),
+listed.path("time_ms").asLong(0));
   }
 
   private static SourcePast past(JsonNode source) {
@@ -168,8 +174,11 @@ public final class Upstream {
     JsonNode third =
         look.follows() ? get(look.origin(), "/v1/following") : MissingNode.getInstance();
     for (JsonNode feed : get(look.origin(), "/v1/feeds").path("feeds")) {
-      feed.path("sources")
-          .forEach(name -> feeds.put(name.asString(), feed.path("name").asString()));
+      if (feed.path("sources").isEmpty() && !feed.path("name").asString().equals(Copy.SOURCE)) {
+Standing bare = Standing.ofBareFeed(feed.path("name").asString());
+all.put(bare.source(), bare);
+}
+feed.path("sources").forEach(name -> feeds.put(name.asString(), feed.path("name").asString()));
     }
     feeds.forEach((name, feed) -> all.put(name, new Standing(name, feed, 0, 0, -1)));
     for (Source each : look.sources()) {

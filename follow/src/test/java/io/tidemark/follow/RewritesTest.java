@@ -28,4 +28,12 @@ class RewritesTest {
     assertThat(savedAt(1060, logged)).isEqualTo(Tags.of(Map.of("cap", "2")).withDeadline(1100));
     assertThat(savedAt(1120, logged)).isNull();
   }
+
+@Test
+void releaseThreeGetsOnlyTheTagsWithNoDeadline() {
+byte[] value = {'1'};
+Tags row = new Tags.Builder().put(new byte[] {'a'}, value).put(new byte[] {'b'}, value, 1000).build();
+assertThat(ErasuresBack.lasting(row)).isEqualTo(Tags.of(Map.of("a", "1")));
+assertThat(ErasuresBack.lasting(row.withDeadline(1000))).isNull();
+}
 }

@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * Line ends are LF or CRLF; blank lines and byte-order marks at the start of a line are skipped.
  */
 public final class Lines {
-  /** The largest row with every byte escaped as six. */
-  private static final int LINE_BYTES = 7 * Limits.ROW_BYTES;
+  /** A byte may be escaped as six, and a tag with a deadline has its name spelled twice. */
+private static final int SPELLING = 13;
+
+private static final int LINE_BYTES = SPELLING * Limits.ROW_BYTES;
 
   /** A table's row may be overfull. Reading a line takes several times its size of the heap. */
   private static final int TABLE_LINE_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, LINE_BYTES, 7 * Limits.OVERFULL_ROW_BYTES);
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, LINE_BYTES, SPELLING * Limits.OVERFULL_ROW_BYTES);
 
   private static final byte[] MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 

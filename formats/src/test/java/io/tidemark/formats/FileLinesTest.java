@@ -1,5 +1,7 @@
 package io.tidemark.formats;
 
+import io.tidemark.core.Limits;
+import java.io.ByteArrayInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,4 +70,11 @@ class FileLinesTest {
       assertThatThrownBy(range::read).isInstanceOf(EOFException.class);
     }
   }
+
+@Test
+void aRowWhoseNamesAreAllEscapedTwiceFitsALine() throws IOException {
+var lengths = new ArrayList<Integer>();
+Lines.forEach(new ByteArrayInputStream(new byte[12 * Limits.ROW_BYTES]), (_, _, _, length) -> lengths.add(length));
+assertThat(lengths).containsExactly(12 * Limits.ROW_BYTES);
+}
 }

@@ -1,5 +1,6 @@
 package io.tidemark.cli.backup;
 
+import java.util.UUID;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.TablesAction;
@@ -130,12 +131,8 @@ public final class RestoreCommand extends TablesAction {
     String table = entry.table().name();
     ErasureList own =
         entry.hasFolder() ? BackupFolder.readErasures(from.resolve(table), table) : null;
-    BackupSet newer = erasures == null ? null : BackupSet.in(erasures).orElse(null);
-    if (erasures == null || (newer != null && !newer.get(new TableName(table)).hasFolder())) {
-      return Optional.ofNullable(own);
-    }
-    ErasureList given =
-        BackupFolder.readErasures(newer == null ? erasures : erasures.resolve(table), table);
+    ErasureList given = givenList(table, own == null ? null : own.logId(), own != null);
+if (given == null) { return Optional.ofNullable(own); }
     if (own != null && (!given.logId().equals(own.logId()) || given.position() < own.position())) {
       throw notNewer(table);
     }
@@ -168,19 +165,24 @@ public final class RestoreCommand extends TablesAction {
           "%s is a backup of the table %s, not of %s. To restore it under that name, give --as %s in place of --table"
               .formatted(dir, table, wanted, wanted));
     }
-    ErasureList given = erasures == null ? null : listIn(erasures, checked.backup());
+    ErasureList given = givenList(table, checked.backup().logId(), checked.backup().erasures() != null);
     return new Source(checked, Restoration.of(checked, given, forgetErasures));
   }
 
-  /** Null if the other backup shows that no key of this one's table had been erased. */
-  private static @Nullable ErasureList listIn(Path other, Backup backup) throws IOException {
-    String table = backup.spec().name();
+  /**
+ * Null if none is given, or the other backup shows that no key of this table had been erased.
+ *
+ * @param logId null if the backup of a table with no version does not name it
+ */
+private @Nullable ErasureList givenList(String table, @Nullable UUID logId, boolean hasOwn) throws IOException {
+Path other = erasures;
+if (other == null) { return null; }
     BackupSet set = BackupSet.in(other).orElse(null);
     Path dir = set == null ? other : other.resolve(table);
     boolean hasFolder = set == null || set.get(new TableName(table)).hasFolder();
-    if (hasFolder && !BackupFolder.hadErasedNothing(dir, backup.logId())) {
+    if (hasFolder && !BackupFolder.hadErasedNothing(dir, table, logId)) {
       return BackupFolder.readErasures(dir, table);
-    } else if (backup.erasures() != null) {
+    } else if (hasOwn) {
       throw notNewer(table);
     }
     return null;

@@ -1,5 +1,6 @@
 package io.tidemark.cli.follow;
 
+import io.tidemark.follow.LoadsBack;
 import io.tidemark.api.status.TableList;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Action;
@@ -93,10 +94,10 @@ public final class FollowCommand extends Action {
     try (Origins origins = cluster.connect();
         var followed = new Origins(from, theirs)) {
       followed.table(fromTable == null ? origins.table() : fromTable);
-      requireTables(followed);
       if (untilEnd || erasuresBack) {
         // A follower waits out any failure, and at a wrong address a script would never go on.
-        List.of(origins, followed).forEach(each -> each.call(Call.get("/v1/status")));
+        ClusterFollower.requireTables(followed);
+List.of(origins, followed).forEach(each -> each.call(Call.get("/v1/status")));
       }
       var options = new ClusterFollower.Options(reload, dropDirectWrites, allowDoubles);
       var follower = new ClusterFollower(new Upstream(followed), origins, options, this::progress);
@@ -118,25 +119,13 @@ public final class FollowCommand extends Action {
     }
   }
 
-  /** Release 0.3.0 would pass over the name, and give its one table. */
-  private static void requireTables(Origins followed) {
-    if (!followed.table().isDefault()) {
-      try {
-        followed.call(Call.get(TableList.PATH));
-      } catch (RefusedException e) {
-        throw e.code().equals("not_found")
-            ? new Failure("the followed cluster has only one table: add --from-table default", e)
-            : e;
-      }
-    }
-  }
-
   private int sendBack(ClusterFollower follower, Upstream upstream, Origins origins)
       throws IOException, InterruptedException, ExecutionException {
     Rewrites.resume(upstream);
     follower.run(/* untilEnd= */ true);
     follower.bring(new PlacesBack(upstream, origins, allowDoubles).send());
-    ErasuresBack.Result done = new ErasuresBack(upstream, origins).send();
+    long loadsLeft = new LoadsBack(upstream, origins).send();
+ErasuresBack.Result done = new ErasuresBack(upstream, origins).send();
     DirectWritesSource direct = DirectWritesSource.place(upstream, origins);
     long position;
     do {
@@ -156,10 +145,15 @@ public final class FollowCommand extends Action {
             ? ""
             : " %,d more may differ there. They are in neither table and no longer in the log, so only their hashes are left: send their erase or unerase there again."
                 .formatted(done.unknown());
-    result(
-        Json.object(
-            "position", position, "sent", done.sent(), "unknown", done.unknown(), "source", source),
+    if (done.trimmed() > 0) {
+rest += " %,d of them went without their tags that have a deadline, which release 0.3.0 cannot hold. Put those tags here again with no ttl, or remove them, and run this again.".formatted(done.trimmed());
+}
+boolean loadsOpen = loadsLeft > 0 && !allowDoubles;
+if (loadsOpen) {
+rest += " %,d named loads have run here, and release 0.3.0 cannot take their bookmarks, so a retry there would save their lines again. Finish each here. Once no job can retry one, add --allow-doubled-lines.".formatted(loadsLeft);
+}
+result( Json.object( "position", position, "sent", done.sent(), "unknown", done.unknown(), "source", source, "trimmed", done.trimmed(), "loads_left", loadsLeft),
         "Sent back %,d keys.%s".formatted(done.sent(), rest));
-    return done.unknown() == 0 ? 0 : 1;
+    return done.unknown() == 0 && done.trimmed() == 0 && !loadsOpen ? 0 : 1;
   }
 }

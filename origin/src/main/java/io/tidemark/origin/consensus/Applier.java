@@ -238,7 +238,9 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
         : PeerClock.longest(Math.max(0, atNanos - copied));
   }
 
-  synchronized List<Standing> standings() {
+  synchronized long datingMillis() { return ledger.earliestNextMillis(); }
+
+synchronized List<Standing> standings() {
     return ledger.standings();
   }
 

@@ -110,9 +110,12 @@ public final class Proofs {
     return submit.apply(new Proposal.Proof(feed, newSources, clocks.extended(moment)));
   }
 
-  /** See {@link Proposal.Level}. */
-  public CompletableFuture<Outcome> level(long through, Moment moment) {
-    return submit.apply(new Proposal.Level(through, clocks.extended(moment)));
+  /** No write that is saved from now on is dated before this; 0 if that is not known. */
+public long datingMillis() { return applier.datingMillis(); }
+
+/** See {@link Proposal.Level}. */
+  public CompletableFuture<Outcome> level(long through, Moment moment, long unixMillis) {
+    return submit.apply(new Proposal.Level(through, clocks.extended(moment), unixMillis));
   }
 
   /**

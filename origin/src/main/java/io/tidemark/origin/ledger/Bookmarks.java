@@ -170,7 +170,7 @@ final class Bookmarks {
   }
 
   /** Refuses a copy that moves a file or load which has gone on here too, as it repeats lines. */
-  @Nullable Outcome settle(IdempotencyKey.Copied claim) {
+  @Nullable Outcome settle(IdempotencyKey.Copied claim, boolean strict) {
     for (Cursors.Bookmark cursor : claim.bookmarks()) {
       if (!claim.allowsDoubles() && Copy.isOfFile(cursor) && hasForked(cursor)) {
         return new Outcome.Refused(
@@ -179,8 +179,7 @@ final class Bookmarks {
                 .formatted(cursor.name()));
       } else if (!claim.allowsDoubles()
           && claim.hasChanges()
-          && Bookmark.isOfNamedLoad(cursor.name(), cursor.note())
-          && hasForked(cursor)) {
+          && isOfLoad(cursor, strict) && hasForked(cursor)) {
         return new Outcome.Refused(
             Outcome.Reason.FOLLOWED_TWICE,
             "`write` has run under one --name (bookmark %s) both here and in the followed cluster, so its lines would count twice, and nothing more was copied. To go on, and mend those rows yourself, add --allow-doubled-lines"
@@ -190,7 +189,12 @@ final class Bookmarks {
     return null;
   }
 
-  private boolean hasForked(Cursors.Bookmark cursor) {
+  /** A named load moves the bookmark of an earlier release's run when it takes that over. */
+private static boolean isOfLoad(Cursors.Bookmark cursor, boolean strict) {
+return Bookmark.isOfNamedLoad(cursor.name(), cursor.note()) || (strict && cursor.name().startsWith(Bookmark.OF_RUN));
+}
+
+private boolean hasForked(Cursors.Bookmark cursor) {
     Kept kept = unfinished.get(cursor.name());
     return kept != null
         && kept.last.fingerprint() != SEEDED
@@ -201,13 +205,17 @@ final class Bookmarks {
   }
 
   /** Takes another log's. Returns a name forgotten for it. */
-  Optional<String> copy(Cursors.Bookmark cursor) {
+  Optional<String> copy(Cursors.Bookmark cursor, boolean strict) {
     if (Copy.isOfFile(cursor)) {
       return copyPlace(cursor);
     }
     // A run here keeps its own bookmark.
     Kept kept = unfinished.getOrDefault(cursor.name(), finished.get(cursor.name()));
-    if (Bookmark.isOfNamedLoad(cursor.name(), cursor.note())) {
+    if (isOfLoad(cursor, strict)) {
+// After the way back from an upgrade, the other log's numbers are the lower ones.
+if (strict && kept != null && Bookmark.isOfNamedLoad(cursor.name(), cursor.note()) && (kept.isHandedOver() || (kept.last.fingerprint() == SEEDED && Bookmark.isFurther(cursor.note(), kept.last.note())))) {
+return seed(new Cursors.Bookmark(cursor.name(), Math.max(cursor.seq(), kept.last.seq() + 1), cursor.note()));
+}
       unfinished.computeIfPresent(
           cursor.name(), (_, own) -> new Kept(own.last, own.receipt, Follows.of(cursor.note())));
     }

@@ -30,6 +30,12 @@ final class Handover {
   private final Map<String, Standing> standings = new TreeMap<>();
 
   private boolean fenced;
+private long levelMillis;
+
+/** The followed log's time, before which no write is left to copy; 0 if that is not known. */
+long levelMillis() { return levelMillis; }
+
+void levelAt(long unixMillis) { levelMillis = unixMillis == 0 ? 0 : Math.max(levelMillis, unixMillis); }
 
   /** Whether no follower has started since the last takeover. Any copy is then from before that. */
   boolean isFenced() {
@@ -122,8 +128,14 @@ final class Handover {
     }
   }
 
-  /**
-   * @param moved hears of each source whose cursor may have changed
+  /** Declares the followed cluster's feeds that have no source. Returns the standings that it ends. */
+Set<String> takeBareFeeds(Feeds feeds) {
+standings.values().stream().filter(Standing::standsForFeed).forEach(there -> feeds.take(new Proposal.Proof(there.feed(), List.of(), Moment.NONE)));
+return replace(standings.values().stream().filter(there -> !there.standsForFeed()).toList());
+}
+
+/**
+ * @param moved hears of each source whose cursor may have changed
    */
   void takeOver(Sources sources, Feeds feeds, Consumer<String> moved) {
     for (Standing there : standings.values()) {
@@ -174,13 +186,14 @@ final class Handover {
   }
 
   void write(FieldWriter out) {
-    out.messages(1, standings.values(), Standing::write).bool(2, fenced);
+    out.messages(1, standings.values(), Standing::write).bool(2, fenced).uint(3, levelMillis);
   }
 
   static Handover read(FieldReader in) {
     var handover = new Handover();
     handover.replace(in.messages(1, Standing::read));
     handover.fenced = in.bool(2);
+handover.levelMillis = in.uint(3);
     return handover;
   }
 

@@ -256,14 +256,14 @@ public final class Ledger {
   private @Nullable Outcome settleTurn(IdempotencyKey claim, Entry entry) {
     return switch (claim) {
       case IdempotencyKey.Numbered numbered ->
-          writers.settle(numbered, entry.namedWriters(), logId, new Copies(sources).lackWriters());
+          writers.settle(numbered, entry.namedWriters(), logId, new Copies(sources).lackWriters(), isStrict());
       case IdempotencyKey.Offsets offsets -> sources.settle(offsets);
       case IdempotencyKey.Marked marked -> bookmarks.settle(marked, index);
       case IdempotencyKey.Copied copied -> {
         var copies = new Copies(sources);
         Outcome settled = handover.isFenced() ? Handover.TAKEN_OVER : copies.settle(copied);
-        settled = settled != null ? settled : bookmarks.settle(copied);
-        yield settled != null ? settled : writers.settleCopy(copied, copies.lackWriters());
+        settled = settled != null ? settled : bookmarks.settle(copied, isStrict());
+        yield settled != null ? settled : writers.settleCopy(copied, copies.lackWriters() && !isStrict());
       }
       case IdempotencyKey.Resolve resolve -> sources.settle(resolve);
     };
@@ -289,7 +289,7 @@ public final class Ledger {
             : save.parts();
     for (Write part : parts) {
       if (!part.changes().isEmpty()) {
-        append(part, copy ? 1000 * part.time() : unixMillis, saved);
+        append(part, copy ? 1000 * part.time() : datingMillis(), copy ? 0 : unixMillis, saved);
         if (seed != null && !copy && entry.level().has(SENDER_HISTORY)) {
           seed = seed.after(part, head);
         }
@@ -306,7 +306,7 @@ public final class Ledger {
               .ifPresent(cursorDeltas::forgot);
       case IdempotencyKey.Copied copied -> {
         new Copies(sources).advance(copied, save.parts(), head, wallMillis);
-        copied.bookmarks().forEach(each -> bookmarks.copy(each).ifPresent(cursorDeltas::forgot));
+        copied.bookmarks().forEach(each -> bookmarks.copy(each, isStrict()).ifPresent(cursorDeltas::forgot));
         copied.writers().forEach(each -> writers.copy(each, wallMillis));
         List<Standing> standings = copied.standings();
         if (standings != null) {
@@ -320,22 +320,30 @@ public final class Ledger {
     return new Outcome.Saved(receipt);
   }
 
-  private void append(Write write, long atMillis, List<Write> saved) {
+  /**
+ * The time that a write of this cluster's own would get now. A standby's stays behind the writes that it has yet to
+ * copy, or they would be dated later than they were, and could find a counter expired.
+ */
+private long datingMillis() {
+return handover.levelMillis() == 0 ? unixMillis : Math.min(unixMillis, handover.levelMillis());
+}
+
+private void append(Write write, long atMillis, long lifetimesFromMillis, List<Write> saved) {
     long millis = Math.max(atMillis, 1000 * writeTime);
     writeTime = millis / 1000;
-    saved.add(sources.place(write.savedAt(millis), head));
+    saved.add(sources.place(write.savedAt(millis, Math.max(millis, lifetimesFromMillis)), head));
     sources.noteDeadlines(sources.hasDeadlines() || saved.getLast().hasDeadlines());
     head += write.changes().size();
   }
 
   /**
-   * A standby copies its primary's sweeps. One of its own could pass a write that is yet to come.
+   * A standby copies its primary's sweeps. One of its own must not pass a write that is yet to come.
    */
   private Outcome sweep(Proposal.Sweep sweep, List<Write> saved) {
     if (!takesSweeps()) {
       return new Outcome.Answered(index, new byte[0]);
     }
-    append(sweep.asWrite(), unixMillis, saved);
+    append(sweep.asWrite(), datingMillis(), 0, saved);
     return new Outcome.Saved(new Receipt(head - 1, 1, List.of()));
   }
 
@@ -344,7 +352,7 @@ public final class Ledger {
       return false;
     }
     return sources.has(Copy.SOURCE)
-        ? senders().source(Copy.SOURCE).retired()
+        ? senders().source(Copy.SOURCE).retired() || handover.levelMillis() > 0
         : seed == null || !seed.id().equals(Copy.SEED);
   }
 
@@ -377,7 +385,8 @@ public final class Ledger {
 
   private Outcome level(Proposal.Level level) {
     if (sources.offset(Copy.SOURCE) >= level.through()) {
-      output.copied(level.moment());
+      handover.levelAt(isStrict() && feeds.has(Copy.SOURCE) ? level.unixMillis() : 0);
+output.copied(level.moment());
     }
     return new Outcome.Answered(index, new byte[0]);
   }
@@ -409,7 +418,11 @@ public final class Ledger {
     }
     names.add(name);
     if (name.equals(Copy.SOURCE)) {
-      new Unnoted(sources).takeOver(cursorDeltas::described);
+      if (isStrict()) {
+handover.takeBareFeeds(feeds).forEach(cursorDeltas::stands);
+}
+handover.levelAt(0);
+new Unnoted(sources).takeOver(cursorDeltas::described);
       handover.takeOver(sources, feeds, cursorDeltas::described);
       handover.fence(isStrict());
       handover.replace(List.of()).forEach(cursorDeltas::stands);
@@ -526,7 +539,10 @@ public final class Ledger {
     return unixMillis;
   }
 
-  /** The recent positions at which members compare digests, oldest first. */
+  /** No later write is dated before this, copied or not; 0 if that is not known. */
+public long earliestNextMillis() { return takesSweeps() ? datingMillis() : 0; }
+
+/** The recent positions at which members compare digests, oldest first. */
   public List<Long> marks() {
     return marks;
   }

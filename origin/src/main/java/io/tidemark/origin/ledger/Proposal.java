@@ -129,9 +129,13 @@ public sealed interface Proposal {
 
   /**
    * A follower's word that at a moment the followed log had nothing past this position. Unlike its
-   * proof, it says nothing of that cluster's feeds or table. It changes no state.
-   */
-  record Level(long through, Moment moment) implements Proposal {}
+   * proof, it says nothing of that cluster's feeds or table. 
+ *
+ * @param unixMillis that log's time then, before which it dates no later write; 0 if it does not say
+ */
+record Level(long through, Moment moment, long unixMillis) implements Proposal {
+public Level(long through, Moment moment) { this(through, moment, 0); }
+}
 
   /** Stops expecting writes from a source or a feed, until its next one. */
   record Retire(String source) implements Proposal {}
@@ -236,7 +240,7 @@ public sealed interface Proposal {
                 to.value(3, p.moment, Moment::encode);
               });
       case Level p ->
-          out.message(6, to -> to.uint(1, p.through).value(2, p.moment, Moment::encode));
+          out.message(6, to -> to.uint(1, p.through).value(2, p.moment, Moment::encode).uint(3, p.unixMillis));
       case Retire p -> out.message(7, to -> to.string(1, p.source));
       case Redact p -> out.message(8, to -> to.uints(1, p.ids));
       case OnlyErasures p -> out.message(9, to -> to.uint(1, p.after).uint(2, p.through));
@@ -290,7 +294,7 @@ public sealed interface Proposal {
               in.bool(4),
               in.messages(5, StateDigest::read));
       case 5 -> new Proof(in.string(1), in.strings(2), in.value(3, Moment::decode));
-      case 6 -> new Level(in.uint(1), in.value(2, Moment::decode));
+      case 6 -> new Level(in.uint(1), in.value(2, Moment::decode), in.uint(3));
       case 7 -> new Retire(in.string(1));
       case 8 -> new Redact(in.uints(1));
       case 9 -> new OnlyErasures(in.uint(1), in.uint(2));

@@ -110,7 +110,7 @@ final class Writers {
    *     known
    */
   @Nullable Outcome settle(
-      IdempotencyKey.Numbered claim, int namedCap, @Nullable UUID logId, boolean uncounted) {
+      IdempotencyKey.Numbered claim, int namedCap, @Nullable UUID logId, boolean uncounted, boolean strict) {
     boolean isGenerated = claim.writer().startsWith(GENERATED_PREFIX);
     WriterHistory history = (isGenerated ? generated : named).get(claim.writer());
     if (history != null) {
@@ -118,7 +118,7 @@ final class Writers {
       long copiedSeq = continuedAfter.getOrDefault(claim.writer(), 0L);
       return numbers == null
           ? CopiedNumbers.settleAfter(copiedSeq, claim, history)
-          : numbers.settle(claim, history);
+          : numbers.settle(claim, history, strict);
     }
     if (isGenerated) {
       return new Outcome.Refused(

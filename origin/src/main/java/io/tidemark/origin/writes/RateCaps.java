@@ -41,7 +41,10 @@ public final class RateCaps {
       RateLimits now,
       Function<Proposal.Save, CompletableFuture<Outcome>> next) {
     String writer = writerOf(save.claim());
-    long changes = Write.count(save.parts());
+    if (writer == null) {
+return next.apply(save);
+}
+long changes = Write.count(save.parts());
     Outcome refusal = take(writer, changes, now);
     return refusal != null
         ? CompletableFuture.completedFuture(refusal)
@@ -53,13 +56,14 @@ public final class RateCaps {
             });
   }
 
-  private static String writerOf(IdempotencyKey claim) {
+  /** Null for a copy, whose writes the followed cluster has held to its own caps. */
+private static @Nullable String writerOf(IdempotencyKey claim) {
     return switch (claim) {
       case IdempotencyKey.Numbered numbered -> "writer " + numbered.writer();
       case IdempotencyKey.Offsets offsets -> "source " + offsets.source();
       case IdempotencyKey.Resolve resolve -> "source " + resolve.source();
       case IdempotencyKey.Marked marked -> "load " + marked.name();
-      case IdempotencyKey.Copied _ -> "follower";
+      case IdempotencyKey.Copied _ -> null;
     };
   }
 

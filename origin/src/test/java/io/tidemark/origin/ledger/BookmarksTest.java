@@ -41,16 +41,16 @@ class BookmarksTest {
   @Test
   void aCopyOfTheOldPlaceInTheMiddleOfAHandoverIsNoFork() {
     var old = new Cursors.Bookmark("follow/f", 1, "3");
-    bookmarks.copy(old);
+    bookmarks.copy(old, true);
     move("follow/f", "5");
     bookmarks.move(
         new IdempotencyKey.Marked("follow/f", read("feed").seq() + 1, "5", 2, Follows.HANDOVER),
         new Receipt(9, 0, List.of()));
-    bookmarks.copy(old);
+    bookmarks.copy(old, true);
 
     var handed = new Cursors.Bookmark("follow/f", 2, "5");
     assertThat(settleCopy(handed)).isNull();
-    bookmarks.copy(handed);
+    bookmarks.copy(handed, true);
     move("follow/f", "6");
     assertThat(settleCopy(new Cursors.Bookmark("follow/f", 3, "6")))
         .isInstanceOf(Outcome.Refused.class);
@@ -59,7 +59,7 @@ class BookmarksTest {
   private @Nullable Outcome settleCopy(Cursors.Bookmark there) {
     var own = new IdempotencyKey.Offsets("own", 0, 0, 0, "");
     return bookmarks.settle(
-        new IdempotencyKey.Copied(own, List.of(), List.of(there), false, null, 0));
+        new IdempotencyKey.Copied(own, List.of(), List.of(there), false, null, 0), true);
   }
 
   @Test

@@ -42,7 +42,7 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
   /** Room for all that sources may have set aside, in Base64. */
   private static final int REQUEST_BYTES = 32 << 20;
 
-  private static final int PART_BYTES = Limits.BATCH_BYTES - (4 << 20);
+  
 
   private static final int CURSOR_BYTES = 256;
 
@@ -159,7 +159,7 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
       throw ApiException.badRequest("these are not cursors as /v1/cursors gives them");
     }
 
-    Limits.check("a part of a seed", FieldWriter.toBytes(cursors::write).length, PART_BYTES);
+    Limits.check("a part of a seed", FieldWriter.toBytes(cursors::write).length, Limits.SEED_BYTES);
   }
 
   private static boolean isName(@Nullable String name) {

@@ -42,7 +42,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** A backup's files. The checksums are written last, so a folder without them is partial. */
 public final class BackupFolder {
   private static final String ROWS = "rows.jsonl.zst";
-  private static final String DESCRIPTION = "backup.json";
+  static final String DESCRIPTION = "backup.json";
   private static final String ERASURES = "erasures.bin";
 
   /** Names the table of the erased keys, unless that is the default one. */
@@ -130,7 +130,8 @@ public final class BackupFolder {
   /** The same for a set, once each table's folder in this one is whole. */
   public void finish(BackupSet set) throws IOException {
     byte[] json = Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(set);
-    write(BackupSet.FILE, out -> out.write(json));
+    write(BackupSet.SUM, out -> out.write(BackupSet.sumOf(json)));
+write(BackupSet.FILE, out -> out.write(json));
     sync(dir);
     sync(dir.resolve(".."));
   }
@@ -180,13 +181,13 @@ public final class BackupFolder {
     return new Checked(backup, dir.resolve(ROWS), erasures, sumOf(dir.resolve(SUMS)));
   }
 
-  /** Whether the folder describes a state of this log in which no key had ever been erased. */
-  public static boolean hadErasedNothing(Path dir, UUID logId) throws IOException {
+  /** Whether the folder describes a state of this log, or if that is null of this table, in which no key had ever been erased. */
+public static boolean hadErasedNothing(Path dir, String table, @Nullable UUID logId) throws IOException {
     if (!Files.isRegularFile(dir.resolve(SUMS))) {
       return false;
     }
     Backup backup = describe(dir.resolve(DESCRIPTION));
-    return backup.logId().equals(logId) && backup.erasures() == null && !backup.lacksList();
+    return (logId == null ? backup.spec().name().equals(table) : backup.logId().equals(logId)) && backup.erasures() == null && !backup.lacksList();
   }
 
   /** Refuses the list of another table, which would delete this one's rows of the same keys. */
@@ -264,7 +265,7 @@ public final class BackupFolder {
     }
   }
 
-  private static MessageDigest sha256() {
+  static MessageDigest sha256() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

@@ -48,7 +48,7 @@ public final class Seeding {
       throws IOException {
     String id = plan.id();
     for (Cursors part : plan.cursors().split(CURSORS_A_CALL)) {
-      if (!startRestore(origins, id, backup.logId(), backup.version(), part)) {
+      if (!startRestore(origins, id, backup.logId(), backup.version(), SeedPart.fitting(part))) {
         return false;
       }
     }

@@ -1,0 +1,7 @@
+# One legal row with deadlines stopped `follow` for good
+
+- **Found by** an independent test of standbys and upgrades.
+- **How it showed:** Every run ended with "longer than any row can be".
+- **Cause:** The limit on a line did not allow for `expires`, which spells each name again.
+- **Fix:** A line may have 13 bytes for each byte of a row.
+- **Test:** `FileLinesTest.aRowWhoseNamesAreAllEscapedTwiceFitsALine`.

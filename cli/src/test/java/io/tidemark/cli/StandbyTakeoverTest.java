@@ -1,8 +1,5 @@
 package io.tidemark.cli;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Timeout;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,14 +10,17 @@ import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,7 +95,8 @@ class StandbyTakeoverTest {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() ->
-            origin.call(Call.get("/v1/fleet"))
+            origin
+                .call(Call.get("/v1/fleet"))
                 .path("features")
                 .valueStream()
                 .anyMatch(each ->
@@ -177,67 +178,91 @@ class StandbyTakeoverTest {
     assertThat(source("t").path("retired").asBoolean()).isTrue();
   }
 
-@Test
-void aFeedWithNoSourcesIsTakenOver() {
-declare(primary, "silent");
-follow();
-awaitStrictRules(standby);
-retire(standby, Copy.SOURCE);
-assertThat(feeds(standby)).isEqualTo(feeds(primary));
-}
+  @Test
+  void aFeedWithNoSourcesIsTakenOver() {
+    declare(primary, "silent");
+    follow();
+    awaitStrictRules(standby);
+    retire(standby, Copy.SOURCE);
+    assertThat(feeds(standby)).isEqualTo(feeds(primary));
+  }
 
-@Test
-void aLoadThatWentBackIsNotSavedAgainAndMayGoOnThere() throws IOException {
-Path load = Files.writeString(dir.resolve("load"), ONE_MORE.replace('\'', '"') + "}\n");
-awaitStrictRules(standby);
-try (var _ = new FollowerStandIn(standby)) {
-assertThat(standby.run("write", load, "--name", "day").code()).isZero();
-assertThat(standby.run("follow", "--from", primary.url(), "--send-erasures-back").code()).isZero();
-}
-long head = primary.head();
-assertThat(primary.run("write", load, "--name", "day").code()).isZero();
-assertThat(primary.head()).isEqualTo(head);
-assertThat(primary.run("write", load, "--name", "day", "--again").code()).isZero();
-follow();
-}
+  @Test
+  void aLoadThatWentBackIsNotSavedAgainAndMayGoOnThere() throws IOException {
+    Path load = Files.writeString(dir.resolve("load"), ONE_MORE.replace('\'', '"') + "}\n");
+    awaitStrictRules(standby);
+    try (var _ = new FollowerStandIn(standby)) {
+      assertThat(standby.run("write", load, "--name", "day").code()).isZero();
+      assertThat(standby.run("follow", "--from", primary.url(), "--send-erasures-back").code())
+          .isZero();
+    }
+    long head = primary.head();
+    assertThat(primary.run("write", load, "--name", "day").code()).isZero();
+    assertThat(primary.head()).isEqualTo(head);
+    assertThat(primary.run("write", load, "--name", "day", "--again").code()).isZero();
+    follow();
+  }
 
-private void publish(int n) {
-try {
-Path build = Files.writeString(dir.resolve("build.jsonl"), "{\"key\":\"u\",\"tags\":{\"n\":\"%d\"}}\n".formatted(n));
-assertThat(primary.run("publish", build, "--at", primary.head(), "--force", "--wait").code()).isZero();
-} catch (IOException e) { throw new UncheckedIOException(e); }
-}
+  private void publish(int n) {
+    try {
+      Path build =
+          Files.writeString(
+              dir.resolve("build.jsonl"), "{\"key\":\"u\",\"tags\":{\"n\":\"%d\"}}\n".formatted(n));
+      assertThat(primary.run("publish", build, "--at", primary.head(), "--force", "--wait").code())
+          .isZero();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-@Test
-void aTableThatIsReplacedDuringItsDownloadIsStillTaken() throws IOException {
-publish(2);
-try (var proxy = new HttpProxy(primary.url())) {
-proxy.edit("/v1/export", rows -> { publish(3); return rows; });
-assertThat(standby.run("follow", "--from", proxy.url(), "--until-end", "--reload").code()).isZero();
-}
-assertThat(standby.call(Call.get("/v1/versions")).toString()).contains("follow-v2-", "follow-v3-");
-}
+  @Test
+  void aTableThatIsReplacedDuringItsDownloadIsStillTaken() throws IOException {
+    publish(2);
+    try (var proxy = new HttpProxy(primary.url())) {
+      proxy.edit(
+          "/v1/export",
+          rows -> {
+            publish(3);
+            return rows;
+          });
+      assertThat(standby.run("follow", "--from", proxy.url(), "--until-end", "--reload").code())
+          .isZero();
+    }
+    assertThat(standby.call(Call.get("/v1/versions")).toString())
+        .contains("follow-v2-", "follow-v3-");
+  }
 
-@Test
-@Timeout(120)
-void anOriginThatGivesNoLogIsLeftForAnother() throws IOException {
-count(0);
-count(1);
-try (var first = new HttpProxy(primary.url())) {
-IntStream.range(0, 10_000).forEach(_ -> first.cut("/v1/log"));
-assertThat(standby.run("follow", "--from", first.url() + "," + primary.url(), "--until-end").code()).isZero();
-}
-}
+  @Test
+  @Timeout(120)
+  void anOriginThatGivesNoLogIsLeftForAnother() throws IOException {
+    count(0);
+    count(1);
+    try (var first = new HttpProxy(primary.url())) {
+      IntStream.range(0, 10_000).forEach(_ -> first.cut("/v1/log"));
+      assertThat(
+              standby
+                  .run("follow", "--from", first.url() + "," + primary.url(), "--until-end")
+                  .code())
+          .isZero();
+    }
+  }
 
-@Test
-void aRefusalOfAReloadThatPassesIsWaitedOut() throws IOException {
-publish(2);
-assertThatThrownBy(() -> IntStream.range(0, 10_000).forEach(i -> primary.call(Call.post("/v1/cuts").query("name", "cut-" + i)))).hasMessageContaining("holds are in force");
-try (var proxy = new HttpProxy(primary.url())) {
-proxy.before("/v1/cuts", () -> {});
-proxy.before("/v1/cuts", () -> IntStream.range(0, 10).forEach(i -> primary.call(Call.of("DELETE", "/v1/cuts/cut-" + i))));
-Outcome outcome = standby.run("follow", "--from", proxy.url(), "--until-end", "--reload");
-assertThat(outcome.code()).as(outcome.err()).isZero();
-}
-}
+  @Test
+  void aRefusalOfAReloadThatPassesIsWaitedOut() throws IOException {
+    publish(2);
+    assertThatThrownBy(() ->
+            IntStream.range(0, 10_000)
+                .forEach(i -> primary.call(Call.post("/v1/cuts").query("name", "cut-" + i))))
+        .hasMessageContaining("holds are in force");
+    try (var proxy = new HttpProxy(primary.url())) {
+      proxy.before("/v1/cuts", () -> {});
+      proxy.before(
+          "/v1/cuts",
+          () ->
+              IntStream.range(0, 10)
+                  .forEach(i -> primary.call(Call.of("DELETE", "/v1/cuts/cut-" + i))));
+      Outcome outcome = standby.run("follow", "--from", proxy.url(), "--until-end", "--reload");
+      assertThat(outcome.code()).as(outcome.err()).isZero();
+    }
+  }
 }

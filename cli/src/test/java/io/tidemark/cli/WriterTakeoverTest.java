@@ -51,7 +51,7 @@ class WriterTakeoverTest {
 
   private static void takeOver(OneOrigin heir) {
     StandbyTakeoverTest.awaitStrictRules(heir);
-ok(heir.run("sources", "retire", "tidemark.followed"));
+    ok(heir.run("sources", "retire", "tidemark.followed"));
   }
 
   /** Returns "ok", or the refusal's code with the number that it gives. */
@@ -118,9 +118,11 @@ ok(heir.run("sources", "retire", "tidemark.followed"));
 
     assertThat(add(standby, "w", 1, 1)).isEqualTo("writer_not_copied 3");
     assertThat(add(standby, "w", 1, 10)).isEqualTo("writer_not_copied 3");
-assertThat(add(standby, "w2", 1, 10)).isEqualTo("ok"); write(standby, "w2", 2, 2); assertThat(add(standby, "long", 1, 1)).isEqualTo("writer_not_copied 65");
+    assertThat(add(standby, "w2", 1, 10)).isEqualTo("ok");
+    write(standby, "w2", 2, 2);
+    assertThat(add(standby, "long", 1, 1)).isEqualTo("writer_not_copied 65");
     assertThat(add(standby, "long", 1, 20)).isEqualTo("writer_not_copied 65");
-    assertThat(standby.rows()).containsExactly(total(6 + 65 * 33 + 10  + 2));
+    assertThat(standby.rows()).containsExactly(total(6 + 65 * 33 + 10 + 2));
   }
 
   @Test
@@ -139,7 +141,8 @@ assertThat(add(standby, "w2", 1, 10)).isEqualTo("ok"); write(standby, "w2", 2, 2
       for (OneOrigin heir : List.of(standby, third, restored)) {
         takeOver(heir);
         assertThat(add(heir, "w", 1, 1)).isEqualTo("writer_not_copied 71");
-        assertThat(add(heir, "w", heir.equals(standby) ? 72 : 1, 10)).isEqualTo("ok"); assertThat(heir.rows()).containsExactly(total(71 * 36 + 10));
+        assertThat(add(heir, "w", heir.equals(standby) ? 72 : 1, 10)).isEqualTo("ok");
+        assertThat(heir.rows()).containsExactly(total(71 * 36 + 10));
       }
     }
   }
@@ -271,7 +274,8 @@ assertThat(add(standby, "w2", 1, 10)).isEqualTo("ok"); write(standby, "w2", 2, 2
     copy(primary, standby);
     takeOver(standby);
 
-    boolean acknowledged = add(standby, "w", 2, 2).equals("ok"); assertThat(add(standby, "w", 4, 10)).isEqualTo("ok");
+    boolean acknowledged = add(standby, "w", 2, 2).equals("ok");
+    assertThat(add(standby, "w", 4, 10)).isEqualTo("ok");
     assertThat(standby.rows()).containsExactly(total(6 + 10 + (acknowledged ? 2 : 0)));
   }
 
@@ -303,7 +307,8 @@ assertThat(add(standby, "w2", 1, 10)).isEqualTo("ok"); write(standby, "w2", 2, 2
     takeOver(standby);
 
     assertThat(add(standby, "w", 2, 20)).isEqualTo("writer_not_copied 3");
-    assertThat(add(standby, "w", 4, 10)).isEqualTo("ok"); assertThat(add(standby, "w", 5, 20)).isEqualTo("ok");
+    assertThat(add(standby, "w", 4, 10)).isEqualTo("ok");
+    assertThat(add(standby, "w", 5, 20)).isEqualTo("ok");
     assertThat(standby.rows()).containsExactly(total(6 + 10 + 20));
   }
 
@@ -319,7 +324,7 @@ assertThat(add(standby, "w2", 1, 10)).isEqualTo("ok"); write(standby, "w2", 2, 2
       ok(restored.run("restore", "--from", dir.resolve("backup")));
       takeOver(standby);
       write(standby, "w", 3, 4);
-for (OneOrigin heir : List.of(third, restored)) {
+      for (OneOrigin heir : List.of(third, restored)) {
         takeOver(heir);
         assertThat(add(heir, "w", 3, 3)).isEqualTo("writer_not_copied 2");
         assertThat(add(heir, "unknown", 3, 3)).isEqualTo("skipped_number 1");
@@ -331,8 +336,12 @@ for (OneOrigin heir : List.of(third, restored)) {
   }
 
   @Test
-  void aStandbyOfAStandbyTakesTheNewCountingOnceItHasCopiedIt() throws IOException { write(primary, "w", 1, 5);
-try (var middle = new OneOrigin(dir.resolve("middle"))) { copy(primary, middle); copy(middle, standby); }
+  void aStandbyOfAStandbyTakesTheNewCountingOnceItHasCopiedIt() throws IOException {
+    write(primary, "w", 1, 5);
+    try (var middle = new OneOrigin(dir.resolve("middle"))) {
+      copy(primary, middle);
+      copy(middle, standby);
+    }
     try (var third = new OneOrigin(dir.resolve("third"))) {
       copy(standby, third);
       takeOver(standby);

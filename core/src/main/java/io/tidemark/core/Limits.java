@@ -20,8 +20,8 @@ public final class Limits {
   /** A batch before compression: the largest write, with room for its offsets and neighbours. */
   public static final int BATCH_BYTES = 24 << 20;
 
-/** The cursors of one call of a restore. As JSON they may be half as large again. */
-public static final int SEED_BYTES = BATCH_BYTES - (4 << 20);
+  /** The cursors of one call of a restore. As JSON they may be half as large again. */
+  public static final int SEED_BYTES = BATCH_BYTES - (4 << 20);
 
   /** A chunk before compression. A chunk holds at least one whole shard. */
   public static final int CHUNK_BYTES = 256 << 20;

@@ -1,6 +1,7 @@
 package io.tidemark.core;
 
 import java.nio.charset.StandardCharsets;
+
 /**
  * What a takeover must know of one of the followed cluster's sources, beside its offset.
  *
@@ -10,7 +11,7 @@ import java.nio.charset.StandardCharsets;
  *     and {@link Cursors} give this one's
  */
 public record Standing(String source, String feed, long unresolved, long startedBy, long floor) {
-private static final String BARE_FEED = "tidemark.feed";
+  private static final String BARE_FEED = "tidemark.feed";
 
   /** Of a source of which there is nothing to say. */
   public static Standing none(String source) {
@@ -43,10 +44,13 @@ private static final String BARE_FEED = "tidemark.feed";
     return new Standing(in.string(), in.string(), in.varint(), in.varint(), in.varint() - 1);
   }
 
-/** Stands for a feed that has named no source yet, and so cannot have proved anything. */
-public static Standing ofBareFeed(String feed) {
-return new Standing(BARE_FEED + ChunkId.of(feed.getBytes(StandardCharsets.UTF_8)).a(), feed, 0, 0, -1);
-}
+  /** Stands for a feed that has named no source yet, and so cannot have proved anything. */
+  public static Standing ofBareFeed(String feed) {
+    return new Standing(
+        BARE_FEED + ChunkId.of(feed.getBytes(StandardCharsets.UTF_8)).a(), feed, 0, 0, -1);
+  }
 
-public boolean standsForFeed() { return source.startsWith(BARE_FEED) && !feed.isEmpty(); }
+  public boolean standsForFeed() {
+    return source.startsWith(BARE_FEED) && !feed.isEmpty();
+  }
 }

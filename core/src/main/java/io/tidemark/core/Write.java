@@ -78,11 +78,11 @@ public record Write(List<Change> changes, String source, List<Long> offsets, lon
 
   /** The same write as the log holds it, if it is saved at this time. */
   public Write savedAt(long unixMillis) {
-return savedAt(unixMillis, unixMillis);
-}
+    return savedAt(unixMillis, unixMillis);
+  }
 
-/** The same where lifetimes count from a later time. */
-public Write savedAt(long unixMillis, long lifetimesFromMillis) {
+  /** The same where lifetimes count from a later time. */
+  public Write savedAt(long unixMillis, long lifetimesFromMillis) {
     var saved = new ArrayList<Change>(changes.size());
     for (Change change : changes) {
       saved.add(change.countedFrom(lifetimesFromMillis).at(unixMillis / 1000));

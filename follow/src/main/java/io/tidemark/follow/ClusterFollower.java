@@ -1,7 +1,7 @@
 package io.tidemark.follow;
 
-import io.tidemark.api.status.TableList;
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.status.TableList;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
@@ -99,19 +99,25 @@ public final class ClusterFollower {
     }
   }
 
-private UUID begin() throws InterruptedException {
+  private UUID begin() throws InterruptedException {
     Boolean resumes = null;
     for (boolean failing = false; ; failing = true) {
       try {
-        if (resumes == null) { resumes = ownSource().filter(own -> own.path("retired").asBoolean(false)).isPresent(); }
-requireTables(upstream.origins());
-if (resumes && !options.allowDoubles()) {
-RunBookmarks.requireNoneRepeated(upstream, new Upstream(origins));
-}
+        if (resumes == null) {
+          resumes =
+              tables.isSeeded()
+                  && ownSource().filter(own -> own.path("retired").asBoolean(false)).isPresent();
+        }
+        requireTables(upstream.origins());
+        if (resumes && !options.allowDoubles()) {
+          RunBookmarks.requireNoneRepeated(upstream, new Upstream(origins));
+        }
         return tables.begin(resumes);
       } catch (IOException | UnavailableException | RefusedException e) {
-if (e instanceof RefusedException refusal && !Tables.passes(refusal)) { throw refusal; }
-if (!failing) {
+        if (e instanceof RefusedException refusal && !Tables.passes(refusal)) {
+          throw refusal;
+        }
+        if (!failing) {
           progress.accept("retrying, after " + Failures.describe(e));
         }
         Thread.sleep(FIRST_PAUSE);
@@ -175,10 +181,10 @@ if (!failing) {
         }
       } catch (IOException | UnavailableException | RefusedException e) {
         copier = null;
-upstream.moveOn();
+        upstream.moveOn();
         if (e instanceof RefusedException passing && Tables.passes(passing)) {
-postponeReload(passing);
-} else if (e instanceof RefusedException refusal) {
+          postponeReload(passing);
+        } else if (e instanceof RefusedException refusal) {
           if (!refusal.code().equals("wrong_offset")) {
             throw refusal;
           }
@@ -222,14 +228,17 @@ postponeReload(passing);
             || e.getCause() instanceof UnavailableException)) {
           throw e;
         }
-        postponeReload(e); } }
-return Taken.read(origins); }
+        postponeReload(e);
+      }
+    }
+    return Taken.read(origins);
+  }
 
-private void postponeReload(Exception failure) {
-progress.accept("retrying the table, after " + Failures.describe(failure));
-        pausedUntilNanos = System.nanoTime() + pause.toNanos();
-        pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE));
-}
+  private void postponeReload(Exception failure) {
+    progress.accept("retrying the table, after " + Failures.describe(failure));
+    pausedUntilNanos = System.nanoTime() + pause.toNanos();
+    pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE));
+  }
 
   /** Returns whether this cluster has the followed one's version, and all that the round saw. */
   private boolean round(Taken taken) throws IOException {

@@ -103,9 +103,9 @@ final class Copier {
         LoggedChange.forEach(WholeLines.exactly(through - position, log.body()), stretch::add);
       }
       stretch.finish();
-if (writers.areDue(place.position())) {
-save(look, later.sources(), List.of());
-}
+      if (writers.areDue(place.position())) {
+        save(look, later.sources(), List.of());
+      }
     } else {
       place.require(upstream, look);
       standings = upstream.standings(look);

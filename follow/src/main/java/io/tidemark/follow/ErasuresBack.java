@@ -1,8 +1,5 @@
 package io.tidemark.follow;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.TagCursor;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.api.seed.LogCursors;
@@ -10,6 +7,8 @@ import io.tidemark.api.write.Copy;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Deadlines;
+import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.WholeLines;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the followed cluster the erasures that were made here, and this cluster's rows for keys
@@ -33,8 +33,8 @@ public record ErasuresBack(Upstream upstream, Origins origins) {
    * @param sent how many keys were changed there
    * @param unknown how many may still differ, as only their hashes are left
    * @param trimmed how many went without their tags that have deadlines
- */
-public record Result(int sent, long unknown, int trimmed) {}
+   */
+  public record Result(int sent, long unknown, int trimmed) {}
 
   public Result send() throws IOException {
     LogCursors head = new Upstream(origins).cursors();
@@ -59,21 +59,24 @@ public record Result(int sent, long unknown, int trimmed) {}
     var rewrites = new Rewrites(upstream, copied);
     rewrites.resume(); // Another run may have begun since this one.
     var found = new HashSet<KeyHash>();
-int trimmed = 0;
+    int trimmed = 0;
     for (Key key : keys) {
       KeyHash hash = ourHasher.of(key.bytes());
       found.add(hash);
       boolean erasedThere = stands(theirs, theirHasher.of(key.bytes()));
       Tags row = here.get(key);
       boolean lifted = !stands(ours, hash);
-boolean differs = lifted ? erasedThere && ours.find(hash) != null : !(erasedThere && Objects.equals(row, there.get(key)));
-if (differs) {
-if (look.isRelease3() && row != null && row.hasDeadlines()) {
-row = lasting(row);
-trimmed++;
-}
-rewrites.add(key, row, lifted);
-}
+      boolean differs =
+          lifted
+              ? erasedThere && ours.find(hash) != null
+              : !(erasedThere && Objects.equals(row, there.get(key)));
+      if (differs) {
+        if (look.isRelease3() && row != null && row.hasDeadlines()) {
+          row = lasting(row);
+          trimmed++;
+        }
+        rewrites.add(key, row, lifted);
+      }
     }
     boolean comparable = ours.sharesSecret(theirs);
     long unknown =
@@ -81,19 +84,22 @@ rewrites.add(key, row, lifted);
             .filter(key -> !found.contains(key.hash()))
             .filter(key -> key.lifted() == (comparable && stands(theirs, key.hash())))
             .count();
-    return new Result(rewrites.finish(), unknown, trimmed); }
+    return new Result(rewrites.finish(), unknown, trimmed);
+  }
 
-/** The tags that have no deadline; null if there is none. */
-static @Nullable Tags lasting(Tags row) {
-var kept = new Tags.Builder();
-for (TagCursor tag = row.cursor(); tag.next(); ) {
-if (tag.deadline() == Deadlines.NEVER) { kept.put(tag.name(), tag.value()); }
-}
-Tags rest = kept.build();
-return rest.equals(Tags.EMPTY) ? null : rest;
-}
+  /** The tags that have no deadline; null if there is none. */
+  static @Nullable Tags lasting(Tags row) {
+    var kept = new Tags.Builder();
+    for (TagCursor tag = row.cursor(); tag.next(); ) {
+      if (tag.deadline() == Deadlines.NEVER) {
+        kept.put(tag.name(), tag.value());
+      }
+    }
+    Tags rest = kept.build();
+    return rest.equals(Tags.EMPTY) ? null : rest;
+  }
 
-private static boolean stands(ErasureList list, KeyHash key) {
+  private static boolean stands(ErasureList list, KeyHash key) {
     return list.erasedAt(key) != ErasureList.NOT_ERASED;
   }
 

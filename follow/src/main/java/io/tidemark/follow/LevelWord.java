@@ -48,7 +48,8 @@ final class LevelWord {
       post(
           Call.post("/v1/copies/level")
               .query("token", token)
-              .query("through", through).query("time_ms", look.unixMillis())
+              .query("through", through)
+              .query("time_ms", look.unixMillis())
               .query("lag_ms", Math.min(lagMillis.getAsLong(), Integer.MAX_VALUE)));
     }
   }

@@ -3,20 +3,21 @@ package io.tidemark.follow;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Cursors;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * Tells the followed cluster how far named loads have come here. Their lines come to it with a table, so a retry
- * there must not save them again.
+ * Tells the followed cluster how far named loads have come here. Their lines come to it with a
+ * table, so a retry there must not save them again.
  */
 public record LoadsBack(Upstream upstream, Origins origins) {
   /** Returns how many it could not be told of, as release 0.3.0 knows a load only by its bytes. */
   public long send() {
     var own = new Upstream(origins);
-    List<Cursors.Bookmark> loads = own.cursors().cursors().bookmarks().stream()
-        .filter(each -> Bookmark.isOfNamedLoad(each.name(), each.note()))
-        .filter(each -> !FarBookmark.read(origins, each.name()).restored()).toList();
+    List<Cursors.Bookmark> loads =
+        own.cursors().cursors().bookmarks().stream()
+            .filter(each -> Bookmark.isOfNamedLoad(each.name(), each.note()))
+            .filter(each -> !FarBookmark.read(origins, each.name()).restored())
+            .toList();
     if (upstream.look().isRelease3()) {
       return loads.size();
     }

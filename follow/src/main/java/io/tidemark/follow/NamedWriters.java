@@ -1,13 +1,13 @@
 package io.tidemark.follow;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Cursors;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +26,8 @@ final class NamedWriters {
   private boolean asked;
   private @Nullable Cursors listed;
 
-/** Those that the log has moved since the list was made. */
-private final Set<String> pastList = new HashSet<>();
+  /** Those that the log has moved since the list was made. */
+  private final Set<String> pastList = new HashSet<>();
 
   NamedWriters(Upstream upstream, Upstream.Look own) {
     this.upstream = upstream;
@@ -58,14 +58,17 @@ private final Set<String> pastList = new HashSet<>();
   List<Cursors.Writer> take(List<LoggedChange> piece, long through) {
     var moved = new TreeMap<String, Cursors.Writer>();
     // While numbers are missing here, the list goes in a copy of its own. Beside changes, a number
-// that is merely new would pass for a write among them.
-boolean takesList = complete || piece.isEmpty();
-if (takesList) { takeList(through - piece.size(), moved); }
+    // that is merely new would pass for a write among them.
+    boolean takesList = complete || piece.isEmpty();
+    if (takesList) {
+      takeList(through - piece.size(), moved);
+    }
     for (LoggedChange change : piece) {
       change.writers().forEach(writer -> take(writer, moved));
-      if (takesList) { takeList(change.position(), moved); }
-      else if (listed != null && listed.position() < change.position()) {
-      change.writers().forEach(writer -> pastList.add(writer.name()));
+      if (takesList) {
+        takeList(change.position(), moved);
+      } else if (listed != null && listed.position() < change.position()) {
+        change.writers().forEach(writer -> pastList.add(writer.name()));
       }
     }
     return List.copyOf(moved.values());
@@ -78,8 +81,10 @@ if (takesList) { takeList(through - piece.size(), moved); }
 
   private void takeList(long position, Map<String, Cursors.Writer> moved) {
     if (listed != null && listed.position() <= position) {
-      listed.writers().stream().filter(writer -> !pastList.contains(writer.name())).forEach(writer -> take(writer, moved));
-pastList.clear();
+      listed.writers().stream()
+          .filter(writer -> !pastList.contains(writer.name()))
+          .forEach(writer -> take(writer, moved));
+      pastList.clear();
       listed = null;
       complete = completeThere;
     }

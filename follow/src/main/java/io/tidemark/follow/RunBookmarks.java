@@ -1,10 +1,10 @@
 package io.tidemark.follow;
 
-import io.tidemark.transfer.Failure;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Cursors;
+import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.time.Duration;
 import java.util.HashMap;
@@ -70,23 +70,29 @@ final class RunBookmarks {
   }
 
   /**
- * For following again after a takeover. Release 0.3.0 names a run by its bytes, so nothing shows whether one that
- * was never copied is a load that has since been retried here.
- */
-static void requireNoneRepeated(Upstream upstream, Upstream own) {
-if (!upstream.look().isRelease3()) { return; }
-if (mayBeRepeated(list(upstream, true).cursors().bookmarks(), list(own, true).cursors().bookmarks())) {
-throw new Failure("`write` has saved lines in the followed cluster that were not copied, and a named load has run here. If that was their retry they would count twice, so nothing was copied. If it was not, or to mend those rows yourself, add --allow-doubled-lines");
-}
-}
+   * For following again after a takeover. Release 0.3.0 names a run by its bytes, so nothing shows
+   * whether one that was never copied is a load that has since been retried here.
+   */
+  static void requireNoneRepeated(Upstream upstream, Upstream own) {
+    if (!upstream.look().isRelease3()) {
+      return;
+    }
+    if (mayBeRepeated(
+        list(upstream, true).cursors().bookmarks(), list(own, true).cursors().bookmarks())) {
+      throw new Failure(
+          "`write` has saved lines in the followed cluster that were not copied, and a named load has run here. If that was their retry they would count twice, so nothing was copied. If it was not, or to mend those rows yourself, add --allow-doubled-lines");
+    }
+  }
 
-static boolean mayBeRepeated(List<Cursors.Bookmark> there, List<Cursors.Bookmark> here) {
-Set<String> known = here.stream().map(Cursors.Bookmark::name).collect(Collectors.toSet());
-return here.stream().anyMatch(each -> Bookmark.isOfNamedLoad(each.name(), each.note()))
- && there.stream().map(Cursors.Bookmark::name).anyMatch(name -> name.startsWith(Bookmark.OF_RUN) && !known.contains(name));
-}
+  static boolean mayBeRepeated(List<Cursors.Bookmark> there, List<Cursors.Bookmark> here) {
+    Set<String> known = here.stream().map(Cursors.Bookmark::name).collect(Collectors.toSet());
+    return here.stream().anyMatch(each -> Bookmark.isOfNamedLoad(each.name(), each.note()))
+        && there.stream()
+            .map(Cursors.Bookmark::name)
+            .anyMatch(name -> name.startsWith(Bookmark.OF_RUN) && !known.contains(name));
+  }
 
-private static boolean isOfRun(Cursors.Bookmark bookmark) {
+  private static boolean isOfRun(Cursors.Bookmark bookmark) {
     return bookmark.name().startsWith(Bookmark.OF_RUN)
         || (bookmark.name().startsWith(Bookmark.OF_LOAD)
             && !Bookmark.isLoaded(bookmark.name(), bookmark.note()));
@@ -108,7 +114,8 @@ private static boolean isOfRun(Cursors.Bookmark bookmark) {
     takeList(through - piece.size(), moved);
     for (LoggedChange change : piece) {
       for (var each : Objects.requireNonNullElse(change.bookmarks(), List.<Cursors.Bookmark>of())) {
-        if (Bookmark.isOfNamedLoad(each.name(), each.note()) || each.name().startsWith(Bookmark.OF_RUN)) {
+        if (Bookmark.isOfNamedLoad(each.name(), each.note())
+            || each.name().startsWith(Bookmark.OF_RUN)) {
           open.remove(each.name()); // Its number here may be that of a run in this cluster.
         }
         if (take(each, moved) && isOfRun(each)) {

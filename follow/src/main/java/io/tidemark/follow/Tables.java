@@ -1,6 +1,5 @@
 package io.tidemark.follow;
 
-import java.util.Set;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
@@ -26,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +38,20 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
 
   private static final Duration TIMEOUT = Duration.ofHours(6);
 
-/** The refusals that a later try, with a later state, need not meet. */
-private static final Set<String> PASSING = Set.of("too_many_queued", "too_many_holds", "no_room", "hold_expired", "version_moved", "source_missing", "source_started");
+  /** The refusals that a later try, with a later state, need not meet. */
+  private static final Set<String> PASSING =
+      Set.of(
+          "too_many_queued",
+          "too_many_holds",
+          "no_room",
+          "hold_expired",
+          "version_moved",
+          "source_missing",
+          "source_started");
 
-static boolean passes(RefusedException refusal) {
-return PASSING.contains(refusal.code());
-}
+  static boolean passes(RefusedException refusal) {
+    return PASSING.contains(refusal.code());
+  }
 
   /**
    * Starts an empty cluster's log where the followed one stands, unless that has been done. Returns
@@ -82,6 +90,11 @@ return PASSING.contains(refusal.code());
     return log;
   }
 
+  /** Until it is, this cluster may list no sources. */
+  boolean isSeeded() {
+    return get("/v1/seed").path("seed").path("finished").asBoolean(false);
+  }
+
   /** The list may be ahead of the seed: the copied log brings its last erasures again. */
   private void copyErasures(UUID log) throws IOException {
     if (upstream.cursors().cursors().lastErasure() != null) {
@@ -92,7 +105,9 @@ return PASSING.contains(refusal.code());
   }
 
   /**
-   * Publishes a table, unless the followed cluster has rolled it back, or another follower was first. One that was merely replaced there is published, as builds may come faster than they are copied.
+   * Publishes a table, unless the followed cluster has rolled it back, or another follower was
+   * first. One that was merely replaced there is published, as builds may come faster than they are
+   * copied.
    *
    * @param at the position here at which the copy stood at the state's position there
    * @param offsets null if the table holds every change up to that position
@@ -104,8 +119,8 @@ return PASSING.contains(refusal.code());
     List<String> identities = upstream.identities(upstream.look(), state.version());
     undoFirst(state);
     long ageMs = TableAge.millis(upstream.origins(), upstream.look().origin());
-long agedNanos = System.nanoTime();
-try (var file = new NamelessFile()) {
+    long agedNanos = System.nanoTime();
+    try (var file = new NamelessFile()) {
       if (identities.isEmpty() || !download(state, file.path())) {
         return;
       }
@@ -116,8 +131,9 @@ try (var file = new NamelessFile()) {
       Upstream.requireLog(state.log(), look.log());
       state.place().require(upstream, look);
       if (look.version() < state.version()
-|| (look.version() > state.version() && upstream.oldestRestoredSince(state.version()) < state.version())
-|| !identities.equals(upstream.identities(look, state.version()))
+          || (look.version() > state.version()
+              && upstream.oldestRestoredSince(state.version()) < state.version())
+          || !identities.equals(upstream.identities(look, state.version()))
           || Taken.read(origins).version() >= state.version()) {
         return;
       }
@@ -175,8 +191,8 @@ try (var file = new NamelessFile()) {
       throw new IOException(outcomeUnknown.getMessage(), outcomeUnknown);
     } catch (RefusedException e) {
       if (passes(e)) {
-throw new IOException(e.getMessage(), e);
-} else if (!e.code().equals("not_newer") && !e.code().equals("replayed_records")) {
+        throw new IOException(e.getMessage(), e);
+      } else if (!e.code().equals("not_newer") && !e.code().equals("replayed_records")) {
         throw e;
       }
     }

@@ -1,6 +1,5 @@
 package io.tidemark.follow;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.UnavailableException;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -59,10 +59,16 @@ public final class Upstream {
    * One origin's view, which holds all that was saved before it was asked for.
    *
    * @param unixMillis no write past the head is dated before this; 0 if that is not known
- * @param isRelease3 whether it runs 0.3.0
+   * @param isRelease3 whether it runs 0.3.0
    */
   record Look(
-      URI origin, UUID log, long version, long head, List<Source> sources, boolean isRelease3, long unixMillis) {
+      URI origin,
+      UUID log,
+      long version,
+      long head,
+      List<Source> sources,
+      boolean isRelease3,
+      long unixMillis) {
     /** See {@link Copy#ALL_WRITERS}. */
     boolean knowsAllWriters() {
       return sources.stream()
@@ -111,9 +117,11 @@ public final class Upstream {
   }
 
   /** Starts the next look at another origin, as one that answers looks may still give no log. */
-void moveOn() { preferred.incrementAndGet(); }
+  void moveOn() {
+    preferred.incrementAndGet();
+  }
 
-private Look lookAt(URI origin) {
+  private Look lookAt(URI origin) {
     // The list of sources goes through the log, so the status after it is not behind.
     long moves = origins.moves();
     JsonNode listed = get(origin, "/v1/sources");
@@ -145,7 +153,7 @@ private Look lookAt(URI origin) {
         head,
         sources,
         status.path("release").asString().equals("0.3.0"),
-listed.path("time_ms").asLong(0));
+        listed.path("time_ms").asLong(0));
   }
 
   private static SourcePast past(JsonNode source) {
@@ -175,10 +183,11 @@ listed.path("time_ms").asLong(0));
         look.follows() ? get(look.origin(), "/v1/following") : MissingNode.getInstance();
     for (JsonNode feed : get(look.origin(), "/v1/feeds").path("feeds")) {
       if (feed.path("sources").isEmpty() && !feed.path("name").asString().equals(Copy.SOURCE)) {
-Standing bare = Standing.ofBareFeed(feed.path("name").asString());
-all.put(bare.source(), bare);
-}
-feed.path("sources").forEach(name -> feeds.put(name.asString(), feed.path("name").asString()));
+        Standing bare = Standing.ofBareFeed(feed.path("name").asString());
+        all.put(bare.source(), bare);
+      }
+      feed.path("sources")
+          .forEach(name -> feeds.put(name.asString(), feed.path("name").asString()));
     }
     feeds.forEach((name, feed) -> all.put(name, new Standing(name, feed, 0, 0, -1)));
     for (Source each : look.sources()) {

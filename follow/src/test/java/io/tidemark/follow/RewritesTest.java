@@ -29,11 +29,12 @@ class RewritesTest {
     assertThat(savedAt(1120, logged)).isNull();
   }
 
-@Test
-void releaseThreeGetsOnlyTheTagsWithNoDeadline() {
-byte[] value = {'1'};
-Tags row = new Tags.Builder().put(new byte[] {'a'}, value).put(new byte[] {'b'}, value, 1000).build();
-assertThat(ErasuresBack.lasting(row)).isEqualTo(Tags.of(Map.of("a", "1")));
-assertThat(ErasuresBack.lasting(row.withDeadline(1000))).isNull();
-}
+  @Test
+  void releaseThreeGetsOnlyTheTagsWithNoDeadline() {
+    byte[] value = {'1'};
+    Tags row =
+        new Tags.Builder().put(new byte[] {'a'}, value).put(new byte[] {'b'}, value, 1000).build();
+    assertThat(ErasuresBack.lasting(row)).isEqualTo(Tags.of(Map.of("a", "1")));
+    assertThat(ErasuresBack.lasting(row.withDeadline(1000))).isNull();
+  }
 }

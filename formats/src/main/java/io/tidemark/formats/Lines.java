@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lines {
   /** A byte may be escaped as six, and a tag with a deadline has its name spelled twice. */
-private static final int SPELLING = 13;
+  private static final int SPELLING = 13;
 
-private static final int LINE_BYTES = SPELLING * Limits.ROW_BYTES;
+  private static final int LINE_BYTES = SPELLING * Limits.ROW_BYTES;
 
   /** A table's row may be overfull. Reading a line takes several times its size of the heap. */
   private static final int TABLE_LINE_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, LINE_BYTES, SPELLING * Limits.OVERFULL_ROW_BYTES);
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 16, LINE_BYTES, SPELLING * Limits.OVERFULL_ROW_BYTES);
 
   private static final byte[] MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 

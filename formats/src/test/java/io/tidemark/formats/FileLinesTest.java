@@ -1,11 +1,11 @@
 package io.tidemark.formats;
 
-import io.tidemark.core.Limits;
-import java.io.ByteArrayInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Limits;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,10 +71,12 @@ class FileLinesTest {
     }
   }
 
-@Test
-void aRowWhoseNamesAreAllEscapedTwiceFitsALine() throws IOException {
-var lengths = new ArrayList<Integer>();
-Lines.forEach(new ByteArrayInputStream(new byte[12 * Limits.ROW_BYTES]), (_, _, _, length) -> lengths.add(length));
-assertThat(lengths).containsExactly(12 * Limits.ROW_BYTES);
-}
+  @Test
+  void aRowWhoseNamesAreAllEscapedTwiceFitsALine() throws IOException {
+    var lengths = new ArrayList<Integer>();
+    Lines.forEach(
+        new ByteArrayInputStream(new byte[12 * Limits.ROW_BYTES]),
+        (_, _, _, length) -> lengths.add(length));
+    assertThat(lengths).containsExactly(12 * Limits.ROW_BYTES);
+  }
 }

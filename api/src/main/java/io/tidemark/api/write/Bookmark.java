@@ -1,10 +1,10 @@
 package io.tidemark.api.write;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Arrays;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,7 @@ public record Bookmark(
    */
   public static final String UNSURE = "?";
 
-private static final Pattern LOAD_NOTE = Pattern.compile("1 (\\d{1,18}) \\S+ (\\d{1,18}) ");
+  private static final Pattern LOAD_NOTE = Pattern.compile("1 (\\d{1,18}) \\S+ (\\d{1,18}) ");
 
   /** Whether it is a named load's own, whose note starts with its format, and no pointer. */
   public static boolean isOfNamedLoad(String name, String note) {
@@ -52,17 +52,23 @@ private static final Pattern LOAD_NOTE = Pattern.compile("1 (\\d{1,18}) \\S+ (\\
   }
 
   /** Whether one note of a named load is past another, which may be empty. */
-public static boolean isFurther(String note, String other) {
-return Arrays.compare(progress(note), progress(other)) > 0;
-}
+  public static boolean isFurther(String note, String other) {
+    return Arrays.compare(progress(note), progress(other)) > 0;
+  }
 
-/** A load's attempt, its last line, and whether it has finished. */
-private static long[] progress(String note) {
-Matcher fields = LOAD_NOTE.matcher(note);
-return !fields.lookingAt() ? new long[0] : new long[] {Long.parseLong(fields.group(1)), Long.parseLong(fields.group(2)), note.endsWith(LOADED) ? 1 : 0};
-}
+  /** A load's attempt, its last line, and whether it has finished. */
+  private static long[] progress(String note) {
+    Matcher fields = LOAD_NOTE.matcher(note);
+    return !fields.lookingAt()
+        ? new long[0]
+        : new long[] {
+          Long.parseLong(fields.group(1)),
+          Long.parseLong(fields.group(2)),
+          note.endsWith(LOADED) ? 1 : 0
+        };
+  }
 
-public static boolean isLoaded(String name, String note) {
+  public static boolean isLoaded(String name, String note) {
     return name.startsWith(OF_LOAD) && note.endsWith(LOADED);
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.cli.backup;
 
-import java.util.UUID;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.TablesAction;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -132,7 +132,9 @@ public final class RestoreCommand extends TablesAction {
     ErasureList own =
         entry.hasFolder() ? BackupFolder.readErasures(from.resolve(table), table) : null;
     ErasureList given = givenList(table, own == null ? null : own.logId(), own != null);
-if (given == null) { return Optional.ofNullable(own); }
+    if (given == null) {
+      return Optional.ofNullable(own);
+    }
     if (own != null && (!given.logId().equals(own.logId()) || given.position() < own.position())) {
       throw notNewer(table);
     }
@@ -165,18 +167,22 @@ if (given == null) { return Optional.ofNullable(own); }
           "%s is a backup of the table %s, not of %s. To restore it under that name, give --as %s in place of --table"
               .formatted(dir, table, wanted, wanted));
     }
-    ErasureList given = givenList(table, checked.backup().logId(), checked.backup().erasures() != null);
+    ErasureList given =
+        givenList(table, checked.backup().logId(), checked.backup().erasures() != null);
     return new Source(checked, Restoration.of(checked, given, forgetErasures));
   }
 
   /**
- * Null if none is given, or the other backup shows that no key of this table had been erased.
- *
- * @param logId null if the backup of a table with no version does not name it
- */
-private @Nullable ErasureList givenList(String table, @Nullable UUID logId, boolean hasOwn) throws IOException {
-Path other = erasures;
-if (other == null) { return null; }
+   * Null if none is given, or the other backup shows that no key of this table had been erased.
+   *
+   * @param logId null if the backup of a table with no version does not name it
+   */
+  private @Nullable ErasureList givenList(String table, @Nullable UUID logId, boolean hasOwn)
+      throws IOException {
+    Path other = erasures;
+    if (other == null) {
+      return null;
+    }
     BackupSet set = BackupSet.in(other).orElse(null);
     Path dir = set == null ? other : other.resolve(table);
     boolean hasFolder = set == null || set.get(new TableName(table)).hasFolder();

@@ -1,11 +1,8 @@
 package io.tidemark.cli.follow;
 
-import io.tidemark.follow.LoadsBack;
-import io.tidemark.api.status.TableList;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
-import io.tidemark.client.RefusedException;
 import io.tidemark.client.feed.Prover;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -13,12 +10,12 @@ import io.tidemark.core.TableName;
 import io.tidemark.follow.ClusterFollower;
 import io.tidemark.follow.DirectWritesSource;
 import io.tidemark.follow.ErasuresBack;
+import io.tidemark.follow.LoadsBack;
 import io.tidemark.follow.PlacesBack;
 import io.tidemark.follow.Rewrites;
 import io.tidemark.follow.Upstream;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
-import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -97,7 +94,7 @@ public final class FollowCommand extends Action {
       if (untilEnd || erasuresBack) {
         // A follower waits out any failure, and at a wrong address a script would never go on.
         ClusterFollower.requireTables(followed);
-List.of(origins, followed).forEach(each -> each.call(Call.get("/v1/status")));
+        List.of(origins, followed).forEach(each -> each.call(Call.get("/v1/status")));
       }
       var options = new ClusterFollower.Options(reload, dropDirectWrites, allowDoubles);
       var follower = new ClusterFollower(new Upstream(followed), origins, options, this::progress);
@@ -125,7 +122,7 @@ List.of(origins, followed).forEach(each -> each.call(Call.get("/v1/status")));
     follower.run(/* untilEnd= */ true);
     follower.bring(new PlacesBack(upstream, origins, allowDoubles).send());
     long loadsLeft = new LoadsBack(upstream, origins).send();
-ErasuresBack.Result done = new ErasuresBack(upstream, origins).send();
+    ErasuresBack.Result done = new ErasuresBack(upstream, origins).send();
     DirectWritesSource direct = DirectWritesSource.place(upstream, origins);
     long position;
     do {
@@ -146,13 +143,30 @@ ErasuresBack.Result done = new ErasuresBack(upstream, origins).send();
             : " %,d more may differ there. They are in neither table and no longer in the log, so only their hashes are left: send their erase or unerase there again."
                 .formatted(done.unknown());
     if (done.trimmed() > 0) {
-rest += " %,d of them went without their tags that have a deadline, which release 0.3.0 cannot hold. Put those tags here again with no ttl, or remove them, and run this again.".formatted(done.trimmed());
-}
-boolean loadsOpen = loadsLeft > 0 && !allowDoubles;
-if (loadsOpen) {
-rest += " %,d named loads have run here, and release 0.3.0 cannot take their bookmarks, so a retry there would save their lines again. Finish each here. Once no job can retry one, add --allow-doubled-lines.".formatted(loadsLeft);
-}
-result( Json.object( "position", position, "sent", done.sent(), "unknown", done.unknown(), "source", source, "trimmed", done.trimmed(), "loads_left", loadsLeft),
+      rest +=
+          " %,d of them went without their tags that have a deadline, which release 0.3.0 cannot hold. Put those tags here again with no ttl, or remove them, and run this again."
+              .formatted(done.trimmed());
+    }
+    boolean loadsOpen = loadsLeft > 0 && !allowDoubles;
+    if (loadsOpen) {
+      rest +=
+          " %,d named loads have run here, and release 0.3.0 cannot take their bookmarks, so a retry there would save their lines again. Finish each here. Once no job can retry one, add --allow-doubled-lines."
+              .formatted(loadsLeft);
+    }
+    result(
+        Json.object(
+            "position",
+            position,
+            "sent",
+            done.sent(),
+            "unknown",
+            done.unknown(),
+            "source",
+            source,
+            "trimmed",
+            done.trimmed(),
+            "loads_left",
+            loadsLeft),
         "Sent back %,d keys.%s".formatted(done.sent(), rest));
     return done.unknown() == 0 && done.trimmed() == 0 && !loadsOpen ? 0 : 1;
   }

@@ -238,9 +238,11 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
         : PeerClock.longest(Math.max(0, atNanos - copied));
   }
 
-  synchronized long datingMillis() { return ledger.earliestNextMillis(); }
+  synchronized long datingMillis() {
+    return ledger.earliestNextMillis();
+  }
 
-synchronized List<Standing> standings() {
+  synchronized List<Standing> standings() {
     return ledger.standings();
   }
 

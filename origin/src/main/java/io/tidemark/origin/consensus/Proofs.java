@@ -111,9 +111,11 @@ public final class Proofs {
   }
 
   /** No write that is saved from now on is dated before this; 0 if that is not known. */
-public long datingMillis() { return applier.datingMillis(); }
+  public long datingMillis() {
+    return applier.datingMillis();
+  }
 
-/** See {@link Proposal.Level}. */
+  /** See {@link Proposal.Level}. */
   public CompletableFuture<Outcome> level(long through, Moment moment, long unixMillis) {
     return submit.apply(new Proposal.Level(through, clocks.extended(moment), unixMillis));
   }

@@ -179,7 +179,8 @@ final class Bookmarks {
                 .formatted(cursor.name()));
       } else if (!claim.allowsDoubles()
           && claim.hasChanges()
-          && isOfLoad(cursor, strict) && hasForked(cursor)) {
+          && isOfLoad(cursor, strict)
+          && hasForked(cursor)) {
         return new Outcome.Refused(
             Outcome.Reason.FOLLOWED_TWICE,
             "`write` has run under one --name (bookmark %s) both here and in the followed cluster, so its lines would count twice, and nothing more was copied. To go on, and mend those rows yourself, add --allow-doubled-lines"
@@ -190,11 +191,12 @@ final class Bookmarks {
   }
 
   /** A named load moves the bookmark of an earlier release's run when it takes that over. */
-private static boolean isOfLoad(Cursors.Bookmark cursor, boolean strict) {
-return Bookmark.isOfNamedLoad(cursor.name(), cursor.note()) || (strict && cursor.name().startsWith(Bookmark.OF_RUN));
-}
+  private static boolean isOfLoad(Cursors.Bookmark cursor, boolean strict) {
+    return Bookmark.isOfNamedLoad(cursor.name(), cursor.note())
+        || (strict && cursor.name().startsWith(Bookmark.OF_RUN));
+  }
 
-private boolean hasForked(Cursors.Bookmark cursor) {
+  private boolean hasForked(Cursors.Bookmark cursor) {
     Kept kept = unfinished.get(cursor.name());
     return kept != null
         && kept.last.fingerprint() != SEEDED
@@ -212,10 +214,17 @@ private boolean hasForked(Cursors.Bookmark cursor) {
     // A run here keeps its own bookmark.
     Kept kept = unfinished.getOrDefault(cursor.name(), finished.get(cursor.name()));
     if (isOfLoad(cursor, strict)) {
-// After the way back from an upgrade, the other log's numbers are the lower ones.
-if (strict && kept != null && Bookmark.isOfNamedLoad(cursor.name(), cursor.note()) && (kept.isHandedOver() || (kept.last.fingerprint() == SEEDED && Bookmark.isFurther(cursor.note(), kept.last.note())))) {
-return seed(new Cursors.Bookmark(cursor.name(), Math.max(cursor.seq(), kept.last.seq() + 1), cursor.note()));
-}
+      // After the way back from an upgrade, the other log's numbers are the lower ones.
+      if (strict
+          && kept != null
+          && Bookmark.isOfNamedLoad(cursor.name(), cursor.note())
+          && (kept.isHandedOver()
+              || (kept.last.fingerprint() == SEEDED
+                  && Bookmark.isFurther(cursor.note(), kept.last.note())))) {
+        return seed(
+            new Cursors.Bookmark(
+                cursor.name(), Math.max(cursor.seq(), kept.last.seq() + 1), cursor.note()));
+      }
       unfinished.computeIfPresent(
           cursor.name(), (_, own) -> new Kept(own.last, own.receipt, Follows.of(cursor.note())));
     }

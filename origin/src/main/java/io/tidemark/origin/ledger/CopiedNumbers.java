@@ -16,8 +16,9 @@ enum CopiedNumbers {
 
   /** The outcome that the claim alone settles, or null if it is the writer's next write. */
   @Nullable Outcome settle(IdempotencyKey.Numbered claim, WriterHistory copied, boolean strict) {
-// Only one counting may be open, or origins that lose a restart at 1 would go on with the other.
-if (claim.seq() == 1 && !(strict && this == FIRST_HAND)) {
+    // Only one counting may be open, or origins that lose a restart at 1 would go on with the
+    // other.
+    if (claim.seq() == 1 && !(strict && this == FIRST_HAND)) {
       return copied.first() == 0 || copied.first() == claim.fingerprint()
           ? refusal(
               copied.lastSeq(),

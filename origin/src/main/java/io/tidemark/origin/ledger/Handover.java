@@ -30,12 +30,16 @@ final class Handover {
   private final Map<String, Standing> standings = new TreeMap<>();
 
   private boolean fenced;
-private long levelMillis;
+  private long levelMillis;
 
-/** The followed log's time, before which no write is left to copy; 0 if that is not known. */
-long levelMillis() { return levelMillis; }
+  /** The followed log's time, before which no write is left to copy; 0 if that is not known. */
+  long levelMillis() {
+    return levelMillis;
+  }
 
-void levelAt(long unixMillis) { levelMillis = unixMillis == 0 ? 0 : Math.max(levelMillis, unixMillis); }
+  void levelAt(long unixMillis) {
+    levelMillis = unixMillis == 0 ? 0 : Math.max(levelMillis, unixMillis);
+  }
 
   /** Whether no follower has started since the last takeover. Any copy is then from before that. */
   boolean isFenced() {
@@ -128,14 +132,18 @@ void levelAt(long unixMillis) { levelMillis = unixMillis == 0 ? 0 : Math.max(lev
     }
   }
 
-  /** Declares the followed cluster's feeds that have no source. Returns the standings that it ends. */
-Set<String> takeBareFeeds(Feeds feeds) {
-standings.values().stream().filter(Standing::standsForFeed).forEach(there -> feeds.take(new Proposal.Proof(there.feed(), List.of(), Moment.NONE)));
-return replace(standings.values().stream().filter(there -> !there.standsForFeed()).toList());
-}
+  /**
+   * Declares the followed cluster's feeds that have no source. Returns the standings that it ends.
+   */
+  Set<String> takeBareFeeds(Feeds feeds) {
+    standings.values().stream()
+        .filter(Standing::standsForFeed)
+        .forEach(there -> feeds.take(new Proposal.Proof(there.feed(), List.of(), Moment.NONE)));
+    return replace(standings.values().stream().filter(there -> !there.standsForFeed()).toList());
+  }
 
-/**
- * @param moved hears of each source whose cursor may have changed
+  /**
+   * @param moved hears of each source whose cursor may have changed
    */
   void takeOver(Sources sources, Feeds feeds, Consumer<String> moved) {
     for (Standing there : standings.values()) {
@@ -193,7 +201,7 @@ return replace(standings.values().stream().filter(there -> !there.standsForFeed(
     var handover = new Handover();
     handover.replace(in.messages(1, Standing::read));
     handover.fenced = in.bool(2);
-handover.levelMillis = in.uint(3);
+    handover.levelMillis = in.uint(3);
     return handover;
   }
 

@@ -256,14 +256,17 @@ public final class Ledger {
   private @Nullable Outcome settleTurn(IdempotencyKey claim, Entry entry) {
     return switch (claim) {
       case IdempotencyKey.Numbered numbered ->
-          writers.settle(numbered, entry.namedWriters(), logId, new Copies(sources).lackWriters(), isStrict());
+          writers.settle(
+              numbered, entry.namedWriters(), logId, new Copies(sources).lackWriters(), isStrict());
       case IdempotencyKey.Offsets offsets -> sources.settle(offsets);
       case IdempotencyKey.Marked marked -> bookmarks.settle(marked, index);
       case IdempotencyKey.Copied copied -> {
         var copies = new Copies(sources);
         Outcome settled = handover.isFenced() ? Handover.TAKEN_OVER : copies.settle(copied);
         settled = settled != null ? settled : bookmarks.settle(copied, isStrict());
-        yield settled != null ? settled : writers.settleCopy(copied, copies.lackWriters() && !isStrict());
+        yield settled != null
+            ? settled
+            : writers.settleCopy(copied, copies.lackWriters() && !isStrict());
       }
       case IdempotencyKey.Resolve resolve -> sources.settle(resolve);
     };
@@ -306,7 +309,9 @@ public final class Ledger {
               .ifPresent(cursorDeltas::forgot);
       case IdempotencyKey.Copied copied -> {
         new Copies(sources).advance(copied, save.parts(), head, wallMillis);
-        copied.bookmarks().forEach(each -> bookmarks.copy(each, isStrict()).ifPresent(cursorDeltas::forgot));
+        copied
+            .bookmarks()
+            .forEach(each -> bookmarks.copy(each, isStrict()).ifPresent(cursorDeltas::forgot));
         copied.writers().forEach(each -> writers.copy(each, wallMillis));
         List<Standing> standings = copied.standings();
         if (standings != null) {
@@ -321,14 +326,15 @@ public final class Ledger {
   }
 
   /**
- * The time that a write of this cluster's own would get now. A standby's stays behind the writes that it has yet to
- * copy, or they would be dated later than they were, and could find a counter expired.
- */
-private long datingMillis() {
-return handover.levelMillis() == 0 ? unixMillis : Math.min(unixMillis, handover.levelMillis());
-}
+   * The time that a write of this cluster's own would get now. A standby's stays behind the writes
+   * that it has yet to copy, or they would be dated later than they were, and could find a counter
+   * expired.
+   */
+  private long datingMillis() {
+    return handover.levelMillis() == 0 ? unixMillis : Math.min(unixMillis, handover.levelMillis());
+  }
 
-private void append(Write write, long atMillis, long lifetimesFromMillis, List<Write> saved) {
+  private void append(Write write, long atMillis, long lifetimesFromMillis, List<Write> saved) {
     long millis = Math.max(atMillis, 1000 * writeTime);
     writeTime = millis / 1000;
     saved.add(sources.place(write.savedAt(millis, Math.max(millis, lifetimesFromMillis)), head));
@@ -337,7 +343,8 @@ private void append(Write write, long atMillis, long lifetimesFromMillis, List<W
   }
 
   /**
-   * A standby copies its primary's sweeps. One of its own must not pass a write that is yet to come.
+   * A standby copies its primary's sweeps. One of its own must not pass a write that is yet to
+   * come.
    */
   private Outcome sweep(Proposal.Sweep sweep, List<Write> saved) {
     if (!takesSweeps()) {
@@ -386,7 +393,7 @@ private void append(Write write, long atMillis, long lifetimesFromMillis, List<W
   private Outcome level(Proposal.Level level) {
     if (sources.offset(Copy.SOURCE) >= level.through()) {
       handover.levelAt(isStrict() && feeds.has(Copy.SOURCE) ? level.unixMillis() : 0);
-output.copied(level.moment());
+      output.copied(level.moment());
     }
     return new Outcome.Answered(index, new byte[0]);
   }
@@ -419,10 +426,10 @@ output.copied(level.moment());
     names.add(name);
     if (name.equals(Copy.SOURCE)) {
       if (isStrict()) {
-handover.takeBareFeeds(feeds).forEach(cursorDeltas::stands);
-}
-handover.levelAt(0);
-new Unnoted(sources).takeOver(cursorDeltas::described);
+        handover.takeBareFeeds(feeds).forEach(cursorDeltas::stands);
+      }
+      handover.levelAt(0);
+      new Unnoted(sources).takeOver(cursorDeltas::described);
       handover.takeOver(sources, feeds, cursorDeltas::described);
       handover.fence(isStrict());
       handover.replace(List.of()).forEach(cursorDeltas::stands);
@@ -540,9 +547,11 @@ new Unnoted(sources).takeOver(cursorDeltas::described);
   }
 
   /** No later write is dated before this, copied or not; 0 if that is not known. */
-public long earliestNextMillis() { return takesSweeps() ? datingMillis() : 0; }
+  public long earliestNextMillis() {
+    return takesSweeps() ? datingMillis() : 0;
+  }
 
-/** The recent positions at which members compare digests, oldest first. */
+  /** The recent positions at which members compare digests, oldest first. */
   public List<Long> marks() {
     return marks;
   }

@@ -129,13 +129,16 @@ public sealed interface Proposal {
 
   /**
    * A follower's word that at a moment the followed log had nothing past this position. Unlike its
-   * proof, it says nothing of that cluster's feeds or table. 
- *
- * @param unixMillis that log's time then, before which it dates no later write; 0 if it does not say
- */
-record Level(long through, Moment moment, long unixMillis) implements Proposal {
-public Level(long through, Moment moment) { this(through, moment, 0); }
-}
+   * proof, it says nothing of that cluster's feeds or table.
+   *
+   * @param unixMillis that log's time then, before which it dates no later write; 0 if it does not
+   *     say
+   */
+  record Level(long through, Moment moment, long unixMillis) implements Proposal {
+    public Level(long through, Moment moment) {
+      this(through, moment, 0);
+    }
+  }
 
   /** Stops expecting writes from a source or a feed, until its next one. */
   record Retire(String source) implements Proposal {}
@@ -240,7 +243,9 @@ public Level(long through, Moment moment) { this(through, moment, 0); }
                 to.value(3, p.moment, Moment::encode);
               });
       case Level p ->
-          out.message(6, to -> to.uint(1, p.through).value(2, p.moment, Moment::encode).uint(3, p.unixMillis));
+          out.message(
+              6,
+              to -> to.uint(1, p.through).value(2, p.moment, Moment::encode).uint(3, p.unixMillis));
       case Retire p -> out.message(7, to -> to.string(1, p.source));
       case Redact p -> out.message(8, to -> to.uints(1, p.ids));
       case OnlyErasures p -> out.message(9, to -> to.uint(1, p.after).uint(2, p.through));

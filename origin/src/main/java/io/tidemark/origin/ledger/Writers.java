@@ -110,7 +110,11 @@ final class Writers {
    *     known
    */
   @Nullable Outcome settle(
-      IdempotencyKey.Numbered claim, int namedCap, @Nullable UUID logId, boolean uncounted, boolean strict) {
+      IdempotencyKey.Numbered claim,
+      int namedCap,
+      @Nullable UUID logId,
+      boolean uncounted,
+      boolean strict) {
     boolean isGenerated = claim.writer().startsWith(GENERATED_PREFIX);
     WriterHistory history = (isGenerated ? generated : named).get(claim.writer());
     if (history != null) {

@@ -42,9 +42,9 @@ public final class RateCaps {
       Function<Proposal.Save, CompletableFuture<Outcome>> next) {
     String writer = writerOf(save.claim());
     if (writer == null) {
-return next.apply(save);
-}
-long changes = Write.count(save.parts());
+      return next.apply(save);
+    }
+    long changes = Write.count(save.parts());
     Outcome refusal = take(writer, changes, now);
     return refusal != null
         ? CompletableFuture.completedFuture(refusal)
@@ -57,7 +57,7 @@ long changes = Write.count(save.parts());
   }
 
   /** Null for a copy, whose writes the followed cluster has held to its own caps. */
-private static @Nullable String writerOf(IdempotencyKey claim) {
+  private static @Nullable String writerOf(IdempotencyKey claim) {
     return switch (claim) {
       case IdempotencyKey.Numbered numbered -> "writer " + numbered.writer();
       case IdempotencyKey.Offsets offsets -> "source " + offsets.source();

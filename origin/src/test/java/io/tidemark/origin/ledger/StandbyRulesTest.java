@@ -11,40 +11,58 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StandbyRulesTest {
-private final TestLedger member = new TestLedger() {
-@Override public List<String> features() { return Features.supported(); }
-};
+  private final TestLedger member =
+      new TestLedger() {
+        @Override
+        public List<String> features() {
+          return Features.supported();
+        }
+      };
 
-private static Proposal save(IdempotencyKey claim, long second) {
-return new Proposal.Save(claim, List.of(Write.of(List.of(Change.delete("k"))).at(second)), false, List.of());
-}
+  private static Proposal save(IdempotencyKey claim, long second) {
+    return new Proposal.Save(
+        claim, List.of(Write.of(List.of(Change.delete("k"))).at(second)), false, List.of());
+  }
 
-private static Proposal copy(long after, long second, List<Cursors.Bookmark> bookmarks, List<Cursors.Writer> writers) {
-var own = new IdempotencyKey.Offsets(Copy.SOURCE, after, after + 1, 0, "log");
-return save(new IdempotencyKey.Copied(own, List.of(), bookmarks, false, null, 0, List.of(), writers), second);
-}
+  private static Proposal copy(
+      long after, long second, List<Cursors.Bookmark> bookmarks, List<Cursors.Writer> writers) {
+    var own = new IdempotencyKey.Offsets(Copy.SOURCE, after, after + 1, 0, "log");
+    return save(
+        new IdempotencyKey.Copied(own, List.of(), bookmarks, false, null, 0, List.of(), writers),
+        second);
+  }
 
-@Test
-void aWriterThatWroteToBothStopsTheCopyAlthoughEarlierWritersWereNotCounted() {
-member.apply(copy(0, 0, List.of(), List.of()), save(new IdempotencyKey.Numbered("w", 1, 7), 0));
-assertThat(member.refusal(copy(1, 0, List.of(), List.of(Cursors.Writer.of("w", 1))))).isEqualTo(Outcome.Reason.FOLLOWED_TWICE);
-}
+  @Test
+  void aWriterThatWroteToBothStopsTheCopyAlthoughEarlierWritersWereNotCounted() {
+    member.apply(copy(0, 0, List.of(), List.of()), save(new IdempotencyKey.Numbered("w", 1, 7), 0));
+    assertThat(member.refusal(copy(1, 0, List.of(), List.of(Cursors.Writer.of("w", 1)))))
+        .isEqualTo(Outcome.Reason.FOLLOWED_TWICE);
+  }
 
-@Test
-void soDoesAnEarlierReleasesRunThatALoadHereHasTakenOver() {
-member.apply(copy(0, 0, List.of(new Cursors.Bookmark("write/x", 1, "10 1")), List.of()));
-assertThat(member.refusal(copy(1, 0, List.of(new Cursors.Bookmark("write/x", 2, "20 1")), List.of()))).isNull();
-member.apply(save(new IdempotencyKey.Marked("write/x", 3, "overtaken", 7, null), 0));
-assertThat(member.refusal(copy(2, 0, List.of(new Cursors.Bookmark("write/x", 3, "30 1")), List.of()))).isEqualTo(Outcome.Reason.FOLLOWED_TWICE);
-}
+  @Test
+  void soDoesAnEarlierReleasesRunThatALoadHereHasTakenOver() {
+    member.apply(copy(0, 0, List.of(new Cursors.Bookmark("write/x", 1, "10 1")), List.of()));
+    assertThat(
+            member.refusal(
+                copy(1, 0, List.of(new Cursors.Bookmark("write/x", 2, "20 1")), List.of())))
+        .isNull();
+    member.apply(save(new IdempotencyKey.Marked("write/x", 3, "overtaken", 7, null), 0));
+    assertThat(
+            member.refusal(
+                copy(2, 0, List.of(new Cursors.Bookmark("write/x", 3, "30 1")), List.of())))
+        .isEqualTo(Outcome.Reason.FOLLOWED_TWICE);
+  }
 
-@Test
-void ownWritesAndSweepsLeaveLaterCopiesTheirTimes() {
-member.apply(copy(0, 990, List.of(), List.of()), new Proposal.Proof(Copy.SOURCE, List.of(Copy.SOURCE), Moment.NONE));
-member.apply(new Proposal.Level(1, Moment.NONE, 995_000));
-member.apply(save(new IdempotencyKey.Numbered("w", 1, 7), 0), new Proposal.Sweep(0, 1));
-member.apply(copy(1, 996, List.of(), List.of()), new Proposal.Retire(Copy.SOURCE));
-member.apply(save(new IdempotencyKey.Numbered("w", 2, 7), 0));
-assertThat(member.batches.stream().flatMap(batch -> batch.writes().stream()).map(Write::time)).containsExactly(990L, 995L, 995L, 996L, 1000L);
-}
+  @Test
+  void ownWritesAndSweepsLeaveLaterCopiesTheirTimes() {
+    member.apply(
+        copy(0, 990, List.of(), List.of()),
+        new Proposal.Proof(Copy.SOURCE, List.of(Copy.SOURCE), Moment.NONE));
+    member.apply(new Proposal.Level(1, Moment.NONE, 995_000));
+    member.apply(save(new IdempotencyKey.Numbered("w", 1, 7), 0), new Proposal.Sweep(0, 1));
+    member.apply(copy(1, 996, List.of(), List.of()), new Proposal.Retire(Copy.SOURCE));
+    member.apply(save(new IdempotencyKey.Numbered("w", 2, 7), 0));
+    assertThat(member.batches.stream().flatMap(batch -> batch.writes().stream()).map(Write::time))
+        .containsExactly(990L, 995L, 995L, 996L, 1000L);
+  }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.origin.writes;
 
-import io.tidemark.api.write.Copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
@@ -65,14 +65,22 @@ class RateCapsTest {
     }
   }
 
-@Test
-void copiesOfAFollowedLogAreNeitherCappedNorCharged() {
-var limits = new RateLimits(100, 100);
-var claim = new IdempotencyKey.Copied(new IdempotencyKey.Offsets(Copy.SOURCE, 0, 1000, 0, "log"), List.of());
-var copy = new Proposal.Save(claim, List.of(Write.of(Collections.nCopies(1000, Change.delete("k")))), false, List.of());
-for (int i = 0; i < 3; i++) {
-assertThat(caps.submit(copy, limits, _ -> CompletableFuture.completedFuture(answer)).join()).isEqualTo(answer);
-}
-assertThat(passes("a", 1, limits)).isTrue();
-}
+  @Test
+  void copiesOfAFollowedLogAreNeitherCappedNorCharged() {
+    var limits = new RateLimits(100, 100);
+    var claim =
+        new IdempotencyKey.Copied(
+            new IdempotencyKey.Offsets(Copy.SOURCE, 0, 1000, 0, "log"), List.of());
+    var copy =
+        new Proposal.Save(
+            claim,
+            List.of(Write.of(Collections.nCopies(1000, Change.delete("k")))),
+            false,
+            List.of());
+    for (int i = 0; i < 3; i++) {
+      assertThat(caps.submit(copy, limits, _ -> CompletableFuture.completedFuture(answer)).join())
+          .isEqualTo(answer);
+    }
+    assertThat(passes("a", 1, limits)).isTrue();
+  }
 }

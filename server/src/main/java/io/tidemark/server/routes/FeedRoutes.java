@@ -104,7 +104,10 @@ public record FeedRoutes(Consensus member) {
       throw new FormatException("lag_ms is out of range");
     }
     Moment moment = moment(request.requiredQuery("token")).before(MILLISECONDS.toNanos(lagMillis));
-    if (proofs().level(request.queryLong("through"), moment, Math.max(0, request.queryLong("time_ms", 0))).get()
+    if (proofs()
+            .level(
+                request.queryLong("through"), moment, Math.max(0, request.queryLong("time_ms", 0)))
+            .get()
         instanceof Outcome.Refused refused) {
       throw WriteRoutes.error(refused);
     }

@@ -42,8 +42,6 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
   /** Room for all that sources may have set aside, in Base64. */
   private static final int REQUEST_BYTES = 32 << 20;
 
-  
-
   private static final int CURSOR_BYTES = 256;
 
   public void register(HttpServer http) {

@@ -300,7 +300,8 @@ public final class WriteRoutes {
     var all =
         sources.stream()
             .map(source -> json(source, starts.getOrDefault(source.name(), SourcePast.NONE), now));
-    return Response.json(Json.object("sources", all.toList(), "time_ms", member.proofs().datingMillis()));
+    return Response.json(
+        Json.object("sources", all.toList(), "time_ms", member.proofs().datingMillis()));
   }
 
   private Response retire(Request request) throws Exception {

@@ -131,7 +131,7 @@ public final class BackupFolder {
   public void finish(BackupSet set) throws IOException {
     byte[] json = Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(set);
     write(BackupSet.SUM, out -> out.write(BackupSet.sumOf(json)));
-write(BackupSet.FILE, out -> out.write(json));
+    write(BackupSet.FILE, out -> out.write(json));
     sync(dir);
     sync(dir.resolve(".."));
   }
@@ -181,13 +181,19 @@ write(BackupSet.FILE, out -> out.write(json));
     return new Checked(backup, dir.resolve(ROWS), erasures, sumOf(dir.resolve(SUMS)));
   }
 
-  /** Whether the folder describes a state of this log, or if that is null of this table, in which no key had ever been erased. */
-public static boolean hadErasedNothing(Path dir, String table, @Nullable UUID logId) throws IOException {
+  /**
+   * Whether the folder describes a state of this log, or if that is null of this table, in which no
+   * key had ever been erased.
+   */
+  public static boolean hadErasedNothing(Path dir, String table, @Nullable UUID logId)
+      throws IOException {
     if (!Files.isRegularFile(dir.resolve(SUMS))) {
       return false;
     }
     Backup backup = describe(dir.resolve(DESCRIPTION));
-    return (logId == null ? backup.spec().name().equals(table) : backup.logId().equals(logId)) && backup.erasures() == null && !backup.lacksList();
+    return (logId == null ? backup.spec().name().equals(table) : backup.logId().equals(logId))
+        && backup.erasures() == null
+        && !backup.lacksList();
   }
 
   /** Refuses the list of another table, which would delete this one's rows of the same keys. */

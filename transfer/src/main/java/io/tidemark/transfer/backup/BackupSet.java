@@ -1,15 +1,15 @@
 package io.tidemark.transfer.backup;
 
-import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
-import java.util.Arrays;
 import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.TableSpec;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
@@ -20,7 +20,7 @@ import tools.jackson.core.JacksonException;
  */
 public record BackupSet(List<Entry> tables) {
   static final String FILE = "tables.json";
-static final String SUM = "tables.sha256";
+  static final String SUM = "tables.sha256";
 
   /** An unused table has had no version. It has a folder only for a list of erased keys. */
   public record Entry(TableSpec table, boolean unused, boolean hasFolder) {}
@@ -32,38 +32,50 @@ static final String SUM = "tables.sha256";
   /** Empty if the folder holds no whole set. */
   public static Optional<BackupSet> in(Path dir) throws IOException {
     Path file = dir.resolve(FILE);
-if (!Files.exists(file)) { return Optional.empty(); }
-byte[] json = Files.readAllBytes(file);
-boolean hasSum = Files.exists(dir.resolve(SUM));
-if (hasSum && !Arrays.equals(sumOf(json), Files.readAllBytes(dir.resolve(SUM)))) {
-throw damaged(file, "it does not match its checksum in " + SUM);
-}
-BackupSet set;
-try { set = Json.mapper().readValue(json, BackupSet.class); } catch (JacksonException e) {
-throw damaged(file, e.getOriginalMessage());
-}
-if (!hasSum) { set.requireEveryFolder(dir); }
-return Optional.of(set);
-}
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    byte[] json = Files.readAllBytes(file);
+    boolean hasSum = Files.exists(dir.resolve(SUM));
+    if (hasSum && !Arrays.equals(sumOf(json), Files.readAllBytes(dir.resolve(SUM)))) {
+      throw damaged(file, "it does not match its checksum in " + SUM);
+    }
+    BackupSet set;
+    try {
+      set = Json.mapper().readValue(json, BackupSet.class);
+    } catch (JacksonException e) {
+      throw damaged(file, e.getOriginalMessage());
+    }
+    if (!hasSum) {
+      set.requireEveryFolder(dir);
+    }
+    return Optional.of(set);
+  }
 
-/** As {@code sha256sum} prints it. */
-static byte[] sumOf(byte[] json) {
-return (HexFormat.of().formatHex(BackupFolder.sha256().digest(json)) + "  " + FILE + "\n").getBytes(StandardCharsets.ISO_8859_1);
-}
+  /** As {@code sha256sum} prints it. */
+  static byte[] sumOf(byte[] json) {
+    return (HexFormat.of().formatHex(BackupFolder.sha256().digest(json)) + "  " + FILE + "\n")
+        .getBytes(StandardCharsets.ISO_8859_1);
+  }
 
-/** Release 0.4.0 wrote no checksum. */
-private void requireEveryFolder(Path dir) throws IOException {
-List<String> listed = tables.stream().map(entry -> entry.table.name()).toList();
-try (var entries = Files.list(dir)) {
-for (Path entry : entries.toList()) {
-String name = String.valueOf(entry.getFileName());
-if (!listed.contains(name) && Files.isRegularFile(entry.resolve(BackupFolder.DESCRIPTION))) {
-throw damaged(dir.resolve(FILE), "it does not list the table " + name);
-}}}}
+  /** Release 0.4.0 wrote no checksum. */
+  private void requireEveryFolder(Path dir) throws IOException {
+    List<String> listed = tables.stream().map(entry -> entry.table.name()).toList();
+    try (var entries = Files.list(dir)) {
+      for (Path entry : entries.toList()) {
+        String name = String.valueOf(entry.getFileName());
+        if (!listed.contains(name)
+            && Files.isRegularFile(entry.resolve(BackupFolder.DESCRIPTION))) {
+          throw damaged(dir.resolve(FILE), "it does not list the table " + name);
+        }
+      }
+    }
+  }
 
-private static Failure damaged(Path file, String why) {
-return new Failure("%s is damaged (%s): restore each table from its own folder".formatted(file, why));
-}
+  private static Failure damaged(Path file, String why) {
+    return new Failure(
+        "%s is damaged (%s): restore each table from its own folder".formatted(file, why));
+  }
 
   public List<TableName> names() {
     return tables.stream().map(entry -> new TableName(entry.table.name())).toList();

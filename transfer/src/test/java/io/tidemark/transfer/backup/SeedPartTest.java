@@ -11,18 +11,20 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SeedPartTest {
-private static Cursors waiting(int records) {
-var record = new Unusable(0, 0, 1, "bad", "€".repeat(1000), null, new byte[100]);
-var source = new Cursors.Source("t", "", 0, -1, records, false, "", "", Collections.nCopies(records, record));
-return new Cursors(0, List.of(source), List.of());
-}
+  private static Cursors waiting(int records) {
+    var record = new Unusable(0, 0, 1, "bad", "€".repeat(1000), null, new byte[100]);
+    var source =
+        new Cursors.Source(
+            "t", "", 0, -1, records, false, "", "", Collections.nCopies(records, record));
+    return new Cursors(0, List.of(source), List.of());
+  }
 
-@Test
-void onlyAListThatWouldNotFitHasItsMessagesShortened() {
-Cursors few = waiting(10);
-assertThat(SeedPart.fitting(few)).isSameAs(few);
-Cursors full = SeedPart.fitting(waiting(10_000));
-assertThat(FieldWriter.toBytes(full::write).length).isLessThan(Limits.SEED_BYTES);
-assertThat(full.sources().getFirst().waiting()).hasSize(10_000).allMatch(Unusable::hasCopy);
-}
+  @Test
+  void onlyAListThatWouldNotFitHasItsMessagesShortened() {
+    Cursors few = waiting(10);
+    assertThat(SeedPart.fitting(few)).isSameAs(few);
+    Cursors full = SeedPart.fitting(waiting(10_000));
+    assertThat(FieldWriter.toBytes(full::write).length).isLessThan(Limits.SEED_BYTES);
+    assertThat(full.sources().getFirst().waiting()).hasSize(10_000).allMatch(Unusable::hasCopy);
+  }
 }

@@ -2,7 +2,10 @@ package io.tidemark.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.SourcePast;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
@@ -88,6 +91,23 @@ final class Application {
           "--changed-only needs the stamp of a cut of the newest version, and this one may be from before version %d was live. Build again from a `cut --stamp` that is taken once it is, or publish the whole table"
               .formatted(newest));
     }
+    checkSources(newest);
+  }
+
+  /** Offsets speak for the whole table, and changed rows bring no records to the others. */
+  private void checkSources(long base) {
+    if (request.offsets() == null || request.forces(Guess.GAP)) {
+      return;
+    }
+    for (Cursors.Source source : site.sources().cursors().sources()) {
+      SourcePast past = source.past();
+      if (past != null && past.floor() >= 0 && !past.holders().include(base)) {
+        throw new RefusedException(
+            "stamp_before_start",
+            "version %d lacks the records of the source %s up to offset %d, and the offsets of a --changed-only build would claim them for every row. Publish a whole table, or stamp this build by its cut alone. If it has every row that they changed, add %s"
+                .formatted(base, Seam.quote(source.name()), past.floor(), Guess.GAP.flag()));
+      }
+    }
   }
 
   /**
@@ -109,7 +129,7 @@ final class Application {
         draft.commit(
             terms(basis), premises(draft.measures().position(), draft.findings().sawDeadline()));
     // Another publish may have taken the id meanwhile.
-    Provenance.checkRetry(version, request, basis.files());
+    Provenance.checkRetry(version, request, basis.digest());
     return version.number();
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Measures;
 import io.tidemark.publish.build.UploadedRows;
+import io.tidemark.publish.build.Weight;
 import java.util.ArrayList;
 import java.util.Set;
 
@@ -21,9 +22,10 @@ record Likeness(Measures draft, long base) {
 
   private static final int SAMPLED_ROWS = 1_000;
 
-  void checkSize() {
-    checkSize("rows", draft.totals().rows(), draft.base().rows());
-    checkSize("bytes", draft.totals().bytes(), draft.base().bytes());
+  /** {@code lapsed} has expired since the last change, so the version has it and no reader will. */
+  void checkSize(Weight lapsed) {
+    checkSize("rows", draft.totals().rows() - lapsed.rows(), draft.base().rows());
+    checkSize("bytes", draft.totals().bytes() - lapsed.bytes(), draft.base().bytes());
   }
 
   private void checkSize(String unit, long next, long old) {

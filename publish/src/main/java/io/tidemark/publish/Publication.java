@@ -6,8 +6,10 @@ import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.Digest;
+import io.tidemark.formats.BytesJson;
 import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Basis;
+import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.VersionHistory;
@@ -203,16 +205,21 @@ public final class Publication implements Closeable {
     groundwork.finish(job);
     var rows =
         new UploadedRows(groundwork.known(), request.files(), sentRows, request.changedOnly());
-    String files = rows.ofRows(Digest.parse(sent), site.workers(), job).toString();
+    String files =
+        Basis.files(
+            rows.ofRows(Digest.parse(sent), site.workers(), job).toString(), request.changedOnly());
     long head = job.await(site.versions().sync());
     Seam seam = locate(head, job);
     var basis = new Basis(request.at(), request.offsets(), seam.first(), files);
+    VersionHistory history = site.versions().history();
+    Hold read = new Lineage(request, history, site.versions().holds()).kept();
+    // A stamp is rightly behind those of the builds whose changes are kept.
     var rivals =
         new Rivals(
             seam,
             request.logId() != null,
             files,
-            site.versions().history(),
+            read == null ? history : history.through(read.version()),
             site.versions().holds(),
             request.force());
     // The audit is mostly one thread's work, so it runs beside the build.
@@ -269,6 +276,7 @@ public final class Publication implements Closeable {
     VersionHistory history = site.versions().history();
     long base = history.latest().map(Published::number).orElse(0L);
     application.checkBase(history);
+    var lineage = new Lineage(request, history, site.versions().holds());
     Baseline baseline = groundwork.known().baseline();
     Plan.Kin kin =
         request.changedOnly() ? new Plan.Kin(base, null) : baseline == null ? null : baseline.kin();
@@ -276,16 +284,17 @@ public final class Publication implements Closeable {
         new Plan(
             history.next(),
             rows,
-            seam,
+            site.erasures().state().any() ? seam.pastErasures(site.log(), lease.after()) : seam,
             kin,
             /* restores= */ false,
             !request.dryRun(),
-            groundwork.log());
+            groundwork.log(),
+            new Plan.Descent(lineage.kept(), request.ageMs() != null));
     try (Draft draft = Draft.build(site, plan, history.bases(false), job)) {
       BuildTotals arrived = rows.totals();
       if (arrived.rows() != sentRows) {
         throw new IOException(sentRows + " rows were sent, but " + arrived.rows() + " arrived");
-      } else if (!arrived.digest().toString().equals(basis.files())) {
+      } else if (!arrived.digest().toString().equals(basis.digest())) {
         throw new IOException("the rows that arrived are not those that were read");
       }
       byte[] overfull = draft.findings().newlyOverfull();
@@ -296,6 +305,13 @@ public final class Publication implements Closeable {
       if (misfit != null) {
         throw new RefusedException("change_does_not_fit", misfit);
       }
+      byte[] unsettled = draft.findings().unsettled();
+      if (unsettled != null && !request.forces(Guess.SEAM)) {
+        throw new RefusedException(
+            "log_gone",
+            "the build lacks one increment of an expiring counter in the row %s and has a later one. No version is live, and the log no longer shows where its window opened. Build from offsets that lag evenly, or to go by the log that is left add %s"
+                .formatted(BytesJson.quote(unsettled), Guess.SEAM.flag()));
+      }
       var likeness = new Likeness(draft.measures(), base);
       if (base != 0 && !request.forces(Guess.TABLE)) {
         likeness.checkKeys();
@@ -303,11 +319,12 @@ public final class Publication implements Closeable {
       }
       job.report("auditing the seam", 0);
       String verdict = job.await(audit);
+      lineage.check(basis);
       if (base != 0 && !request.forces(Guess.SIZE)) {
-        likeness.checkSize();
+        likeness.checkSize(draft.findings().lapsed());
       }
       if (request.dryRun()) {
-        application.trial(draft.measures().position(), basis.files(), job);
+        application.trial(draft.measures().position(), basis.digest(), job);
       }
       Long version = request.dryRun() ? null : application.commit(draft, basis);
       return draft.measures().result(version, base, verdict, uploadedBytes.get());

@@ -107,9 +107,22 @@ class ErasedRowsTest {
     var offsets = new HashMap<String, Long>();
     origin.log.sources.forEach((name, last) -> offsets.put(name, random.nextLong(-1, last + 1)));
     var stamp = new Stamp(at, random.nextBoolean() ? offsets : null);
+    // A build is later than the direct erasures before a change that it holds, if it lacks no
+    // other.
+    long passed =
+        log.stream()
+            .takeWhile(change ->
+                !stamp.lacks(change)
+                    || (change.source().isEmpty() && change.change().op().isListed()))
+            .filter(change -> !stamp.lacks(change))
+            .mapToLong(Logged::position)
+            .max()
+            .orElse(0);
     int builtAt = (int) origin.publish(build, TestOrigin.request(stamp, true, false)).position();
     List<Logged> before = log.subList(0, builtAt);
-    return withErasures(build.rolled(before, stamp::lacks), before)
+    return withErasures(
+            build.rolled(before, change -> stamp.lacks(change) && change.position() > passed),
+            before)
         .between(log, builtAt, log.size());
   }
 
@@ -186,5 +199,16 @@ class ErasedRowsTest {
     origin.write(Change.increment("u700", "home", 1));
     assertThat(origin.publish(build, TestOrigin.request(stamp, false, false)).rows())
         .isEqualTo(1601);
+  }
+
+  @Test
+  void aBuildThatHoldsAChangeFromAfterTheUneraseSuppliesTheRow() throws IOException {
+    Model build = Model.empty();
+    build.row("u").put("home", "here");
+    origin.publish(build, TestOrigin.request(Stamp.at(0), true, false));
+    origin.write(Change.erase("u"), Change.unerase("u"));
+    origin.write(List.of(origin.log.from("a", List.of(Change.delete("v")), random)));
+    var stamp = new Stamp(0, Map.copyOf(origin.log.sources));
+    assertThat(origin.publish(build, TestOrigin.request(stamp, true, false)).rows()).isOne();
   }
 }

@@ -124,7 +124,10 @@ class ExpiringBuildsTest {
   }
 
   private void publish(Map<String, Tags> rows, Stamp stamp) throws IOException {
-    PublishRequest request = TestOrigin.request(stamp, Set.of(Guess.SIZE));
+    publish(rows, TestOrigin.request(stamp, Set.of(Guess.SIZE)));
+  }
+
+  private void publish(Map<String, Tags> rows, PublishRequest request) throws IOException {
     try (var publication = new Publication(origin.site, request, new Job())) {
       var block = new UploadBlock(TestOrigin.prints(publication), TestOrigin.names(publication));
       long line = 0;
@@ -341,5 +344,97 @@ class ExpiringBuildsTest {
     publishPlain(3000);
     assertThatThrownBy(() -> publishWithoutTheLastTags(Duration.ofDays(30)))
         .isInstanceOf(WrongStampException.class);
+  }
+
+  /** Publishes a build that has all of one source and none of the other, and gives the row. */
+  private Tags lagging(Tags row) throws IOException {
+    var built = new HashMap<>(Map.of("other", Tags.of(Map.of("a", ""))));
+    if (row != null) {
+      built.put("u", row);
+    }
+    publish(built, new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));
+    return live(now).get("u");
+  }
+
+  private static Tags cap(long value) {
+    return Tags.of(Map.of("cap", "" + value));
+  }
+
+  private static Change count(long by, long seconds) {
+    return Change.increment("u", "cap", by).withTtl(ofSeconds(seconds));
+  }
+
+  @ParameterizedTest(name = "it is the first build: {0}")
+  @ValueSource(booleans = {false, true})
+  void aClosedWindowStaysOutOfTheNextAndTheJobsCorrectionStaysIn(boolean first) throws IOException {
+    if (!first) {
+      publishPlain(10);
+    }
+    feed("slow", count(700, 2));
+    now += 5;
+    feed("fast", count(5, 100));
+    assertThat(lagging(cap(6).withDeadline(now + 100))).isEqualTo(cap(6).withDeadline(now + 100));
+  }
+
+  @Test
+  void alsoIfNoIncrementShowsItsDeadline() throws IOException {
+    publishPlain(10);
+    feed("fast", Change.setTags("u", Map.of("cap", "0")).withTtl(ofSeconds(2)));
+    feed("slow", Change.increment("u", "cap", 700));
+    now += 5;
+    feed("fast", Change.increment("u", "cap", 5));
+    assertThat(lagging(cap(5))).isEqualTo(cap(5));
+  }
+
+  @Test
+  void aCounterKeepsWhatTheLogNeverHad() throws IOException {
+    publishPlain(10);
+    feed("slow", count(1, 100));
+    feed("fast", count(1, 100));
+    assertThat(lagging(cap(101).withDeadline(now + 100)))
+        .isEqualTo(cap(102).withDeadline(now + 100));
+  }
+
+  @ParameterizedTest(name = "the last live version is {0}")
+  @ValueSource(longs = {1, 2})
+  void aBadBuildsCounterDoesNotPassToTheNext(long lastLive) throws IOException {
+    publishPlain(10);
+    origin.lastLive = lastLive;
+    feed("slow", count(2, 100));
+    feed("fast", count(5, 100));
+    lagging(cap(7000).withDeadline(now + 100));
+    assertThat(lagging(cap(5).withDeadline(now + 100))).isEqualTo(cap(7).withDeadline(now + 100));
+  }
+
+  @ParameterizedTest(name = "it has an expiring counter: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRowThatTheJobLeftOutAfterItsLastChangeStaysOut(boolean counter) throws IOException {
+    publishPlain(10);
+    feed("slow", counter ? count(1, 100) : Change.setTags("u", Map.of("travel", "1")));
+    feed("fast", counter ? count(1, 100) : Change.setTags("u", Map.of("consent", "no")));
+    assertThat(lagging(null)).isNull();
+  }
+
+  @ParameterizedTest(name = "it expired while the job ran: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDroppedCounterStartsAgainOnlyIfItsWindowIsStillOpen(boolean expired) throws IOException {
+    publishPlain(10);
+    Map<String, Tags> built = live(now);
+    write(count(4, 10));
+    Stamp cut = Stamp.at(origin.log.head());
+    write(count(1, 1000));
+    origin.nowMillis = 1000 * (expired ? now + 20 : now);
+    publish(built, cut);
+    assertThat(live(now + 20).get("u")).isEqualTo(expired ? null : cap(1).withDeadline(now + 1000));
+  }
+
+  @Test
+  void theSizeCheckSeesWhatHasExpiredSinceTheLastChange() throws IOException {
+    publishPlain(10);
+    origin.nowMillis = 1000 * now;
+    Map<String, Tags> built = live(now);
+    built.replaceAll((_, tags) -> tags.withDeadline(86_400));
+    assertThatThrownBy(() -> publish(built, TestOrigin.request(Stamp.at(0), Set.of())))
+        .hasMessageContaining("the table has 0 rows");
   }
 }

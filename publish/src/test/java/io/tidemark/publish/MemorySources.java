@@ -4,16 +4,22 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.publish.build.SourceLedger;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The sources of a {@link MemoryLog}. */
-record MemorySources(Map<String, Long> standing, BooleanSupplier hasDeadlines)
+record MemorySources(
+    Map<String, Long> standing,
+    BooleanSupplier hasDeadlines,
+    LongSupplier nowMillis,
+    List<Cursors.Source> started)
     implements SourceLedger {
   @Override
   public Cursors cursors() {
-    return Cursors.none(0).withDeadlines(hasDeadlines.getAsBoolean());
+    return Cursors.none(0).withSources(started).withDeadlines(hasDeadlines.getAsBoolean());
   }
 
   @Override
@@ -28,7 +34,7 @@ record MemorySources(Map<String, Long> standing, BooleanSupplier hasDeadlines)
 
   @Override
   public long builtMillis(long version) {
-    return 0;
+    return nowMillis.getAsLong();
   }
 
   @Override

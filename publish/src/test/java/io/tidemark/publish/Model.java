@@ -51,10 +51,7 @@ record Model(Map<String, Map<String, String>> rows) {
               .findFirst()
               .filter(lacks)
               .map(at -> at.change().op().effect());
-      boolean exists =
-          lackedMaker
-              .map(op -> op != Change.Op.DELETE)
-              .orElse(rows.containsKey(key) || !row.isEmpty());
+      boolean exists = lackedMaker.map(op -> op != Change.Op.DELETE).orElse(rows.containsKey(key));
       rolled.rows.compute(key, (_, _) -> exists ? row : null);
     }
     return rolled;

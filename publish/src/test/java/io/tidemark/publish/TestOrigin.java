@@ -14,6 +14,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Point;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.VersionChain;
@@ -60,6 +61,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   final MemoryLog log = new MemoryLog();
   final MemoryChunks chunks = new MemoryChunks();
   final List<Hold> holds = new ArrayList<>();
+  final List<Cursors.Source> started = new ArrayList<>();
   final BuildSite site;
 
   /** Runs after each scan begins, so that changes arrive in the middle of a publish. */
@@ -77,6 +79,11 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   boolean keepsPrevious;
 
   final AtomicLong largestReadBytes = new AtomicLong();
+
+  /** Later versions stay rolling. */
+  long lastLive = Long.MAX_VALUE;
+
+  long nowMillis;
   long spareBytes = Long.MAX_VALUE;
   Predicate<ChunkId> lost = _ -> false;
 
@@ -104,7 +111,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
             log,
             chunks,
             live,
-            new MemorySources(log.sources, () -> hasDeadlines),
+            new MemorySources(log.sources, () -> hasDeadlines, () -> nowMillis, started),
             this,
             log::lastChanges,
             scratch,
@@ -270,11 +277,11 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
                     one.rows(),
                     one.chain(),
                     one.deltas(),
-                    one.number() == published.size()))
+                    one.number() == Math.min(lastLive, published.size())))
             .toList());
   }
 
-  private static Published version(
+  private Published version(
       long number,
       Terms terms,
       long position,
@@ -292,7 +299,9 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
         0,
         chain,
         deltas,
-        live ? Published.Status.LIVE : Published.Status.RETIRED,
+        live
+            ? Published.Status.LIVE
+            : number > lastLive ? Published.Status.ROLLING : Published.Status.RETIRED,
         0,
         "");
   }

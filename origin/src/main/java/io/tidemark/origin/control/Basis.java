@@ -16,11 +16,28 @@ import org.jspecify.annotations.Nullable;
  * @param at its stamp, together with {@code offsets}
  * @param offsets incomplete once it is {@link #folded}
  * @param first the build reflected every change up to this position
- * @param files the digest of the rows as they were given
+ * @param files the digest of the rows as they were given, and whether they were only the changed
+ *     ones
  */
 public record Basis(long at, @Nullable Map<String, Long> offsets, long first, String files) {
   /** No source has this name. Folded offsets keep under it the hash of all that they were. */
   private static final String HASH = "";
+
+  /** Ends {@link #files}, where every release keeps it. */
+  private static final String CHANGED_ONLY = "+changed-only";
+
+  /** {@link #files} for rows with this digest. */
+  public static String files(String digest, boolean changedOnly) {
+    return changedOnly ? digest + CHANGED_ONLY : digest;
+  }
+
+  public boolean isChangedOnly() {
+    return files.endsWith(CHANGED_ONLY);
+  }
+
+  public String digest() {
+    return files.replace(CHANGED_ONLY, "");
+  }
 
   public boolean hasStamp(long otherAt, @Nullable Map<String, Long> otherOffsets) {
     Long hash = offsets == null ? null : offsets.get(HASH);

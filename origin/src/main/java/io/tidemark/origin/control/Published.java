@@ -81,6 +81,11 @@ public record Published(
     return chain == null ? null : chain.snapshot();
   }
 
+  public boolean isChangedOnly() {
+    Basis basis = terms.basis();
+    return basis != null && basis.isChangedOnly();
+  }
+
   /** Those of its chain. */
   public List<ChunkId> manifests() {
     return chain == null ? List.of() : chain.manifests();

@@ -29,6 +29,31 @@ public record VersionHistory(List<Published> all) {
     return restored == 0 ? version : buildBehind(restored);
   }
 
+  public VersionHistory through(long version) {
+    return new VersionHistory(all.stream().filter(old -> old.number() <= version).toList());
+  }
+
+  /** The builds that led to a version's table, newest first. Those rolled back are left out. */
+  public List<Published> ancestry(long version) {
+    var builds = new ArrayList<Published>();
+    for (var at = get(buildBehind(version)); at.isPresent(); ) {
+      builds.add(at.get());
+      at = before(at.get().number()).flatMap(base -> get(buildBehind(base.number())));
+    }
+    return builds;
+  }
+
+  /** Those that lead from a version's table to {@link #latest}; empty if it was rolled back. */
+  public Optional<List<Published>> buildsSince(long version) {
+    List<Published> builds = ancestry(latest().map(Published::number).orElse(0L));
+    int place = builds.stream().map(Published::number).toList().indexOf(buildBehind(version));
+    return place < 0 ? Optional.empty() : Optional.of(builds.subList(0, place));
+  }
+
+  private Optional<Published> before(long version) {
+    return newest(old -> old.number() < version && !old.status().stopped());
+  }
+
   /** The rollback by which the fleet has left this version's table, unless another led back. */
   public Optional<Published> rollbackFrom(long version) {
     Optional<Published> at = latest();
@@ -38,10 +63,7 @@ public record VersionHistory(List<Published> all) {
       if (restored != 0 && restored < version) {
         return at.filter(_ -> buildBehind(restored) != buildBehind(version));
       }
-      at =
-          restored != 0
-              ? get(restored)
-              : newest(old -> old.number() < number && !old.status().stopped());
+      at = restored != 0 ? get(restored) : before(number);
     }
     return Optional.empty();
   }

@@ -1,13 +1,8 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Change;
 import io.tidemark.core.Deadlines;
 import io.tidemark.core.RowComparer;
-import io.tidemark.core.TagCursor;
-import io.tidemark.core.Tags;
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +25,11 @@ final class BuildExpiry {
   /**
    * For a row that took its changes out of order. Whether its last tag was removed or expired, and
    * so whether it is empty or absent, depends on the order too.
-   *
-   * @param expiring whether the table has ever had a deadline
    */
-  void fit(EncodedRow key, Crossing crossing, boolean expiring) {
-    takeWindows(key, crossing.reordered());
-    EncodedRow built = shown(next, key);
-    EncodedRow live = shown(base, key);
-    if (expiring && isBare(built) && isBare(live) && !same(built, live)) {
+  void fit(EncodedRow key) {
+    EncodedRow built = next.at(key, time);
+    EncodedRow live = base.at(key, time);
+    if (isBare(built) && isBare(live) && !same(built, live)) {
       next.set(key, live);
       altered = true;
     }
@@ -45,34 +37,6 @@ final class BuildExpiry {
 
   private static boolean isBare(@Nullable EncodedRow row) {
     return row == null || !row.tags().next();
-  }
-
-  /**
-   * Increments with a window do not commute, so a counter that took them out of order gets the
-   * base's value and deadline.
-   *
-   * @param counters as {@link Crossing#reordered} gives them
-   */
-  private void takeWindows(EncodedRow key, Map<ByteBuffer, Boolean> counters) {
-    counters.forEach((name, windowed) -> {
-      Tags live = only(base.get(key), name);
-      Tags built = only(next.get(key), name);
-      if ((windowed || live.hasDeadlines() || built.hasDeadlines()) && !live.equals(built)) {
-        // Nothing has removed it since an increment, so the base lacks it only if it has expired.
-        Tags taken = live.equals(Tags.EMPTY) ? built.withDeadline(1) : live;
-        next.apply(List.of(Change.setTags(key.key(), taken).at(time)));
-        altered = true;
-      }
-    });
-  }
-
-  private static Tags only(@Nullable EncodedRow row, ByteBuffer name) {
-    for (TagCursor tag = row == null ? Tags.EMPTY.cursor() : row.tags(); tag.next(); ) {
-      if (name.equals(ByteBuffer.wrap(tag.name()))) {
-        return new Tags.Builder().put(tag.name(), tag.value(), tag.deadline()).build();
-      }
-    }
-    return Tags.EMPTY;
   }
 
   /**
@@ -86,22 +50,42 @@ final class BuildExpiry {
             .distinct()
             .toList();
     for (EncodedRow key : expiring) {
-      EncodedRow shown = shown(next, key);
-      EncodedRow kept = same(shown, shown(base, key)) ? base.get(key) : shown;
+      EncodedRow shown = next.at(key, time);
+      EncodedRow kept = same(shown, base.at(key, time)) ? base.get(key) : shown;
       altered |= !same(kept, next.get(key));
       next.set(key, kept);
     }
+  }
+
+  /** How much more of the build than of its base has expired between the position and now. */
+  Weight lapsedBy(long now) {
+    long bytes = 0;
+    long rows = 0;
+    for (EncodedRow row : sawDeadline && now > time ? next.all() : List.<EncodedRow>of()) {
+      if (row.expiresBy(now)) {
+        Weight own = lapsed(row, now);
+        Weight old = lapsed(base.get(row), now);
+        bytes += Math.max(0, own.bytes() - old.bytes());
+        rows += Math.max(0, own.rows() - old.rows());
+      }
+    }
+    return new Weight(bytes, rows);
+  }
+
+  private static Weight lapsed(@Nullable EncodedRow row, long now) {
+    if (row == null) {
+      return Weight.NONE;
+    }
+    EncodedRow left = row.at(now);
+    return left == null
+        ? new Weight(row.length(), 1)
+        : new Weight((long) row.length() - left.length(), 0);
   }
 
   /** Reads a row only once, except the first that has a deadline. */
   private boolean hasExpiredTag(EncodedRow row) {
     sawDeadline = sawDeadline || row.expiresBy(Deadlines.LATEST);
     return sawDeadline && row.expiresBy(time);
-  }
-
-  private @Nullable EncodedRow shown(Rows table, EncodedRow key) {
-    EncodedRow row = table.get(key);
-    return row == null ? null : row.at(time);
   }
 
   private boolean same(@Nullable EncodedRow one, @Nullable EncodedRow other) {

@@ -21,19 +21,9 @@ import org.jspecify.annotations.Nullable;
  * build's value, with the job's corrections, and takes the later increments that the build lacks.
  */
 final class Crossing {
-  /** A change's place in the log, and whether the build lacks it. */
-  private record Mark(long position, boolean lacking) {
-    static final Mark NONE = new Mark(-1, false);
-  }
-
-  /**
-   * @param crossed whether the build holds one of them
-   * @param windowed whether one of them has a deadline
-   */
-  private record Increments(boolean crossed, boolean windowed) {
-    Increments or(Increments other) {
-      return new Increments(crossed || other.crossed, windowed || other.windowed);
-    }
+  /** A change's place in the log, whether the build lacks it, and until when it leaves a tag. */
+  private record Mark(long position, boolean lacking, long deadline) {
+    static final Mark NONE = new Mark(-1, false, 0);
   }
 
   private final long firstPosition;
@@ -41,8 +31,8 @@ final class Crossing {
   /** By name, the last change that sets or removes a tag, after the last replace. */
   private final Map<ByteBuffer, Mark> overwrites = new HashMap<>();
 
-  /** By name, the increments since the first that the build lacks, or the tag's last overwrite. */
-  private final Map<ByteBuffer, Increments> counters = new HashMap<>();
+  /** By name, the deadline of the last increment that the build holds; 0 if it lacks them all. */
+  private final Map<ByteBuffer, Long> counters = new HashMap<>();
 
   private Mark lastReplace = Mark.NONE;
 
@@ -51,6 +41,7 @@ final class Crossing {
 
   private boolean endsDeleted;
   private boolean crossed;
+  private boolean leftOut;
 
   /** Starts at the row's first change that the build lacks. */
   Crossing(long firstPosition) {
@@ -64,7 +55,7 @@ final class Crossing {
    * @param lacking whether to go as if it did
    */
   void survey(Logged logged, boolean pastStamp, boolean lacking) {
-    var mark = new Mark(logged.position(), lacking);
+    var mark = new Mark(logged.position(), lacking, 0);
     Op op = logged.change().op().effect();
     crossed |= !pastStamp;
     if (op != Op.REMOVE_TAGS) {
@@ -77,32 +68,35 @@ final class Crossing {
       counters.clear();
     } else if (op != Op.INCREMENT) {
       for (TagCursor tag = logged.change().tags().cursor(); tag.next(); ) {
-        overwrites.put(ByteBuffer.wrap(tag.name()), mark);
+        long deadline = op == Op.REMOVE_TAGS ? 0 : tag.deadline();
+        overwrites.put(ByteBuffer.wrap(tag.name()), new Mark(logged.position(), lacking, deadline));
         counters.remove(ByteBuffer.wrap(tag.name()));
       }
     } else {
       TagCursor tag = logged.change().tags().cursor();
       tag.next();
       var name = ByteBuffer.wrap(tag.name());
-      if (lacking || counters.containsKey(name)) {
-        counters.merge(
-            name, new Increments(!lacking, tag.deadline() != Deadlines.NEVER), Increments::or);
-      }
+      counters.merge(name, lacking ? 0 : tag.deadline(), (old, own) -> lacking ? old : own);
     }
   }
 
+  /** Whether the build holds the change that last made the row, and yet has no row. */
+  boolean isLeftOut() {
+    return leftOut;
+  }
+
   /**
-   * The counters that take an increment after a later one which the build holds, each with whether
-   * one of those has a deadline.
+   * Whether the job's row had a tag that has yet to expire, so that only the job can have ended it.
    */
-  Map<ByteBuffer, Boolean> reordered() {
-    var found = new HashMap<ByteBuffer, Boolean>();
-    counters.forEach((name, increments) -> {
-      if (increments.crossed() && !overwrites.getOrDefault(name, lastReplace).lacking()) {
-        found.put(name, increments.windowed());
+  boolean outlives(@Nullable EncodedRow live, long now) {
+    for (TagCursor tag = live == null ? Tags.EMPTY.cursor() : live.tags(); tag.next(); ) {
+      if (tag.deadline() > now
+          && !lastOverwrite(tag.name()).lacking()
+          && counters.getOrDefault(ByteBuffer.wrap(tag.name()), Deadlines.NEVER) > now) {
+        return true;
       }
-    });
-    return found;
+    }
+    return overwrites.values().stream().anyMatch(mark -> !mark.lacking() && mark.deadline() > now);
   }
 
   /** Whether the build holds any of the changes that were surveyed. */
@@ -136,6 +130,7 @@ final class Crossing {
 
   /** Makes the row exist, and takes from it what a lacking put or delete has ended. */
   private void prepare(byte[] key, @Nullable EncodedRow built, List<Change> needed) {
+    leftOut = built == null && !lastMaker.lacking();
     if (lastMaker.lacking()) {
       needed.add(Change.setTags(key, Tags.EMPTY));
     }

@@ -48,7 +48,7 @@ final class DeltaBuild implements Closeable {
   private final Job job;
   private final ChunkOutput output;
   private final DiskBudget room;
-  private Findings findings = new Findings(ErasedRows.NONE, true, false);
+  private @Nullable Findings findings;
   private BuildTotals old = BuildTotals.ZERO;
   private BuildTotals gain = BuildTotals.ZERO;
   private Difference difference = Difference.NONE;
@@ -78,11 +78,13 @@ final class DeltaBuild implements Closeable {
       old =
           new BuildTotals(scan.rows(), scan.rowBytes(), GroupDigests.ofShards(scan.shardDigests()));
       ErasedRows erased = plan.restores() ? ErasedRows.NONE : ErasedRows.at(position, site, job);
-      findings = new Findings(erased, plan.restores(), site.sources().cursors().hasDeadlines());
+
       long after = plan.logAfter(erased, site.catalog().logAfter());
       try (var fresh =
-          new RollForward(
-              site, Math.min(after, Objects.requireNonNullElse(kin.position(), after)))) {
+              new RollForward(
+                  site, Math.min(after, Objects.requireNonNullElse(kin.position(), after)));
+          var found = new Findings(site, plan, erased, base, position, job)) {
+        findings = found;
         compare(new ScannedRows(scan), divergence, plan.log(fresh, position, job), limit, witness);
       }
     }
@@ -117,7 +119,7 @@ final class DeltaBuild implements Closeable {
                   }
                   Rows next = plan.rows().read(partition, suspects(partition, divergence, log));
                   Rows before = olds.read(partition, next.scope());
-                  findings.roll(partition, List.of(next, before), stamps, log);
+                  findings().roll(partition, List.of(next, before), stamps, log);
                   return Optional.of(write(partition, before, next, witness));
                 },
             part -> {
@@ -201,7 +203,7 @@ final class DeltaBuild implements Closeable {
   }
 
   Findings findings() {
-    return findings;
+    return Objects.requireNonNull(findings);
   }
 
   /** As it travels. */

@@ -8,6 +8,7 @@ import io.tidemark.core.HeldRow;
 import io.tidemark.core.RowComparer;
 import io.tidemark.core.RowLayout;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.Tags;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ public final class EncodedRow {
     row.array = array;
     row.offset = offset;
     return row;
+  }
+
+  static EncodedRow of(byte[] key, Tags tags) {
+    var out = new Encoder().bytes(key).raw(tags.encoded());
+    return of(out.array(), 0, out.length());
   }
 
   /** A row with no tags, which serves to look others up. */

@@ -1,45 +1,83 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.origin.control.Hold;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Rolls a new version forward beside its bases, and notes what is amiss in it. Thread-safe. */
-public final class Findings {
+public final class Findings implements Closeable {
   private final ErasedRows erased;
   private final AtomicReference<byte @Nullable []> newlyOverfull = new AtomicReference<>();
   private final AtomicReference<@Nullable String> misfit = new AtomicReference<>();
 
+  private final AtomicReference<byte @Nullable []> unsettled = new AtomicReference<>();
+  private final AtomicReference<Weight> lapsed = new AtomicReference<>(Weight.NONE);
+  private final LiveTable live;
+  private final @Nullable LaterBuilds later;
   private final boolean restores;
   private final boolean expiring;
   private volatile boolean sawDeadline;
   private volatile boolean fittedToBase;
 
-  /**
-   * @param restores whether the rows are a version's own, and must stay exactly so
-   * @param expiring whether the table has ever had a deadline
-   */
-  Findings(ErasedRows erased, boolean restores, boolean expiring) {
-    this.expiring = expiring;
-    this.restores = restores;
+  /** {@code base} is the first version that the plan is compared with at the position, or 0. */
+  Findings(BuildSite site, Plan plan, ErasedRows erased, long base, long position, Job job)
+      throws IOException {
     this.erased = erased;
+    restores = plan.restores();
+    expiring = !restores && site.sources().cursors().hasDeadlines();
+    live = new LiveTable(site, plan, base, position, expiring, job);
+    Hold read = plan.descent().read();
+    try {
+      later = read == null ? null : new LaterBuilds(site, read, base, position, job);
+    } catch (IOException | RuntimeException e) {
+      live.close();
+      throw e;
+    }
   }
 
   /** Takes one partition of the new version, and then of each base, to the log's end. */
   void roll(int partition, List<Rows> tables, List<Stamp> stamps, RollForward log) {
     Rows next = tables.getFirst();
     List<EncodedRow> overfull = next.all().stream().filter(Misfits::isOverfull).toList();
+    Counters counters =
+        expiring
+            ? new Counters(log.stretch(partition, next.scope()), stamps.getFirst(), next, live)
+            : null;
     Misfits misfits = log.apply(partition, tables, stamps);
     Rows firstBase = tables.size() > 1 ? tables.get(1) : null;
+    var crossings = new HashMap<>(misfits.reordered());
+    crossings.keySet().removeIf(key -> !next.knows(key));
+    if (counters == null) {
+      crossings.forEach((key, crossing) -> {
+        if (crossing.isLeftOut()) {
+          next.set(key, null);
+        }
+      });
+    } else {
+      Keys keys = Keys.of(crossings.keySet());
+      counters.addKeys(keys);
+      if (!keys.isEmpty()) {
+        fittedToBase = true;
+      }
+      settle(next, live.read(partition, keys, firstBase, log), counters, crossings, log);
+    }
     if (firstBase != null && firstBase.scope() == null) {
       next.widen(firstBase);
     }
+    if (later != null && firstBase != null) {
+      later.keep(partition, next, firstBase, log.time());
+      fittedToBase = true;
+    }
     if (!restores) {
       var expiry = new BuildExpiry(next, firstBase == null ? new Rows() : firstBase, log.time());
-      if (firstBase != null) {
-        misfits.reordered().forEach((key, crossing) -> expiry.fit(key, crossing, expiring));
-      }
       expiry.sweep();
+      lapsed.accumulateAndGet(expiry.lapsedBy(live.now()), Weight::plus);
       if (expiry.sawDeadline()) {
         sawDeadline = true;
       }
@@ -55,6 +93,38 @@ public final class Findings {
         newlyOverfull.compareAndSet(null, row.key());
       }
     }
+  }
+
+  /** Mends what depends on when tags expired among the changes that the build has and lacks. */
+  private void settle(
+      Rows next,
+      Rows liveRows,
+      Counters counters,
+      Map<EncodedRow, Crossing> crossings,
+      RollForward log) {
+    if (!live.exists() && log.after() > 0) {
+      unsettled.compareAndSet(null, counters.anyWithDeadline());
+    }
+    counters.settle(liveRows, log.time());
+    var expiry = new BuildExpiry(next, liveRows, log.time());
+    long now = Math.max(log.time(), live.now());
+    crossings.forEach((key, crossing) -> {
+      if (crossing.isLeftOut() && crossing.outlives(liveRows.get(key), now)) {
+        next.set(key, null);
+      } else if (live.exists()) {
+        expiry.fit(key);
+      }
+    });
+  }
+
+  /** The key of a row with a counter that neither a table nor the log can settle; or null. */
+  public byte @Nullable [] unsettled() {
+    return unsettled.get();
+  }
+
+  /** See {@link BuildExpiry#lapsedBy}. */
+  public Weight lapsed() {
+    return Objects.requireNonNull(lapsed.get());
   }
 
   public boolean sawDeadline() {
@@ -74,5 +144,15 @@ public final class Findings {
   /** In words, a logged change that does not fit the new version; or null. */
   public @Nullable String misfit() {
     return misfit.get();
+  }
+
+  /** Ends the rolling. What it has noted can still be read. */
+  @Override
+  public void close() throws IOException {
+    try (live) {
+      if (later != null) {
+        later.close();
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.origin.control.Hold;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,28 @@ public record Plan(
     @Nullable Kin kin,
     boolean restores,
     boolean store,
-    @Nullable RollForward sorted) {
+    @Nullable RollForward sorted,
+    Descent descent) {
+  /** For rows that no job has made. */
+  public Plan(
+      long number,
+      RowSource rows,
+      Seam seam,
+      @Nullable Kin kin,
+      boolean restores,
+      boolean store,
+      @Nullable RollForward sorted) {
+    this(number, rows, seam, kin, restores, store, sorted, new Descent(null, true));
+  }
+
+  /**
+   * Where the rows come from.
+   *
+   * @param read holds the version that the job read, if {@link LaterBuilds} are to be kept
+   * @param copied whether a cluster has served them, so that no job has dropped anything early
+   */
+  public record Descent(@Nullable Hold read, boolean copied) {}
+
   /**
    * The version whose rows a source has, wherever it does not say otherwise.
    *

@@ -94,6 +94,12 @@ public final class Rows {
     return rows.get(key);
   }
 
+  /** That row as it reads at a time. */
+  @Nullable EncodedRow at(EncodedRow key, long time) {
+    EncodedRow row = rows.get(key);
+    return row == null ? null : row.at(time);
+  }
+
   /** Whether this table has the row just so. */
   boolean has(EncodedRow row) {
     EncodedRow own = rows.get(row);

@@ -95,6 +95,22 @@ public record Seam(Stamp stamp, long first, long last) {
     return new Seam(stamp, search.first, Math.max(search.first, search.last));
   }
 
+  /**
+   * Erasures with no source need no position in a stamp. So a build counts as later than those that
+   * lie before a change which it holds, and before all that it lacks.
+   */
+  public Seam pastErasures(Log log, long logAfter) {
+    long floor = Math.max(logAfter, stamp.at());
+    long[] held = {stamp.at()};
+    for (long end = first; end > floor && held[0] == stamp.at(); end -= STEP) {
+      log.forEach(
+          Math.max(floor, end - STEP),
+          end,
+          change -> held[0] = stamp.lacks(change) ? held[0] : change.position());
+    }
+    return new Seam(new Stamp(held[0], stamp.offsets()), first, last);
+  }
+
   private static final class Search {
     private final Stamp stamp;
     private final long logAfter;

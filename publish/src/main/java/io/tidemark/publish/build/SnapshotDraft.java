@@ -55,12 +55,19 @@ final class SnapshotDraft implements Draft {
         scan -> inputs.add(new Build.Input(new ScannedRows(scan), Stamp.at(scan.position()))));
     var erased = ErasedRows.at(position, plan.restores() ? plan.seam().first() : 0, site, job);
     long dropped = site.catalog().logAfter();
-    long first = scans.isEmpty() && erased.any() ? dropped : plan.logAfter(erased, dropped);
+    boolean goesByLog =
+        scans.isEmpty()
+            && (erased.any()
+                || (plan.seam().stamp().offsets() != null
+                    && site.sources().cursors().hasDeadlines()));
+    long first = goesByLog ? dropped : plan.logAfter(erased, dropped);
     long after = scans.stream().mapToLong(Scan::position).reduce(first, Math::min);
-    findings = new Findings(erased, plan.restores(), site.sources().cursors().hasDeadlines());
+    findings =
+        new Findings(site, plan, erased, bases.isEmpty() ? 0 : bases.getFirst(), position, job);
     build = new Build(inputs, findings, plan.store() ? site.chunks() : null);
     committer = new Committer(site, job);
-    try (var fresh = new RollForward(site, after)) {
+    try (findings;
+        var fresh = new RollForward(site, after)) {
       RollForward log = plan.log(fresh, position, job);
       DiskBudget room = DiskBudget.now(site);
       build.run(log, site.workers(), room, job, committer::sendAhead);

@@ -6,6 +6,7 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.HeldChunk;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.VersionChain;
+import io.tidemark.origin.control.RefusedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +38,23 @@ public final class StoredChain implements RowSource, Closeable {
       log = new RollForward(site, chain.snapshot().position());
     } catch (IOException e) {
       closeChunks();
+      throw e;
+    }
+  }
+
+  /** Opens a chain at exactly this position. */
+  static StoredChain at(BuildSite site, VersionChain chain, long position, Job job)
+      throws IOException {
+    if (chain.last().position() > position) {
+      throw new RefusedException(
+          "version_moved", "a version was stored afresh meanwhile: try again");
+    }
+    var stored = new StoredChain(site, chain, Chunks.Fetch.TABLE, job);
+    try {
+      stored.rollTo(position, job);
+      return stored;
+    } catch (RuntimeException e) {
+      stored.close();
       throw e;
     }
   }

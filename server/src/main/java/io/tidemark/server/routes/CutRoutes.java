@@ -66,15 +66,26 @@ public record CutRoutes(BuildSite site) {
   }
 
   /** Records that the cuts at a position were read, which a later publish's stamp is checked by. */
-  void markRead(long position) {
+  void markRead(long position, long version) {
     List<Hold> holds = site.versions().holds();
+    // One that only a cut still keeps is that cut's own.
+    long kept =
+        site.versions().history().get(version).filter(known -> known.chain() != null).isPresent()
+            ? version
+            : Hold.NO_VERSION;
     for (Hold cut : holds) {
-      if (cut.kind() == Hold.Kind.CUT
-          && cut.position() == position
-          && holds.stream().noneMatch(hold -> hold.marksAsRead(cut))) {
+      if (cut.kind() != Hold.Kind.CUT || cut.position() != position) {
+        continue;
+      }
+      Hold mark = holds.stream().filter(hold -> hold.marksAsRead(cut)).findAny().orElse(null);
+      // The mark names the version that was exported first.
+      if (mark != null && mark.version() == Hold.NO_VERSION && kept != Hold.NO_VERSION) {
+        ControlAnswers.await(site.versions().release(mark.name()));
+        mark = null;
+      }
+      if (mark == null) {
         ControlAnswers.await(
-            site.versions()
-                .hold(cut.readMark(), Hold.Kind.READ, position, Hold.NO_VERSION, LONGEST_LIFETIME));
+            site.versions().hold(cut.readMark(), Hold.Kind.READ, position, kept, LONGEST_LIFETIME));
       }
     }
   }

@@ -8,6 +8,7 @@ import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
+import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.publish.Provenance;
 import io.tidemark.publish.build.BuildSite;
@@ -65,7 +66,7 @@ public final class ExportRoutes {
       long head = ControlAnswers.await(site.versions().sync());
       read(request, position, head);
       Export export = Export.at(position, head, site.versions());
-      markRead(request, position);
+      markRead(request, position, export.version());
       return stream(request, (out, job) -> export.writeTo(out, site, job))
           .withHeader("Tidemark-Version", Long.toString(export.version()));
     } catch (RefusedException e) {
@@ -83,16 +84,16 @@ public final class ExportRoutes {
     read(request, through, head);
     checked(() -> Provenance.checkPoint(request.query("after_point"), site));
     checked(() -> Provenance.checkChain(after, request.query("after_chain"), head, site));
-    markRead(request, through);
+    markRead(request, through, Hold.NO_VERSION);
     var export =
         new LogExport(after, through, request.queryFlag("positions"), request.queryFlag("writes"));
     return stream(request, (out, job) -> export.writeTo(out, head, site, job));
   }
 
   /** A standby or a backup makes a copy, from which no job builds. */
-  private void markRead(Request request, long position) {
+  private void markRead(Request request, long position, long version) {
     if (!request.queryFlag("copy")) {
-      new CutRoutes(site).markRead(position);
+      new CutRoutes(site).markRead(position, version);
     }
   }
 

@@ -1,0 +1,188 @@
+package io.tidemark.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.publish.Guess;
+import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.core.Change;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Holders;
+import io.tidemark.core.SourcePast;
+import io.tidemark.origin.control.Consent;
+import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.Terms;
+import io.tidemark.publish.build.Stamp;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Other versions are published between a nightly job's cut and its publish. */
+class LineageTest {
+  private final Model table = Model.empty();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private TestOrigin origin;
+
+  @BeforeEach
+  void firstTable(@TempDir Path scratch) throws IOException {
+    origin = new TestOrigin(scratch);
+    IntStream.range(0, 2_000).forEach(key -> table.row("u" + key).put("v", "" + random.nextLong()));
+    publish(table, 0);
+    count();
+  }
+
+  @AfterEach
+  void close() {
+    origin.close();
+  }
+
+  @ParameterizedTest(name = "the job changes {0} rows")
+  @ValueSource(ints = {10, 2_000})
+  void theHourlyBuildsChangesAreKeptBesideTheJobsAndTheLogs(int rows) throws IOException {
+    long at = read(cut());
+    Model nightly = table.copy();
+    hourly(model -> model.rows().remove("u2"));
+    hourly(model -> model.row("new").put("sports", "1"));
+    hourly(model -> model.row("u1").put("seen", "100"));
+    hourly(model -> model.row("u3").remove("v"));
+    for (int key = 0; key < rows; key++) {
+      nightly.row("u" + key).put("score", "9");
+      table.row("u" + key).put("score", "9");
+    }
+    table.rows().remove("u2");
+
+    publish(nightly, at);
+
+    assertThat(origin.table(6).digest()).isEqualTo(table.digest());
+  }
+
+  @Test
+  void aBuildFromAVersionThatWasRolledBackIsRefused() throws IOException {
+    hourly(model -> model.row("u1").put("v", "bad"));
+    long at = read(cut());
+    rollBack(1);
+    assertThatThrownBy(() -> publish(table, at)).hasMessageContaining("version 2, which has since");
+    rollBack(2);
+    publish(table, at);
+  }
+
+  @Test
+  void itIsJudgedByTheVersionThatWasExported() throws IOException {
+    publish(table, origin.log.head());
+    count();
+    Hold cut = cut();
+    rollBack(1);
+    long at = read(cut);
+    rollBack(2);
+    assertThatThrownBy(() -> publish(table, at))
+        .hasMessageContaining("version 3, and would undo version 2");
+  }
+
+  @Test
+  void itReplacesARunFromItsOwnCutButNoWholeBuildFromAnother() throws IOException {
+    long at = read(cut());
+    Model bad = table.copy();
+    bad.row("u5").put("v", "bad");
+    publish(bad, at);
+    publish(table, at);
+    assertThat(origin.table(3).digest()).isEqualTo(table.digest());
+
+    count();
+    publish(table, origin.log.head());
+    bad.row("u5").put("v", "late");
+    assertThatThrownBy(() -> publish(bad, at)).hasMessageContaining("would undo version 4.");
+    origin.publish(bad, TestOrigin.request(Stamp.at(at), Set.of(Guess.OLDER)));
+  }
+
+  @Test
+  void aWholeBuildIsNoRetryOfOneOfChangedRows() throws IOException {
+    var whole = TestOrigin.request(Stamp.at(origin.log.head()), Set.of());
+    origin.publishChanges(Model.empty(), table, origin.log.head());
+    assertThatThrownBy(
+            () -> Provenance.checkRetry(origin.history().live().orElseThrow(), whole, null))
+        .hasMessageContaining("differs in --changed-only");
+  }
+
+  private void count() {
+    for (int left = 20; left > 0; left--) {
+      origin.write(Change.increment("u1", "seen", 1));
+      table.row("u1").merge("seen", "1", (old, _) -> "" + (Long.parseLong(old) + 1));
+    }
+  }
+
+  private Hold cut() {
+    return origin.hold("cut", Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ZERO).join();
+  }
+
+  private long read(Hold cut) {
+    return origin
+        .hold(cut.readMark(), Hold.Kind.READ, cut.position(), Hold.LIVE, Duration.ZERO)
+        .join()
+        .position();
+  }
+
+  private void hourly(Consumer<Model> job) throws IOException {
+    count();
+    Model read = table.copy();
+    job.accept(table);
+    origin.publishChanges(read, table, origin.log.head());
+    count();
+  }
+
+  private void publish(Model build, long at) throws IOException {
+    origin.publish(build, TestOrigin.request(Stamp.at(at), Set.of()));
+  }
+
+  private void rollBack(long to) throws IOException {
+    new Publisher(origin.site)
+        .rebuild(origin.history().next(), new Terms("", to, false, false), Consent.ASSUMED);
+  }
+
+  @Test
+  void changedRowsCannotClaimRecordsThatTheirBaseLacks() {
+    var past = new SourcePast(0, List.of(), 99, Holders.from(SourcePast.LACKING), 99, null);
+    origin.started.add(new Cursors.Source("t", "", 99, -1, 0, false, "", "", List.of(), past));
+    var request =
+        new PublishRequest(
+            "",
+            origin.log.head(),
+            Map.of("t", 99L),
+            null,
+            List.of("line"),
+            null,
+            Set.of(),
+            false,
+            false,
+            false,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            true);
+    assertThatThrownBy(() -> origin.publish(Model.empty(), request))
+        .hasMessageContaining("up to offset 99");
+  }
+
+  @Test
+  void aCopyOfABadBuildIsRefusedOnAnIdleTableToo() throws IOException {
+    table.row("u5").put("v", "bad");
+    publish(table, origin.log.head());
+    long at = read(cut());
+    rollBack(1);
+    assertThatThrownBy(() -> publish(table, at)).hasMessageContaining("rolled back");
+  }
+}

@@ -3,10 +3,14 @@ package io.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.feed.Prover;
 import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,5 +86,19 @@ class FeedCommandsTest {
     assertThat(origin.run("sources", "retire", "a-2", "--source").code()).isZero();
     assertThat(origin.run("sources", "retire", "a-2-2").code()).isZero();
     assertThat(origin.call(Call.get("/v1/feeds")).path("feeds")).isEmpty();
+  }
+
+  @Test
+  void anErasureIsSavedButFailsWhileAFeedIsBehind() throws IOException {
+    declare("segments");
+    Path erase = file("{'op': 'erase', 'key': 'ann'}\n");
+    Outcome early = origin.run("write", erase);
+    assertThat(early.code()).isOne();
+    assertThat(early.err()).contains("segments of the table default");
+    assertThat(origin.rows()).isEmpty();
+    try (var origins = new Origins(List.of(origin.url()), null);
+        var _ = Prover.start(origins, "segments", () -> Map.of("segments-2", -1L))) {
+      assertThat(origin.run("write", erase, "--all-tables").code()).isZero();
+    }
   }
 }

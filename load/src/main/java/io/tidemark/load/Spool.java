@@ -52,6 +52,7 @@ public final class Spool implements Closeable {
   private final WriteSize size = new WriteSize();
   private boolean oneWrite = true;
   private boolean increments;
+  private boolean erasures;
   private long count;
   private long lastLine;
   private byte[] first = {};
@@ -138,6 +139,7 @@ public final class Spool implements Closeable {
   private void add(long line, Change change) {
     oneWrite = size.add(change);
     increments |= change.op() == Change.Op.INCREMENT;
+    erasures |= change.op() == Change.Op.ERASE;
     count++;
     lastLine = line;
     change.encode(encoded.length(0));
@@ -158,6 +160,10 @@ public final class Spool implements Closeable {
 
   public boolean fitsOneWrite() {
     return oneWrite;
+  }
+
+  public boolean hasErasures() {
+    return erasures;
   }
 
   public boolean hasIncrements() {

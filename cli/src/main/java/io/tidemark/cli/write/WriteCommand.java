@@ -179,21 +179,37 @@ public final class WriteCommand extends TablesAction {
             "nothing was saved: this input has increments, which would count twice if it were written again. Add --name with a name for this piece of work, such as --name clicks-2027-01-05. Use the same name to retry it, and a new one for new work");
       } else if (!named && resume && input.fitsOneWrite()) {
         throw UnnamedLoad.nothingToResume();
-      } else if (input.isEmpty() || (!named && input.fitsOneWrite())) {
-        report(saveInOneWrite(input, cluster.table()), true);
-        return;
       }
-      Path regular = path != null && Files.isRegularFile(path) ? path : null;
-      try (Origins origins = cluster.connect()) {
-        Bookmarks bookmarks = bookmarks(origins, givenName());
-        report(
-            named
-                ? new NamedLoad(input, regular, bookmarks, choice(), this::progress).save()
-                : UnnamedLoad.save(input, bookmarks, choice(), this::progress),
-            false);
-      } catch (UnavailableException e) {
-        throw new Failure("no origin answered, and nothing more was saved: " + e.getCause(), e);
-      }
+      var backlogs = new Backlogs();
+      boolean oneWrite = input.isEmpty() || (!named && input.fitsOneWrite());
+      Backlogs.Erasure<Sender> work =
+          () -> oneWrite ? saveInOneWrite(input, cluster.table()) : saveInPieces(input, path);
+      report(after(backlogs, input, cluster.table(), work), oneWrite);
+      backlogs.requireNone();
+    }
+  }
+
+  private Sender saveInPieces(Spool input, @Nullable Path path) throws IOException {
+    Path regular = path != null && Files.isRegularFile(path) ? path : null;
+    try (Origins origins = cluster.connect()) {
+      Bookmarks bookmarks = bookmarks(origins, givenName());
+      return givenName().isEmpty()
+          ? UnnamedLoad.save(input, bookmarks, choice(), this::progress)
+          : new NamedLoad(input, regular, bookmarks, choice(), this::progress).save();
+    } catch (UnavailableException e) {
+      throw new Failure("no origin answered, and nothing more was saved: " + e.getCause(), e);
+    }
+  }
+
+  /** Only input with an erasure waits for the feeds. */
+  private Sender after(
+      Backlogs backlogs, Spool input, TableName table, Backlogs.Erasure<Sender> work)
+      throws IOException {
+    if (!input.hasErasures()) {
+      return work.save();
+    }
+    try (Origins origins = cluster.connect(table)) {
+      return backlogs.after(origins, work);
     }
   }
 
@@ -211,7 +227,14 @@ public final class WriteCommand extends TablesAction {
       if (!input.fitsOneWrite()) {
         throw new Failure("nothing was saved: split the input, as " + WriteSize.TOO_LARGE);
       }
-      return forEach(knownTables(), table -> outcome(saveInOneWrite(input, table), true));
+      var backlogs = new Backlogs();
+      int code =
+          forEach(
+              knownTables(),
+              table ->
+                  outcome(after(backlogs, input, table, () -> saveInOneWrite(input, table)), true));
+      backlogs.requireNone();
+      return code;
     }
   }
 

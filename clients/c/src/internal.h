@@ -17,6 +17,7 @@
 enum {
   AT_STEP = 128,
   AT_SUPERSEDED = 144,
+  AT_DROPS = 152,
   AT_FLOOR = 192,
   AT_DICTIONARY = 256,
   AT_ERA = 264,
@@ -25,7 +26,7 @@ enum {
   AT_DIRECTORIES = 65536,
   AT_SLABS = 1 << 20,
 };
-enum { BLOCK_HEADER = 32, OFFSET_BITS = 42, PAGE_BLOCK = -2, DICTIONARY_BLOCK = -5 };
+enum { BLOCK_HEADER = 32, OFFSET_BITS = 42, CHECKED_BITS = 44, PAGE_BLOCK = -2, DICTIONARY_BLOCK = -5 };
 enum {
   STEP,
   DIRECTORY,
@@ -60,6 +61,7 @@ struct tidemark_table {
   // `tables_lock` guards changes to the rest.
   mapping *_Atomic current, *_Atomic former;
   int64_t former_until_nanos;
+  uint64_t drops;
   _Atomic int64_t declined_nanos;  // An earlier state must have been the head after this time, to be taken.
   uint64_t reached[STATE_WORDS];   // The last state of the file that it has, or had until the writer removed that.
   bool detached;

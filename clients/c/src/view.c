@@ -106,6 +106,16 @@ static bool would_go_back(const tidemark_table *table, const mapping *next) {
   return (to[POSITION] < from[POSITION] || to[VERSION] < from[VERSION]) && !proved;
 }
 
+static void forget_if_dropped(tidemark_table *table, const mapping *next) {
+  uint64_t drops = unscramble(acquire64(next->base + AT_DROPS));
+  if (drops >> CHECKED_BITS) drops = 0;
+  if (drops > table->drops) {
+    let_go(&table->current);
+    table->reached[STEP] = 0;
+  }
+  table->drops = drops;
+}
+
 // Moves the table to the file that is at its path now. Needs its lock.
 static tidemark_status follow(tidemark_table *table) {
   if (table->detached) return TIDEMARK_NOT_READY;
@@ -115,6 +125,7 @@ static tidemark_status follow(tidemark_table *table) {
   if (status && !may_be_superseded(table->current)) return TIDEMARK_OK;
   if (status && status != TIDEMARK_NOT_READY) return status;
   if (table->current && !copy_newest_state(table->current, table->reached)) table->reached[STEP] = 0;
+  if (next) forget_if_dropped(table, next);
   if (next && would_go_back(table, next)) {
     tdm_release(next);
     if (table->declined_nanos == INT64_MAX) table->declined_nanos = boot_nanos(table);

@@ -313,7 +313,7 @@ final class Supervisor {
           new FutureTask<>(() -> {
             SharedFolder share = host.share();
             if (share != null) {
-              SharedTables.delete(share.fileOf(options.name()));
+              SharedTables.drop(share.fileOf(options.name()));
             }
             folders.delete(options.name());
             return true;

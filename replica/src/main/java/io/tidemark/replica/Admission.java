@@ -116,7 +116,8 @@ final class Admission {
 
   /** Whether the host may take an offered version. Only a table that it may not serve goes back. */
   boolean admits(Catalog catalog, long version) {
-    long oldest = serving || admitsTable() ? held() : target.inherited(catalog);
+    long oldest =
+        serving || admitsTable() || tookOverInRollout(catalog) ? held() : target.inherited(catalog);
     return version >= oldest && permits(version, catalog, offeredNote(catalog));
   }
 
@@ -157,7 +158,14 @@ final class Admission {
   private boolean permits(long version, @Nullable Catalog catalog, Verdict.Note note) {
     long shown =
         !serving ? target.inherited(catalog) : catalog == null ? parts.table().version() : held();
-    return verdict(version, catalog, note).permits(version == shown);
+    return verdict(version, catalog, note)
+        .permits(
+            version == shown || (version == held() && confirmed() && tookOverInRollout(catalog)));
+  }
+
+  /** Whether the rollout under way has reached its readers, whatever its name and disk say. */
+  private boolean tookOverInRollout(@Nullable Catalog catalog) {
+    return tookOver && catalog != null && catalog.state(held()) == VersionState.ROLLING;
   }
 
   private Verdict verdict(long version, @Nullable Catalog catalog, Verdict.Note note) {

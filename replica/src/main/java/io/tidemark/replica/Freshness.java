@@ -14,7 +14,10 @@ final class Freshness {
   private long feedLagNanos;
 
   /** The last tick at which no newer version was due. */
-  private long versionNanos = Table.UNKNOWN;
+  private long versionNanos;
+
+  /** The last writer may have been left behind, for as long as a newer version is due. */
+  private boolean versionInherited;
 
   /** What the last writer of a shared table told its views, which holds until the first tick. */
   private long inheritedNanos;
@@ -26,6 +29,8 @@ final class Freshness {
   Freshness(Table table) {
     this.table = table;
     inheritedNanos = table.freshAsOfNanos();
+    versionNanos = inheritedNanos;
+    versionInherited = table.loaded();
   }
 
   /** Takes a tick that the table has reached, and that is later than the last. */
@@ -51,7 +56,8 @@ final class Freshness {
     outdated = due;
     versionNanos = due ? versionNanos : logNanos;
     boolean left = due && (lapsed || leftBehind);
-    if (left != leftBehind) {
+    if (left != leftBehind || (versionInherited && !due)) {
+      versionInherited &= due;
       leftBehind = left;
       publish();
     }
@@ -76,7 +82,8 @@ final class Freshness {
   private void publish() {
     boolean known = logNanos != Table.UNKNOWN && feedLagNanos != Tick.UNPROVED;
     long fedNanos = withheld ? Table.UNKNOWN : known ? logNanos - feedLagNanos : inheritedNanos;
-    table.freshAsOf(leftBehind ? Math.min(fedNanos, versionNanos) : fedNanos);
+    boolean lacksVersion = leftBehind || (versionInherited && outdated);
+    table.freshAsOf(lacksVersion ? Math.min(fedNanos, versionNanos) : fedNanos);
   }
 
   /** When the served position was last known to be the head. Safe on any thread. */

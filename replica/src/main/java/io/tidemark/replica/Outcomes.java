@@ -20,6 +20,7 @@ final class Outcomes {
   private final ReplicaParts parts;
   private final Table table;
   private final Set<List<Transfer>> shunned = new HashSet<>();
+  private final Set<List<Transfer>> failed = new HashSet<>();
   private final Set<Long> tooLarge = new HashSet<>();
   private final Set<Long> crowdedOut = new HashSet<>();
   private @Nullable VersionId rejected;
@@ -71,6 +72,7 @@ final class Outcomes {
         table.version(),
         table.position());
     problem = "";
+    failed.clear();
     tooLarge.clear();
     crowdedOut.clear();
     repairCrowdedOut = false;
@@ -85,6 +87,7 @@ final class Outcomes {
     trouble("could not load " + step.describe() + ": " + reason);
     // The same manifest may still be had from the network.
     if (step.kind() != Step.Kind.CHECKPOINT) {
+      failed.add(step.links());
       shunned.add(step.links());
       parts.env().loop().schedule(parts.env().jitter(time), () -> shunned.remove(step.links()));
     }
@@ -98,6 +101,11 @@ final class Outcomes {
   /** Whether a step that loads just these may be tried. */
   boolean usable(List<Transfer> links) {
     return !shunned.contains(links);
+  }
+
+  /** Whether a step that loads the same has failed since the last switch. */
+  boolean failedBefore(Step step) {
+    return failed.contains(step.links());
   }
 
   boolean failedToFit(long version) {

@@ -322,6 +322,11 @@ final class Planner {
     return planned == null || (staging != null && staging.released());
   }
 
+  /** Whether the step under way is one that has already failed. */
+  boolean retrying() {
+    return staging != null && outcomes.failedBefore(staging.step());
+  }
+
   /** Safe on any thread. */
   @Nullable Staging staging() {
     return staging;

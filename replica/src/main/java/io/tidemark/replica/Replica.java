@@ -276,7 +276,8 @@ public final class Replica {
     Catalog catalog = parts.feed().catalog();
     if (catalog != null && table.loaded() && !parts.served().foreign()) {
       boolean due = table.version() < target.wanted(catalog);
-      parts.served().freshness().version(due, noSwitchUnderWay || table.version() < catalog.live());
+      boolean lapsed = noSwitchUnderWay || planner.retrying() || table.version() < catalog.live();
+      parts.served().freshness().version(due, lapsed);
     }
   }
 

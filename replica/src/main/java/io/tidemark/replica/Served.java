@@ -372,7 +372,7 @@ final class Served {
   }
 
   /** Any tick tells the time, whether or not the table has reached it. */
-  private void keepTime() {
+  void keepTime() {
     Tick newest = feed.tickAt(Long.MAX_VALUE);
     if (newest != null && newest.unixMillis() > 0) {
       Tick best = time.best(newest, env.clock().nanos());

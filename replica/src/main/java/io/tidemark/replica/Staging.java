@@ -565,6 +565,9 @@ final class Staging implements StageBuilder.Owner {
       return true;
     }
     if (review == null) {
+      if (!table.loaded()) {
+        parts.served().keepTime();
+      }
       staged.keepViews(true);
       review = parts.observer().review(staged.newView());
       review.whenCompleteAsync((veto, error) -> wake(), parts.env().loop());

@@ -37,6 +37,7 @@ public final class AttachedTable implements AutoCloseable {
   /** The last state of the file that it has, or had until the writer removed that. */
   private @Nullable FileState reached;
 
+  private long drops;
   private boolean closed;
 
   /**
@@ -130,6 +131,12 @@ public final class AttachedTable implements AutoCloseable {
       return current;
     }
     var next = new FileSource(descriptor, label, clock, viewClock);
+    if (next.drops() > drops) {
+      letGo();
+      current = null;
+      reached = null;
+    }
+    drops = next.drops();
     if (wouldGoBack(reached, next.soundState())) {
       next.file.close();
       declinedNanos = Math.min(declinedNanos, clock.nanos());

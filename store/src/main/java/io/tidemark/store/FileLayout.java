@@ -16,6 +16,7 @@ final class FileLayout {
   static final int STEP = 128;
   static final int SIZE = 136;
   static final int SUPERSEDED = 144;
+  static final int DROPS = 152;
   static final int FLOOR = 192;
   static final int NAMES = 256;
   static final int NAMES_ERA = 264;

@@ -36,6 +36,12 @@ final class FileSource implements ViewSource {
     return Block.u8(file.origin + FileLayout.SUPERSEDED) != 0 || file.isClosed();
   }
 
+  /** How many tables of its name were dropped before it; 0 if it does not say. */
+  long drops() {
+    long drops = FileLayout.load(file.origin + FileLayout.DROPS);
+    return drops == FileLayout.DAMAGED ? 0 : drops;
+  }
+
   @Override
   public @Nullable FileState newest() {
     FileState known = last;

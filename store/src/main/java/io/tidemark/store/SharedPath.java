@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
@@ -116,6 +117,7 @@ final class SharedPath implements AutoCloseable {
     var label =
         new FileLabel(
             limitBytes(capBytes), ThreadLocalRandom.current().nextLong(), FileLabel.thisBoot());
+    long drops = Files.size(lockOf(path));
     drafting = true;
     MappedFile file =
         MappedFile.map(
@@ -129,6 +131,7 @@ final class SharedPath implements AutoCloseable {
     }
     byte[] encoded = label.encode();
     Block.write(file.origin, encoded, 0, encoded.length);
+    FileLayout.store(file.origin + FileLayout.DROPS, drops);
     return file;
   }
 
@@ -171,6 +174,11 @@ final class SharedPath implements AutoCloseable {
     if (markSuperseded()) {
       Files.delete(path);
     }
+  }
+
+  /** The lock file outlasts every table of its name, and has a byte for each that was dropped. */
+  void countDrop() throws IOException {
+    Files.write(lockOf(path), new byte[1], StandardOpenOption.APPEND, LinkOption.NOFOLLOW_LINKS);
   }
 
   static Path lockOf(Path path) {

@@ -83,6 +83,16 @@ public final class SharedTables {
     }
   }
 
+  /** The same for a dropped table, whose readers then take the next of its name in any state. */
+  public static void drop(Path path) throws IOException {
+    delete(path);
+    if (Files.exists(SharedPath.lockOf(path))) {
+      try (var owned = new SharedPath(path)) {
+        owned.countDrop();
+      }
+    }
+  }
+
   private static Table takeOver(SharedPath owned, long groups, TableSettings settings, Clock clock)
       throws IOException {
     var slabs = new FileSlabs(owned.openExisting(settings.memoryCapBytes()));

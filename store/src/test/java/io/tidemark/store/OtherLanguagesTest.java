@@ -153,6 +153,17 @@ class OtherLanguagesTest {
   }
 
   @Test
+  void anIdleReaderLeavesADroppedTableForItsSuccessor() throws IOException {
+    Timeline.refreshBySnapshot(table);
+    long dropped = openBoth().version();
+    table.close();
+    SharedTables.drop(path);
+    openWriter();
+    Timeline.refreshBySnapshot(table);
+    assertThat(openBoth().version()).isEqualTo(table.version()).isLessThan(dropped);
+  }
+
+  @Test
   void aReaderSurvivesForksAndAChangeOfDirectory() throws IOException {
     ProcessBuilder python = Language.PYTHON.build(built, "driver");
     python.command(

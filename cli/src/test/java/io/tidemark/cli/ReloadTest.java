@@ -415,7 +415,7 @@ class ReloadTest {
     ok(reload(link.url()));
     write(
         standby,
-        1,
+        2,
         erase.formatted("erase", "u"),
         erase.formatted("erase", "absent"),
         erase.formatted("unerase", "lifted"),

@@ -50,7 +50,7 @@ class WriterTakeoverTest {
   }
 
   private static void takeOver(OneOrigin heir) {
-    StandbyTakeoverTest.awaitStrictRules(heir);
+
     ok(heir.run("sources", "retire", "tidemark.followed"));
   }
 

@@ -43,7 +43,9 @@ public final class DeadlineJson {
         }
       }
       case START_ARRAY -> {
-        for (TagCursor pair = RowJson.readTags(in).cursor(); pair.next(); ) {
+        RowBuilder pairs = tags.forSpelledDeadlines();
+        RowJson.readTags(in, pairs);
+        for (TagCursor pair = pairs.tags().cursor(); pair.next(); ) {
           tags.expire(pair.name(), parse(new String(pair.value(), UTF_8)));
         }
       }

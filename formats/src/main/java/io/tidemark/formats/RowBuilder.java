@@ -52,6 +52,11 @@ public final class RowBuilder {
     this.mostBytes = mostBytes;
   }
 
+  /** Another, with room for this row's names and their deadlines as text. */
+  RowBuilder forSpelledDeadlines() {
+    return new RowBuilder(Math.clamp(2L * mostBytes, 0, Integer.MAX_VALUE));
+  }
+
   public RowBuilder clear() {
     piece.length(0);
     marks = 0;

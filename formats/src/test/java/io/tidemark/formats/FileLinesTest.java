@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Change;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Tags;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -78,5 +82,23 @@ class FileLinesTest {
         new ByteArrayInputStream(new byte[12 * Limits.ROW_BYTES]),
         (_, _, _, length) -> lengths.add(length));
     assertThat(lengths).containsExactly(12 * Limits.ROW_BYTES);
+  }
+
+  @Test
+  void theDeadlinesOfAFullRowAreReadBack() {
+    var tags = new Tags.Builder();
+    for (int i = 0; i < 340_000; i++) {
+      tags.put(ByteBuffer.allocate(4).putInt(0xFF000000 + i).array(), new byte[0], 2_000_000_000L);
+    }
+    Change put = Change.put(new byte[] {'k'}, tags.build());
+    var line = new ByteArrayOutputStream();
+    try (var json = JsonStreams.generator(line)) {
+      ChangeJson.writeFields(json.writeStartObject(), put);
+      json.writeEndObject();
+    }
+    Change read =
+        JsonStreams.whole(
+            line.toByteArray(), 0, line.size(), in -> ChangeJson.readLogged(in, _ -> {}));
+    assertThat(read.equals(put)).isTrue();
   }
 }

@@ -240,9 +240,21 @@ public final class Ledger {
     return settle(claim, new Entry(logId, wallMillis, namedWriters, List.of())) == null;
   }
 
-  /** The refusal that an earlier try of a source's write has left for it, or null. */
+  /**
+   * The refusal that an earlier try of a source's write has left for it, or that the strict rules
+   * would give. The leader declines such a write, which needs no feature. Null if there is none.
+   */
   public Outcome.@Nullable Refused keptRefusal(Proposal.Save save) {
-    return refusedRecords.earlier(save);
+    Outcome strict =
+        switch (save.claim()) {
+          case IdempotencyKey.Numbered numbered -> writers.settleRestart(numbered);
+          case IdempotencyKey.Copied copied -> {
+            Outcome forked = bookmarks.settle(copied, /* strict= */ true);
+            yield forked != null ? forked : writers.settleCopy(copied, /* uncounted= */ false);
+          }
+          default -> null;
+        };
+    return strict instanceof Outcome.Refused refused ? refused : refusedRecords.earlier(save);
   }
 
   private @Nullable Outcome settle(IdempotencyKey claim, Entry entry) {

@@ -147,6 +147,15 @@ final class Writers {
     return new WriterHistory(KEPT, 0).settle(claim);
   }
 
+  /** The strict outcome of a number 1 under a name whose numbers were copied; otherwise null. */
+  @Nullable Outcome settleRestart(IdempotencyKey.Numbered claim) {
+    CopiedNumbers numbers = claim.seq() == 1 ? copied.get(claim.writer()) : null;
+    return numbers == null
+        ? null
+        : numbers.settle(
+            claim, Objects.requireNonNull(named.get(claim.writer())), /* strict= */ true);
+  }
+
   /** Records a write that {@link #settle} let through. */
   void add(IdempotencyKey.Numbered claim, Receipt receipt, long nowMillis) {
     if (copied.remove(claim.writer()) != null) {

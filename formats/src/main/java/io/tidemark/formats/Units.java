@@ -16,6 +16,10 @@ public final class Units {
   private Units() {}
 
   public static Duration duration(String text) {
+    if (text.endsWith("M")) {
+      throw new IllegalArgumentException(
+          "'" + text + "' could mean months: give minutes as m, or days as d");
+    }
     return Duration.ofMillis(parse(text, MILLIS, "a duration, such as 500ms, 5s, 10m, 48h or 7d"));
   }
 

@@ -144,6 +144,8 @@ final class HttpWatch {
     String base64 = request.query("prefix_base64");
     if (text != null && base64 != null) {
       throw ApiException.badRequest("give only one of 'prefix' and 'prefix_base64'");
+    } else if (text != null && text.indexOf(0xFFFD) >= 0) {
+      throw ApiException.badRequest("'prefix' is not UTF-8: give it as 'prefix_base64'");
     }
     try {
       return base64 == null

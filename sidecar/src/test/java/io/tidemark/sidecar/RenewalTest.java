@@ -58,7 +58,7 @@ class RenewalTest {
     byte[] certificate =
         new JcaX509v3CertificateBuilder(
                 name,
-                BigInteger.ONE,
+                BigInteger.valueOf(end.getEpochSecond()),
                 Date.from(now.minus(YEAR)),
                 Date.from(end),
                 name,
@@ -75,6 +75,16 @@ class RenewalTest {
   private static String pem(String label, byte[] content) {
     return "-----BEGIN %s-----\n%s\n-----END %s-----\n"
         .formatted(label, Base64.getMimeEncoder().encodeToString(content), label);
+  }
+
+  @Test
+  void aRenewedAuthoritysCertificatesPassUnderItsEarlierEdition() throws Exception {
+    KeyPair keys = keys(256);
+    String earlier = Files.readString(authority(keys, now.plus(YEAR)).resolve("ca.crt"));
+    authority(keys, now.plus(YEAR.multipliedBy(5)));
+    Path own = issue("r1", Grant.RELAY);
+    Files.writeString(own.resolve("ca.crt"), earlier);
+    assertThat(Credentials.load(own).problem()).isNull();
   }
 
   @Test

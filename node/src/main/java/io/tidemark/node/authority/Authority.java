@@ -31,6 +31,7 @@ import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -131,7 +132,11 @@ public final class Authority {
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,
-                new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate))
+                // Without the serial number, which changes when the authority is renewed.
+                new AuthorityKeyIdentifier(
+                    new JcaX509ExtensionUtils()
+                        .createAuthorityKeyIdentifier(certificate)
+                        .getKeyIdentifierOctets()))
             .addExtension(
                 Extension.subjectAlternativeName,
                 false,

@@ -9,6 +9,7 @@ import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.http.HttpConnection;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
   private final HttpRequest head;
   private final QueryStringDecoder target;
+  private final QueryStringDecoder query;
   private final RequestBody body;
   private final BooleanSupplier connected;
   private Map<String, String> pathParameters = Map.of();
@@ -30,8 +32,16 @@ public final class Request {
   Request(HttpRequest head, RequestBody body, BooleanSupplier connected) {
     this.head = head;
     this.target = new QueryStringDecoder(head.uri());
+    this.query = queryOf(head.uri());
     this.body = body;
     this.connected = connected;
+  }
+
+  /** Netty gives a character for each byte, and curl sends a query's UTF-8 unescaped. */
+  static QueryStringDecoder queryOf(String uri) {
+    return QueryStringDecoder.builder()
+        .semicolonIsNormalChar(true)
+        .build(new String(uri.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8));
   }
 
   public String method() {
@@ -127,7 +137,7 @@ public final class Request {
   }
 
   public @Nullable String query(String name) {
-    List<String> values = target.parameters().get(name);
+    List<String> values = query.parameters().get(name);
     return values == null ? null : values.getLast();
   }
 

@@ -78,6 +78,8 @@ final class Requests {
       return null;
     }
     String line = in.readCharSequence(length + 1, UTF_8).toString();
+    Decoder.require(
+        !line.contains("\"") && !line.contains("'"), "an inline command cannot have quotes");
     return Arrays.stream(line.split("\\s+"))
         .filter(word -> !word.isEmpty())
         .map(word -> word.getBytes(UTF_8))

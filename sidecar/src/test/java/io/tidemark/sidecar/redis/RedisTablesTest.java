@@ -12,6 +12,8 @@ import io.tidemark.client.FakeSubscriber;
 import io.tidemark.client.Subscriber;
 import io.tidemark.net.Address;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -103,6 +105,15 @@ class RedisTablesTest {
       redis.sendCommand(HGET, "k", "in");
       assertThat(SafeEncoder.encodeObject(redis.sendCommand(EXEC, new String[0])))
           .isEqualTo(List.of("OK", "spend"));
+    }
+  }
+
+  @Test
+  void aQuotedInlineKeyIsRefusedAndNotReadAsMissing() throws Exception {
+    try (var line =
+        new Socket(InetAddress.getLoopbackAddress(), Address.parse(server.address()).port())) {
+      line.getOutputStream().write("ECHO \"k\"\r\n".getBytes(UTF_8));
+      assertThat(line.getInputStream().read()).isEqualTo('-');
     }
   }
 

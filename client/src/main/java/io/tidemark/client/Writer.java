@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@link RefusedException}: nothing of this write was saved. Other writes are not affected.
  *   <li>{@link UnavailableException}: no origin answered within the timeout, or certificates are
  *       trusted with none, or this process ran out of memory on the way. The write may be saved or
- *       not, even a little later, but never in part and never twice.
+ *       not, even later, but never in part, twice, or after a later write of this writer.
  * </ul>
  *
  * <p>A writer stays with the log that it first wrote to, and leaves it only for one that was

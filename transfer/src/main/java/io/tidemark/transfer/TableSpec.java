@@ -49,6 +49,6 @@ public record TableSpec(String name, boolean builds, long maxRate, long maxWrite
             .query("await_restore", awaitRestore)
             .query("max_rate", maxRate)
             .query("max_writer_rate", maxWriterRate);
-    return Replies.tree(cluster.call(call.patience(PATIENCE).retryFor(PATIENCE)));
+    return Ticket.onceForTables(cluster, call.patience(PATIENCE).retryFor(PATIENCE));
   }
 }

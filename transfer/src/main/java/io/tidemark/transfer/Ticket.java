@@ -1,10 +1,12 @@
 package io.tidemark.transfer;
 
+import io.tidemark.api.status.TableList;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import tools.jackson.databind.JsonNode;
 
@@ -14,10 +16,12 @@ import tools.jackson.databind.JsonNode;
  * told to stop closes it too.
  */
 public final class Ticket implements AutoCloseable {
+  private static final String PATH = "/v1/tickets";
   private static final String ENDED = "ticket_ended";
   private static final int MAX_TICKETS = 3;
 
   private final Origins origins;
+  private final String path;
   private final Duration retryFor;
   private final Duration term;
 
@@ -38,6 +42,11 @@ public final class Ticket implements AutoCloseable {
    * @param longest the call that may take longest
    */
   public Ticket(Origins origins, Call longest) {
+    this(origins, longest, PATH);
+  }
+
+  private Ticket(Origins origins, Call longest, String path) {
+    this.path = path;
     this.origins = origins;
     retryFor = longest.retryFor();
     term = retryFor.plus(longest.patience());
@@ -61,12 +70,32 @@ public final class Ticket implements AutoCloseable {
     }
   }
 
+  /** The same for a change to the list of tables, which takes no grant for the default table. */
+  public static JsonNode onceForTables(Origins cluster, Call call) {
+    for (String path : List.of(PATH, TableList.TICKETS_PATH)) {
+      Ticket ticket;
+      try {
+        ticket = new Ticket(cluster, call, path);
+      } catch (RefusedException e) {
+        if (e.status() != 403 && e.status() != 404) {
+          throw e;
+        }
+        continue;
+      }
+      try (ticket) {
+        return ticket.call(call);
+      }
+    }
+    // It is refused too, unless the origin is of release 0.4.0, which would ignore a ticket.
+    return Replies.tree(cluster.call(call));
+  }
+
   private String open() {
     opened++;
     lapsedEarly = false;
     lifetime = term;
     askedNanos = System.nanoTime();
-    Call call = Call.post("/v1/tickets").retryFor(retryFor).query("lifetime_ms", term.toMillis());
+    Call call = Call.post(path).retryFor(retryFor).query("lifetime_ms", term.toMillis());
     String drawn = Replies.tree(origins.call(call)).path("ticket").asString();
     openedNanos = System.nanoTime();
     return UUID.fromString(drawn).toString();
@@ -110,7 +139,7 @@ public final class Ticket implements AutoCloseable {
     lifetime = term.plus(age());
     try {
       origins.call(
-          Call.post("/v1/tickets/" + name)
+          Call.post(path + "/" + name)
               .query("lifetime_ms", lifetime.toMillis())
               .retryFor(before.retryFor()));
     } catch (RefusedException e) {
@@ -146,7 +175,7 @@ public final class Ticket implements AutoCloseable {
     Duration left =
         lifetime.plus(lifetime.dividedBy(8)).minusNanos(System.nanoTime() - openedNanos);
     try {
-      origins.call(Call.of("DELETE", "/v1/tickets/" + name).retryFor(left));
+      origins.call(Call.of("DELETE", path + "/" + name).retryFor(left));
     } catch (UnavailableException lapsed) {
       // The command's own outcome is the one to report.
     }

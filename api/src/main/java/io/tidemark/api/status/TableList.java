@@ -9,6 +9,9 @@ import java.util.UUID;
 public record TableList(List<Table> tables) {
   public static final String PATH = "/v1/tables";
 
+  /** Where the tickets for changes to the list are, whichever tables the caller may use. */
+  public static final String TICKETS_PATH = "/v1/table-tickets";
+
   /**
    * One table.
    *

@@ -10,6 +10,7 @@ import io.tidemark.core.TableName;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.TableSpec;
+import io.tidemark.transfer.Ticket;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -56,8 +57,8 @@ public final class TableCommand extends Action {
 
     JsonNode send(Call call) throws IOException {
       try (Origins origins = cluster.connectToCluster()) {
-        return Replies.tree(
-            origins.call(call.patience(TableSpec.PATIENCE).retryFor(TableSpec.PATIENCE)));
+        return Ticket.onceForTables(
+            origins, call.patience(TableSpec.PATIENCE).retryFor(TableSpec.PATIENCE));
       }
     }
   }

@@ -54,7 +54,11 @@ public interface Carrier {
 
   /** As {@link #send}, but waits for the answer, and throws the failure. */
   default byte[] deliver(Call call, long deadlineNanos, Runnable onDoubt) {
-    CompletableFuture<byte[]> answer = send(call, deadlineNanos, onDoubt);
+    return await(send(call, deadlineNanos, onDoubt), deadlineNanos);
+  }
+
+  /** Waits for the answer to calls with this deadline, and throws the failure. */
+  default <T> T await(CompletableFuture<T> answer, long deadlineNanos) {
     try {
       while (true) {
         long leftNanos = Math.clamp(deadlineNanos - nanos(), 0, Long.MAX_VALUE / 2);

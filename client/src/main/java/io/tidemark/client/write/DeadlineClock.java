@@ -5,8 +5,9 @@ import java.util.function.LongSupplier;
 
 /**
  * The time by which writes are due. It stands still while the origins say that their tables are
- * loading, which at full size takes longer than anyone should wait for a dead cluster, and for as
- * long as a large write is seen to be on its way. It never goes back. Safe on any thread.
+ * loading, which at full size takes longer than anyone should wait for a dead cluster, while a cap
+ * on the rate holds it back, and for as long as a large write is seen to be on its way. It never
+ * goes back. Safe on any thread.
  */
 final class DeadlineClock {
   /** An origin holds a write for up to 3 s before it says so again. */

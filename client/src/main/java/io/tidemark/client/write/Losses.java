@@ -2,6 +2,7 @@ package io.tidemark.client.write;
 
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.client.RefusedException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Losses {
   private static final Logger LOG = LoggerFactory.getLogger(Losses.class);
+  private static final long RESTART_NANOS = Duration.ofMillis(250).toNanos();
 
   /**
    * What was confirmed when a request was sent.
@@ -29,6 +31,7 @@ final class Losses {
 
   private Confirmed confirmed = new Confirmed(0, 0, 0);
   private volatile @Nullable RefusedException untold;
+  private long confirmedNanos;
 
   synchronized Confirmed confirmed() {
     return confirmed;
@@ -41,7 +44,13 @@ final class Losses {
     }
     if (count > 0 && after + count > confirmed.through) {
       confirmed = new Confirmed(confirmed.history, after + count, epoch);
+      confirmedNanos = System.nanoTime();
     }
+  }
+
+  /** Whether the origins have had the time to restart since they last confirmed a change. */
+  synchronized boolean isDueForCheck() {
+    return confirmed.epoch != 0 && System.nanoTime() - confirmedNanos > RESTART_NANOS;
   }
 
   /** The origins no longer know a write that they had confirmed. */

@@ -27,7 +27,7 @@ final class Outbox {
   private static final int REQUEST_BYTES = 256 << 10;
 
   /** Enough to keep the leader busy. More would only be more to resend after a fault. */
-  private static final int MAX_IN_FLIGHT = 8;
+  static final int MAX_IN_FLIGHT = 8;
 
   private static final int MAX_LATE_WAITS = 5;
 

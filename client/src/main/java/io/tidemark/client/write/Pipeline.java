@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,15 @@ public final class Pipeline {
   /** What a write costs in memory beyond its changes. */
   private static final int WRITE_OVERHEAD_BYTES = 64;
 
-  /** A write is answered at most this share of the timeout late. */
+  /** A write may be answered this share of the timeout late. */
   private static final int SPANS_PER_TIMEOUT = 50;
 
+  /** A round trip drains only as many spans as there are requests in flight. */
+  private static final long WANTED_SPAN_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final long PAUSE_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final long LAST_LOOK_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Carrier carrier;
   private final Outbox outbox;
@@ -40,6 +46,7 @@ public final class Pipeline {
   private @Nullable Session lastToSave;
   private volatile Losses.Confirmed atSessionStart = losses.confirmed();
   private boolean sessionSpent;
+  private final AtomicBoolean closed = new AtomicBoolean();
 
   public Pipeline(Carrier carrier, long queueBytes, Duration timeout) {
     this(carrier, queueBytes, timeout, Erased.ASK);
@@ -55,9 +62,7 @@ public final class Pipeline {
   Pipeline(Carrier carrier, long queueBytes, Duration timeout, Erased erased, Executor threads) {
     this.erased = erased;
     this.carrier = carrier;
-    this.outbox =
-        new Outbox(
-            queueBytes, timeout.toNanos() / SPANS_PER_TIMEOUT, carrier::nanos, System::nanoTime);
+    this.outbox = new Outbox(queueBytes, spanNanos(timeout), carrier::nanos, System::nanoTime);
     carrier.onNewLog(losses::moved);
     this.timeout = timeout;
     shedder = new LoadShedder(carrier, timeout);
@@ -69,6 +74,11 @@ public final class Pipeline {
       outbox.close();
       throw noThread;
     }
+  }
+
+  static long spanNanos(Duration timeout) {
+    long nanos = timeout.toNanos();
+    return Math.clamp(WANTED_SPAN_NANOS, nanos / SPANS_PER_TIMEOUT, nanos / Outbox.MAX_IN_FLIGHT);
   }
 
   /** Blocks while the queue is full. */
@@ -156,6 +166,9 @@ public final class Pipeline {
 
   private Session session(long deadlineNanos) {
     if (session == null || sessionSpent) {
+      if (session != null) {
+        session.seal(deadlineNanos);
+      }
       Losses.Confirmed last = losses.confirmed();
       // A new id knows nothing of the old one's numbers, so only the log can show a loss.
       boolean asks = last.epoch() != 0 && session != null && !session.expiredAtKnownNumber();
@@ -206,5 +219,23 @@ public final class Pipeline {
   public void close() {
     outbox.close();
     flush();
+    if (!closed.getAndSet(true) && losses.isDueForCheck()) {
+      lookForLosses();
+      flush();
+    }
+  }
+
+  /** No later write is going to show one. */
+  private void lookForLosses() {
+    Losses.Confirmed last = losses.confirmed();
+    long deadlineNanos = carrier.nanos() + Math.min(timeout.toNanos(), LAST_LOOK_NANOS);
+    try {
+      var place = new Confirmation.Place(last.through(), last.epoch());
+      if (new Session(carrier, deadlineNanos, place, () -> {}).fateOfPlace() == Session.Fate.LOST) {
+        losses.wentBack(last);
+      }
+    } catch (UnavailableException | RefusedException unanswered) {
+      // Every write was confirmed, and an outage is no sign of a loss.
+    }
   }
 }

@@ -18,14 +18,15 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * One generated writer id and its run of numbered requests. Once a request fails, its number can be
- * neither skipped nor safely used again, so the session ends and those behind it fail too.
+ * One generated writer id and its run of numbered requests. Once a request fails the session ends.
+ * Its number is then filled with an empty write, so that a late copy cannot follow a newer write.
  */
 final class Session {
   /** The refusal of a request that came before its turn, as one does behind a retry. */
   static final String SKIPPED = "skipped_number";
 
   private static final String EXPIRED = "writer_expired";
+  private static final String REUSED = "reused_number";
 
   /** A request that certainly saved nothing, and that another session could send. */
   static final class Expired extends RuntimeException {
@@ -50,10 +51,16 @@ final class Session {
   /** The highest number that was confirmed with any change. */
   private final AtomicLong savedSeq = new AtomicLong();
 
+  /** The highest number that is known to be used. */
+  private final AtomicLong usedSeq = new AtomicLong();
+
   /** The number that the origins expected when they let the id expire; 0 if they have not said. */
   private volatile long expiredAtSeq;
 
   private volatile boolean disordered;
+
+  /** The refusal that a filler got, if the id had expired by then. */
+  private volatile @Nullable RefusedException expiry;
 
   /**
    * Blocks until the origins have given an id.
@@ -96,14 +103,57 @@ final class Session {
    * nothing, and whose refusal names the number that is due.
    */
   Fate askFate(long deadlineNanos) {
-    long saved = savedSeq.get();
+    RefusedException known = expiry;
+    if (known != null) {
+      return fateBy(known);
+    }
     try {
       carrier.deliver(call(new Submission(writer, seq + 2, List.of())), deadlineNanos, () -> {});
       return Fate.UNKNOWN;
     } catch (RefusedException refusal) {
-      long due = nextSeq(refusal);
-      return due == 0 ? Fate.UNKNOWN : due <= saved ? Fate.LOST : Fate.KEPT;
+      return fateBy(refusal);
     }
+  }
+
+  private Fate fateBy(RefusedException refusal) {
+    long due = nextSeq(refusal);
+    return due == 0 ? Fate.UNKNOWN : due <= savedSeq.get() ? Fate.LOST : Fate.KEPT;
+  }
+
+  /** Blocks until none of its requests can be saved any more. */
+  void seal(long deadlineNanos) {
+    carrier.await(fillThrough(seq, deadlineNanos), deadlineNanos);
+  }
+
+  /** Uses up the numbers of the requests that were given up. */
+  private CompletableFuture<Boolean> fillThrough(long last, long deadlineNanos) {
+    long number = usedSeq.get() + 1;
+    if (number > last) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return carrier
+        .send(call(new Submission(writer, number, List.of())), deadlineNanos, () -> {})
+        .handle((_, failure) -> failure == null || showsUse(Failures.cause(failure)))
+        .thenCompose(used -> {
+          if (!used) {
+            return CompletableFuture.completedFuture(false);
+          }
+          usedSeq.accumulateAndGet(number, Math::max);
+          return fillThrough(last, deadlineNanos);
+        });
+  }
+
+  /** False if the number is out of reach. Throws a failure that leaves it open. */
+  private boolean showsUse(Throwable failure) {
+    return switch (failure instanceof RefusedException refusal ? refusal.code() : "") {
+      case REUSED, "number_too_old" -> true;
+      case SKIPPED -> false;
+      case EXPIRED -> {
+        expiry = (RefusedException) failure;
+        yield false;
+      }
+      default -> throw new CompletionException(failure);
+    };
   }
 
   private static Call call(Submission body) {
@@ -147,7 +197,7 @@ final class Session {
     }
     var body =
         new Submission(writer, ++seq, writes.stream().map(Pending::changes).toList(), erased);
-    var request = new Request();
+    var request = new Request(before);
     latest.add(request);
     request.attempt(call(body), writes.getLast().deadlineNanos(), before);
     return request.receipt;
@@ -162,6 +212,16 @@ final class Session {
     private final long number = seq;
     private volatile boolean doubtful;
 
+    /** Completes once all earlier requests have ended, whose numbers are theirs until then. */
+    private final CompletableFuture<?> earlierEnded;
+
+    Request(@Nullable Request before) {
+      earlierEnded =
+          before == null
+              ? CompletableFuture.completedFuture(null)
+              : CompletableFuture.allOf(before.earlierEnded, before.receipt).handle((_, _) -> true);
+    }
+
     void attempt(Call call, long deadlineNanos, @Nullable Request before) {
       CompletableFuture<?> turn = before == null ? null : before.nextMove();
       boolean due = before == null || before.receipt.state() == Future.State.SUCCESS;
@@ -172,10 +232,14 @@ final class Session {
           .whenComplete((given, failure) -> {
             if (failure == null) {
               savedSeq.accumulateAndGet(given.receipt().count() > 0 ? number : 0, Math::max);
+              usedSeq.accumulateAndGet(number, Math::max);
               receipt.complete(given);
             } else if (turn != null && isSkip(Failures.cause(failure))) {
               disordered = true;
               turn.thenRun(() -> attempt(call, deadlineNanos, before));
+              return;
+            } else if (!due && isSkip(Failures.cause(failure))) {
+              attemptAfterFailedOnes(call, deadlineNanos);
               return;
             } else {
               if (Failures.cause(failure) instanceof RefusedException refusal) {
@@ -183,7 +247,8 @@ final class Session {
                   expiredAtSeq = nextSeq(refusal);
                 }
                 // Only origins that went back have the number before unused, or give an id twice.
-                if ((due && isSkip(refusal)) || refusal.code().equals("reused_number")) {
+                if ((due && isSkip(refusal))
+                    || (refusal.code().equals(REUSED) && !receipt.isDone())) {
                   onWentBack.run();
                 }
               }
@@ -191,6 +256,20 @@ final class Session {
               receipt.completeExceptionally(explain(Failures.cause(failure)));
             }
             moved();
+          });
+    }
+
+    private void attemptAfterFailedOnes(Call call, long deadlineNanos) {
+      earlierEnded
+          .thenCompose(_ -> fillThrough(number - 1, deadlineNanos))
+          .whenComplete((_, failure) -> {
+            if (failure == null) {
+              attempt(call, deadlineNanos, null);
+            } else {
+              ended = true;
+              receipt.completeExceptionally(explain(Failures.cause(failure)));
+              moved();
+            }
           });
     }
 

@@ -239,7 +239,7 @@ public final class WriteSender implements Carrier {
       }
       long now = System.nanoTime();
       var error = RefusedException.of(answer.status(), answer.body());
-      if (error.code().equals("table_behind")) {
+      if (error.code().equals("table_behind") || error.code().equals("rate_limited")) {
         clock.onTableBehind();
       }
       boolean current = line.equals(route.current());

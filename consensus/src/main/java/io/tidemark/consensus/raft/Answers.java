@@ -102,7 +102,16 @@ final class Answers {
    */
   boolean areEnough(Members newest, boolean awaitsAll) {
     return newest.version() >= committedVersion()
+        && !awaitsLearner(newest)
         && setsToHear(newest).stream().allMatch(voters -> areEnoughOf(voters, awaitsAll));
+  }
+
+  /** An only voter that is told to join others may be on a disk from before its learners voted. */
+  private boolean awaitsLearner(Members newest) {
+    return self.settings.members().isEmpty()
+        && newest.isOnlyVoter(self.name)
+        && !newest.names().stream()
+            .allMatch(name -> name.equals(self.name) || byPeer.containsKey(name) || isWaived(name));
   }
 
   private List<Set<String>> setsToHear(Members newest) {

@@ -155,4 +155,18 @@ class MembersScriptsTest {
     s.a.kill();
     s.saveEverywhere();
   }
+
+  @Test
+  void aDiskFromBeforeItsLearnerVotedWaitsIfItIsToldToJoin() {
+    var s = Script.withSpares(1);
+    change(s, members -> members.with("b", "b"));
+    Map<String, byte[]> old = s.a.backUp();
+    add(s, s.b, s.c);
+    s.isolate(s.a);
+    s.a.swapDisk(old);
+    s.a.joins = true;
+    s.a.start();
+    s.pass(3000);
+    assertThat(s.a.raft.status().waitingFor()).contains("b (");
+  }
 }

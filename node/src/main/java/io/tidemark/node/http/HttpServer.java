@@ -49,6 +49,7 @@ public final class HttpServer implements AutoCloseable {
   private final Address address;
   private volatile boolean started;
   private volatile Consumer<Request> precondition = _ -> {};
+  private volatile Consumer<Request> adminPrecondition = _ -> {};
   private volatile UnaryOperator<Response> decoration = UnaryOperator.identity();
   private volatile Consumer<TableName> onUnknownTable = _ -> {};
   private final Map<TableName, HttpServer> tables = new ConcurrentHashMap<>();
@@ -152,6 +153,11 @@ public final class HttpServer implements AutoCloseable {
     precondition = check;
   }
 
+  /** The same for every request that takes the role admin, whatever its table. */
+  public void requireOfAdmins(Consumer<Request> check) {
+    port.adminPrecondition = check;
+  }
+
   /** Passes over every handler's answer, except on the routes that are open to anyone. */
   public void decorate(UnaryOperator<Response> how) {
     decoration = how;
@@ -219,6 +225,9 @@ public final class HttpServer implements AutoCloseable {
       request.chargeTo(view.memory);
       admit(request, route.permission(), ofNode ? null : table);
       (table.isDefault() ? port : view).precondition.accept(request);
+      if (route.permission() == Permission.ADMIN) {
+        port.adminPrecondition.accept(request);
+      }
       Response response = route.handler().handle(request);
       // A read may have waited long for its rows. What has had an effect must still say so.
       if (route.permission() == Permission.READ && response.stream() == null) {

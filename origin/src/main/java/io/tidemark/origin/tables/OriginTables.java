@@ -58,6 +58,7 @@ public final class OriginTables implements TableChecks {
   private record Displaced(OriginReplica.Kept kept, long by) {}
 
   private @Nullable Displaced displaced;
+  private final UnpublishedRows unpublished;
 
   /**
    * The replicas run on {@code env}, whose loop the feed is for. It must not be the stream's, as
@@ -72,6 +73,7 @@ public final class OriginTables implements TableChecks {
     TableSettings one = TableSettings.defaults();
     TableSettings two = one.withMemoryCapBytes(2 * one.memoryCapBytes());
     load = version -> new OriginReplica(env, feed, chunks, new Table(two, env.clock()), version);
+    unpublished = new UnpublishedRows(env, feed);
     placement = new Placement(this::replicaOf);
     env.loop().execute(this::startAhead);
   }
@@ -115,6 +117,9 @@ public final class OriginTables implements TableChecks {
       return;
     }
     Control now = control.get();
+    if (live(now) != 0) {
+      unpublished.close();
+    }
     NavigableMap<Long, Version> wanted = wanted(now);
     Version next =
         arriving.reversed().stream()
@@ -329,6 +334,17 @@ public final class OriginTables implements TableChecks {
         .newView();
   }
 
+  @Override
+  public @Nullable TableView viewForWrites() {
+    TableView live = liveView();
+    if (live != null) {
+      return live;
+    }
+    TableView early = unpublished.view();
+    // The first version may have gone live meanwhile.
+    return early != null ? early : liveView();
+  }
+
   /** Pins a version's state, if it is whole here. For a number not yet taken, the candidate's. */
   CompletableFuture<Optional<ExactState>> scan(long version) {
     return CompletableFuture.supplyAsync(
@@ -396,6 +412,7 @@ public final class OriginTables implements TableChecks {
     return CompletableFuture.runAsync(
         () -> {
           closed = true;
+          unpublished.close();
           dropHeadStart();
           placement.arrange(new TreeMap<>(), 0, null);
         },

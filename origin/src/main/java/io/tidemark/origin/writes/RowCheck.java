@@ -174,10 +174,16 @@ final class RowCheck implements AutoCloseable {
         save, new Outcome.Refused(reason, first.message(), first.change(), all));
   }
 
+  /** At the time by which the table hides its own tags. */
+  private Change timed(Change change) {
+    return view == null ? change : change.at(view.time());
+  }
+
   private boolean passes(Risk risk) {
     Trial trial = trial(risk);
     for (Change change : risk.own.changes) {
-      if (trial.concerns(change) && trial.draft.apply(change, null) != RowEditor.Outcome.APPLIED) {
+      if (trial.concerns(change)
+          && trial.draft.apply(timed(change), null) != RowEditor.Outcome.APPLIED) {
         return false;
       }
     }
@@ -193,7 +199,7 @@ final class RowCheck implements AutoCloseable {
     for (RowWrite write : risk.earlier) {
       for (Change change : write.changes) {
         if (trial.concerns(change)) {
-          draft.apply(change, null);
+          draft.apply(timed(change), null);
         }
       }
     }
@@ -246,7 +252,7 @@ final class RowCheck implements AutoCloseable {
       if (trial == null || !trial.concerns(changes.get(i))) {
         continue;
       }
-      RowEditor.Outcome outcome = trial.draft.apply(changes.get(i).countedFrom(0), undo);
+      RowEditor.Outcome outcome = trial.draft.apply(timed(RowWrite.undated(changes.get(i))), undo);
       if (outcome != RowEditor.Outcome.APPLIED) {
         undo.forEach(Runnable::run);
         return new Receipt.Fault(part, i, outcome);

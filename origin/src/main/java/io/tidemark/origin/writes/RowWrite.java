@@ -1,6 +1,7 @@
 package io.tidemark.origin.writes;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Proposal;
@@ -66,9 +67,13 @@ final class RowWrite implements Comparable<RowWrite> {
     return row;
   }
 
-  /** A check has no time, so any deadline serves to give a ttl's tags their size. */
+  /** A ttl counts from a save that is yet to come, so a check takes its tags for alive. */
+  static Change undated(Change change) {
+    return change.countedFrom(1000L * Deadlines.LATEST);
+  }
+
   private void add(Change change) {
-    changes.add(change.countedFrom(0));
+    changes.add(undated(change));
     increments |= change.op() == Change.Op.INCREMENT;
     sets |= change.op() == Change.Op.SET_TAGS;
     replaces |= change.op().replaces();

@@ -18,4 +18,9 @@ public interface TableChecks {
    * io.tidemark.store.NotReadyException}.
    */
   @Nullable TableView liveView();
+
+  /** The same, but before the first publish it may show the rows that the log alone makes. */
+  default @Nullable TableView viewForWrites() {
+    return liveView();
+  }
 }

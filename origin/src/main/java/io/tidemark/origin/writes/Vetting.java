@@ -101,11 +101,11 @@ final class Vetting {
             new Check(save, new RowCheck(WriteSurvey.of(save, null, recent), null, recent), true));
   }
 
-  /** A view over which the recent writes give the head; null before the first publish. */
+  /** A view over which the recent writes give the head; null if there is no table. */
   private @Nullable TableView open() {
     TableView view = null;
     try {
-      TableView closed = tables.liveView();
+      TableView closed = tables.viewForWrites();
       view = closed == null ? null : closed.open();
     } finally {
       if (view == null) {

@@ -24,6 +24,7 @@ import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -575,5 +576,22 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
         .hasSize(1);
     pass(Duration.ofMillis(50));
     assertThat(verdictsAfter(0)).containsExactly(null, Reason.TABLE_BEHIND);
+  }
+
+  @Test
+  void aWritesOwnDeadlinesCountInItsCheck() {
+    load();
+    Instant past = Instant.ofEpochSecond(1000);
+    assertThat(verdicts(write(set("n", "text").withDeadline(past), COUNT))).containsOnlyNulls();
+    assertThat(
+            verdicts(
+                write(
+                    "x",
+                    Change.increment("bob", "n", -10).withDeadline(past),
+                    Change.increment("bob", "n", Long.MAX_VALUE),
+                    Change.increment("bob", "n", 5))))
+        .containsExactly(Reason.OVERFLOW);
+    assertThat(verdicts(write("y", set("n", "text").withTtl(Duration.ofHours(1)), COUNT)))
+        .containsExactly(Reason.NOT_A_NUMBER);
   }
 }

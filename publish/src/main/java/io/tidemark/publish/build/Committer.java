@@ -79,6 +79,8 @@ final class Committer implements AutoCloseable {
     job.report("committing", 0);
     while (true) {
       String ticket = job.awaitConsent();
+      // The origins may have changed during the wait, and with them what a majority is.
+      job.await(versions.replicate(shipment, version));
       try {
         stranded = false;
         return job.await(versions.commit(version, premises, ticket));

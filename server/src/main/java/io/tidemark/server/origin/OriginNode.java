@@ -8,8 +8,10 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
+import io.tidemark.core.io.Env;
 import io.tidemark.core.io.TableScope;
 import io.tidemark.formats.Json;
+import io.tidemark.net.SystemClock;
 import io.tidemark.net.Transport;
 import io.tidemark.node.NodeHost;
 import io.tidemark.node.NodeOptions;
@@ -33,6 +35,7 @@ import io.tidemark.server.status.Dashboard;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -130,6 +133,7 @@ public final class OriginNode implements RunningNode {
   }
 
   private void run(NodeOptions node, OriginOptions options) throws IOException {
+    RemovalNote.read(node.dir()).ifPresent(why -> NodeHost.exit(0, why));
     HttpServer http = host.http().server();
     Consensus consensus = origin.consensus();
     var first = new ServedTable(host, node, options, null, origin, threads, http, tables.values());
@@ -149,9 +153,10 @@ public final class OriginNode implements RunningNode {
     first.status().registerRaft(host.http().metrics());
     host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
     CompletableFuture.anyOf(origin.failed(), named.failed())
-        .whenComplete((_, failure) -> stop(Failures.cause(failure)));
+        .whenComplete((_, failure) -> stop(node.dir(), Failures.cause(failure)));
     origin.start(first.rollbacks());
     startChores(named);
+    refuseLateOrders(http);
     if (!node.origins().isEmpty()) {
       origin.chores().every(OFTEN, "ask which cluster to join", new Joining(node, consensus));
     }
@@ -162,6 +167,20 @@ public final class OriginNode implements RunningNode {
             this::status,
             Json.object());
     opened.push(host.http());
+  }
+
+  /** Only a ticket shows that the sender of a request still waits for it. */
+  private void refuseLateOrders(HttpServer http) {
+    var pauses = new Pauses(SystemClock.INSTANCE::nanos);
+    // Unlike a chore, this goes on while the origin is idle.
+    Env raft = loops.consensus().raft();
+    raft.loop().execute(() -> raft.every(Pauses.TICK, pauses::tick));
+    http.requireOfAdmins(request -> {
+      if (request.query("ticket") == null && pauses.hasJustWoken()) {
+        throw ApiException.unavailable(
+            "this origin was paused, and cannot tell how old the request is: send it again");
+      }
+    });
   }
 
   private void show(TableName name, ServedTable table) {
@@ -188,9 +207,12 @@ public final class OriginNode implements RunningNode {
   }
 
   /** The operator's own doing needs no stack trace. */
-  private static void stop(Throwable cause) {
+  private static void stop(Path dir, Throwable cause) {
     switch (cause) {
-      case RemovedException _ -> NodeHost.exit(0, Failures.describe(cause));
+      case RemovedException _ -> {
+        RemovalNote.write(dir, Failures.describe(cause));
+        NodeHost.exit(0, Failures.describe(cause));
+      }
       case OtherMembersException _ -> NodeHost.exit(1, Failures.describe(cause));
       default -> NodeHost.exit(cause);
     }

@@ -56,6 +56,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
           TableName name = Request.tableNamed(request.pathParameter("name"));
           return Response.json(request.mayUse(name) && directory().droppedNames().contains(name));
         });
+    new TicketRoutes(defaultTable.proposer(), consensus()::wallMillis).registerForTables(http);
     http.onUnknownTable(this::awaitIfKnown);
   }
 
@@ -136,13 +137,17 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     }
   }
 
-  private void change(TableCommand command) {
+  private void change(Request request, TableCommand command) {
     WriteRoutes.requireCaughtUp(consensus());
     await(FEATURE_WAIT, () -> defaultTable.state().features().contains(Features.TABLES));
     try {
       defaultTable.features().require(Features.TABLES);
     } catch (RefusedException e) {
       throw ControlAnswers.refused(e);
+    }
+    String ticket = TicketRoutes.of(request);
+    if (ticket != null) {
+      ControlAnswers.await(defaultTable.proposer().under(ticket).sync());
     }
     ControlAnswers.await(consensus().group().change(command));
   }
@@ -158,7 +163,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
             request.queryFlag("await_restore"),
             new RateLimits(
                 request.queryLong("max_rate", 0), request.queryLong("max_writer_rate", 0)));
-    change(create);
+    change(request, create);
     // So that a caller's next request is seldom told to wait.
     boolean startsLive = !create.builds() && !create.awaitsRestore();
     await(
@@ -188,7 +193,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
             "another_table",
             "the table %s has another log than %s: nothing was dropped".formatted(name, log));
       }
-      change(new TableCommand.Drop(log));
+      change(request, new TableCommand.Drop(log));
     }
     return Response.json(Json.object("dropped", name.value(), "log_id", log.toString()));
   }
@@ -197,6 +202,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     TableName name = nameIn(request);
     catchUp();
     change(
+        request,
         new TableCommand.Limit(
             find(directory(), name).number(),
             rate(request, "max_rate"),

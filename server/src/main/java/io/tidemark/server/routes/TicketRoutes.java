@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.api.status.TableList;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
@@ -20,15 +21,24 @@ public record TicketRoutes(CommandSender proposer, LongSupplier ledgerMillis) {
   private static final Duration LONGEST_LIFETIME = Duration.ofDays(1);
 
   public void register(HttpServer http) {
-    http.post("/v1/tickets", Permission.PUBLISH, this::open);
+    register(http, "/v1/tickets", Permission.PUBLISH);
+  }
+
+  /** The default table's tickets, for those who may change other tables and not that one. */
+  void registerForTables(HttpServer wholeNode) {
+    register(wholeNode, TableList.TICKETS_PATH, Permission.ADMIN);
+  }
+
+  private void register(HttpServer http, String path, Permission permission) {
+    http.post(path, permission, this::open);
     http.post(
-        "/v1/tickets/{ticket}",
-        Permission.PUBLISH,
+        path + "/{ticket}",
+        permission,
         request ->
             answer(named(request), new Command.RenewTicket(named(request), lifetime(request))));
     http.delete(
-        "/v1/tickets/{ticket}",
-        Permission.PUBLISH,
+        path + "/{ticket}",
+        permission,
         request -> answer(named(request), new Command.EndTicket(named(request))));
   }
 

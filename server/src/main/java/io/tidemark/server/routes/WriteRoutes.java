@@ -22,6 +22,7 @@ import io.tidemark.node.http.LineService;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.consensus.RaftGroup;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Outcome;
@@ -124,10 +125,22 @@ public final class WriteRoutes {
   private void requireOwnLog(Request request) {
     String meant = request.header(Submission.LOG_HEADER);
     if (meant != null && !meant.equalsIgnoreCase(ownLog().toString())) {
+      requireNotDropped();
       throw new ApiException(
           421,
           "wrong_log",
           "it belongs to another cluster, with log %s and not %s".formatted(ownLog(), meant));
+    }
+  }
+
+  /** The log that is meant may be that of a new table of this name. */
+  private void requireNotDropped() {
+    RaftGroup group = member.group();
+    if (group.directory().tables().stream().anyMatch(table -> table.logId().equals(ownLog()))) {
+      ControlAnswers.await(group.nextTick());
+    }
+    if (group.directory().dropped().contains(ownLog())) {
+      throw ApiException.unavailable("this origin has yet to close a dropped table; try again");
     }
   }
 

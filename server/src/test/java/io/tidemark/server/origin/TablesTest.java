@@ -275,4 +275,28 @@ class TablesTest {
     assertThat(count(sick, "spend", 2, 1).body.get("last").asLong()).isEqualTo(2);
     assertThat(call(sick, "GET", "/v1/fleet", "").body.get("tables")).hasSize(2);
   }
+
+  @Test
+  void writesAreCheckedAgainstTheLogBeforeTheFirstPublish() {
+    create("early?builds=true");
+    String put = "{\"op\":\"put\",\"key\":\"k\",\"tags\":{\"n\":\"paused\"}}";
+    call(
+        0,
+        "POST",
+        "/v1/changes?table=early",
+        "{\"writer\":\"p\",\"seq\":1,\"changes\":[" + put + "]}");
+    assertThat(count(1, "early", 1, 1).refusal()).isEqualTo("400 not_a_number");
+  }
+
+  @Test
+  void theListOfTablesDoesNotChangeUnderATicketThatHasEnded() {
+    create("kept?builds=false");
+    String ticket = call(0, "POST", "/v1/table-tickets", "").body.get("ticket").asString();
+    call(0, "DELETE", "/v1/table-tickets/" + ticket, "");
+    for (String order : List.of("DELETE kept", "POST kept/limits", "POST other")) {
+      String path = "/v1/tables/%s?ticket=%s".formatted(order.replaceAll(".* ", ""), ticket);
+      assertThat(call(1, order.replaceAll(" .*", ""), path, "").refusal())
+          .isEqualTo("409 ticket_ended");
+    }
+  }
 }

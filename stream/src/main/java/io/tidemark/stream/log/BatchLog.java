@@ -1,6 +1,7 @@
 package io.tidemark.stream.log;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.Failures;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -228,6 +231,26 @@ public final class BatchLog {
 
   /** The last batch end before the first batch that was saved at or after this time. Blocks. */
   public long positionAt(long wallMillis) throws IOException {
+    if (!Thread.currentThread().isVirtual()) {
+      return findPositionAt(wallMillis);
+    }
+    // Every table asks each second, so a disk that hangs would pin all the carrier threads.
+    var found = new FutureTask<>(() -> findPositionAt(wallMillis));
+    env.workers().execute(found);
+    try {
+      return found.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted", e);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw new IOException(Failures.describe(e.getCause()), e);
+    }
+  }
+
+  private long findPositionAt(long wallMillis) throws IOException {
     writeThen(_ -> {});
     return onDisk(log -> log.positionAt(wallMillis));
   }

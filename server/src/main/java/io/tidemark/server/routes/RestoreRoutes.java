@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -124,10 +125,15 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
     check(part.cursors());
     sync();
     RestorePoint seed = member.seed();
+    Cursors cursors = part.cursors();
     if (seed != null && seed.id().equals(id) && site.versions().history().withId(id).isPresent()) {
-      return describe(); // The cursors all came before its table.
+      // As the ledger does under the strict rules.
+      Set<String> known = member.starts().keySet();
+      cursors =
+          cursors.withSources(
+              cursors.sources().stream().filter(each -> !known.contains(each.name())).toList());
     }
-    return commit(new Proposal.StartRestore(id, part.logId(), part.cursors(), version));
+    return commit(new Proposal.StartRestore(id, part.logId(), cursors, version));
   }
 
   /** What the ledger could not encode, or would later trip over, must not reach it. */

@@ -2,11 +2,14 @@ package io.tidemark.cli;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +40,38 @@ class WriteAndFollowTest extends WriteStory {
     assertThat(origin.run("write", "--follow", feed, "--resume").err()).contains("line 20003");
     assertThat(origin.run("write", "--follow", feed).err()).contains("line 20003");
     assertThat(saved()).isEqualTo(20_002);
+  }
+
+  @Test
+  void aFileWithNoIncrementsIsNotSavedByBothEither() throws Exception {
+    line = "{\"op\": \"delete\", \"key\": \"k\"}\n";
+    load(append(feed, 2));
+    Files.writeString(feed, line.repeat(3) + "bad\n");
+    assertThat(origin.run("write", "--follow", feed).err()).contains("up to 2", "--resume");
+    origin.run("write", "--follow", feed, "--resume");
+    Files.writeString(feed, line.repeat(3));
+    assertThat(origin.run("write", feed, "--name", name + "2").err()).contains("--follow");
+    assertThat(saved()).isEqualTo(3);
+  }
+
+  @Test
+  void aFollowerStopsWhenALinkedFolderMovesOnAndAsksAboutACopyThere() throws Exception {
+    line += line.replace("\"n\"", "\"m\"");
+    Path current =
+        Files.createSymbolicLink(
+            dir.resolve("current"), Files.createDirectory(dir.resolve("first")));
+    feed = append(current.resolve("feed.jsonl"), 1);
+    var follower =
+        CompletableFuture.supplyAsync(
+            () -> origin.run("write", "--follow", feed), Thread.ofVirtual()::start);
+    await().atMost(Duration.ofMinutes(1)).until(() -> saved() == 2);
+    Path second = Files.createDirectory(dir.resolve("second"));
+    Files.copy(feed, second.resolve("feed.jsonl"));
+    Files.move(Files.createSymbolicLink(dir.resolve("next"), second), current, ATOMIC_MOVE);
+
+    assertThat(follower.get().err()).contains("now leads to", "sources retire");
+    assertThat(origin.run("write", "--follow", feed).err()).contains("up to line 2", "--resume");
+    assertThat(saved()).isEqualTo(2);
   }
 
   @Test

@@ -43,6 +43,19 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
     return copies;
   }
 
+  /** Throws if a rotated file that is gone got more lines, and was then compressed there. */
+  void requireNoneLonger(FileOffset gone) throws IOException, Ambiguity {
+    for (LogFile file : since(gone, 0)) {
+      if (file.isReadable()
+          && open.of(file).repeats(gone)
+          && open.of(file).size() > gone.offset()) {
+        throw new Ambiguity(
+            "%s starts like a rotated file that was saved up to line %d, and has more lines. If it is that file, move it beside %s. Otherwise move it out of the subfolders. Then follow again"
+                .formatted(file, gone.line(), folder.path));
+      }
+    }
+  }
+
   private static boolean isLater(LogFile file, FileOffset saved) {
     return file.size() > 0 && file.modifiedMillis() > saved.modifiedMillis();
   }

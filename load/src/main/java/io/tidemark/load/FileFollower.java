@@ -3,6 +3,7 @@ package io.tidemark.load;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class FileFollower {
 
   private static final Duration CONFIRM_PATIENCE = Duration.ofMillis(500);
 
+  private final Path given;
   private final LogFolder folder;
   private final Bookmarks bookmarks;
   private final BookmarkClient bookmark;
@@ -33,13 +35,16 @@ public final class FileFollower {
   private final Consumer<String> progress;
 
   /**
-   * @param path see {@link LogFolder#inRealFolder}
+   * @param given the absolute path that the user gave
+   * @param path its form by {@link LogFolder#inRealFolder}
    */
-  public FileFollower(Path path, Bookmarks bookmarks, FeedProof proof, Consumer<String> progress) {
+  public FileFollower(
+      Path given, Path path, Bookmarks bookmarks, FeedProof proof, Consumer<String> progress) {
+    this.given = given;
     this.folder = new LogFolder(path);
     this.bookmarks = bookmarks;
     this.bookmark = bookmarks.ofFollower(path);
-    this.followers = new Followers(folder, bookmarks);
+    this.followers = new Followers(given, folder, bookmarks);
     this.proof = proof;
     this.progress = progress;
   }
@@ -145,11 +150,17 @@ public final class FileFollower {
     while (true) {
       Object signs = tail.signs();
       CompletableFuture<Void> level = proof.wanted();
+      Path leadsTo = resolveGiven();
       boolean moved = tail.step();
+      if (leadsTo != null && !leadsTo.equals(folder.path) && tail.isLevel()) {
+        throw new Failure(
+            "%s now leads to %s. Following again starts on that file. %s is saved to its end: follow it by that path if it may still grow, and otherwise run `tidemark sources retire %s`"
+                .formatted(given, leadsTo, folder.path, proof.name()));
+      }
       if (tail.isLevel()) {
         bookmark.vouch();
       }
-      boolean proves = !level.isDone() && tail.isLevel();
+      boolean proves = !level.isDone() && tail.isLevel() && folder.path.equals(leadsTo);
       if (proves || (!moved && System.nanoTime() - confirmedNanos > CONFIRM.toNanos())) {
         // A restore may have lost what the tail takes for saved.
         if (bookmark.confirm(CONFIRM_PATIENCE) && proves) {
@@ -163,7 +174,18 @@ public final class FileFollower {
       long lookedNanos = System.nanoTime();
       do {
         Thread.sleep(POLL);
-      } while (signs.equals(tail.signs()) && System.nanoTime() - lookedNanos < LOOK.toNanos());
+      } while (level.equals(proof.wanted())
+          && signs.equals(tail.signs())
+          && System.nanoTime() - lookedNanos < LOOK.toNanos());
+    }
+  }
+
+  /** Null while a link on the way is missing. */
+  private @Nullable Path resolveGiven() throws IOException {
+    try {
+      return LogFolder.inRealFolder(given);
+    } catch (NoSuchFileException beingReplaced) {
+      return null;
     }
   }
 }

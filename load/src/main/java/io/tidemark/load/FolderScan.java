@@ -27,6 +27,8 @@ final class FolderScan {
   final List<LogFile> fresh;
 
   private final LogFolder.@Nullable Listing previous;
+  private final @Nullable LogFile holder;
+  private final boolean numbered;
   private final OpenFiles files;
   private final long horizonMillis;
 
@@ -63,7 +65,53 @@ final class FolderScan {
         own.add(file);
       }
     }
-    fresh = RotationOrder.sorted(own);
+    holder = own.size() > 1 && !isWatched() ? onlyHolder(own) : null;
+    own.remove(holder);
+    List<LogFile> byNumber = RotationOrder.byNumber(own, lastNumber());
+    numbered = byNumber != null;
+    fresh =
+        Stream.concat(
+                Stream.ofNullable(holder),
+                (byNumber != null ? byNumber : RotationOrder.sorted(own)).stream())
+            .toList();
+  }
+
+  /** The one numbered file with the saved lines of a current file that is gone. */
+  private @Nullable LogFile onlyHolder(List<LogFile> candidates) throws IOException, Ambiguity {
+    TrackedFile current = tracked.getLast();
+    var holders = new ArrayList<LogFile>();
+    for (LogFile file : current.isMissing() ? files.withLines(candidates) : List.<LogFile>of()) {
+      if (!file.isReadable() || RotationOrder.number(file) < 0) {
+        return null;
+      } else if (files.of(file).holds(current.saved())) {
+        holders.add(file);
+      }
+    }
+    return holders.size() == 1 && current.saved().offset() > 0 ? holders.getFirst() : null;
+  }
+
+  /** That of the latest rotated file which is known to come before the new ones, or -1. */
+  private int lastNumber() {
+    var before =
+        new ArrayList<>(RotationOrder.byTime(unknown.stream().filter(this::isOld).toList()));
+    tracked.stream().flatMap(each -> Stream.ofNullable(each.file())).forEach(before::add);
+    Stream.ofNullable(holder).forEach(before::add);
+    return before.reversed().stream()
+        .mapToInt(RotationOrder::number)
+        .filter(number -> number >= 0)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Throws unless times bear out the order of the new files' numbers. No flag answers that. */
+  void requireOrder() throws IOException, Ambiguity {
+    List<LogFile> unread = files.withLines(fresh);
+    unread.remove(holder);
+    if (numbered && !RotationOrder.timesAgree(unread)) {
+      throw new Ambiguity(
+          "the order of the rotated files is not known: by their numbers it is %s, and by their times %s. If the first is right, give them later times in that order, with touch. If not, swap their names to make it so. Then follow again"
+              .formatted(unread, RotationOrder.byTime(unread)));
+    }
   }
 
   /** Whether this process has looked before, and so holds the recorded files open. */

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds what has been saved of a file by followers with any name and path. At its start, each
  * leaves the name of its bookmark under its {@code --name}, its folder's identity and its file's.
+ *
+ * @param given the path as the user gave it. If that leads through a link, the name is left under
+ *     it too
  */
-record Followers(LogFolder folder, Bookmarks bookmarks) {
+record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
   void record() throws IOException {
     for (BookmarkClient pointer : pointers()) {
       pointer.pointTo(bookmarks.ofFollower(folder.path));
@@ -129,6 +132,9 @@ record Followers(LogFolder folder, Bookmarks bookmarks) {
     LogFile live = folder.live();
     if (live != null) {
       pointers.add(bookmarks.ofFollowed(live.id(), ""));
+    }
+    if (!given.normalize().equals(folder.path)) {
+      pointers.add(bookmarks.ofFollowed(new FileId(0, 0), given.normalize().toString()));
     }
     if (!bookmarks.name().isEmpty()) {
       pointers.add(bookmarks.ofFollowersName());

@@ -31,6 +31,19 @@ record LogFile(Path path, FileId id, long modifiedMillis, long size, String rank
     return COMPRESSED.matcher(packing).matches();
   }
 
+  /** Whether it is no larger than what its compressor makes of an empty file. */
+  boolean isTooSmallForLines() {
+    int emptyBytes =
+        switch (packing) {
+          case ".lz" -> 36;
+          case ".xz" -> 32;
+          case ".lzma" -> 23;
+          case ".bz2", ".lz4", ".zst", ".zstd", ".Z", ".br", ".sz" -> 15;
+          default -> 0;
+        };
+    return size <= emptyBytes;
+  }
+
   /** For a compressed one, as its gzip trailer states it: modulo 4 GiB. */
   long unpackedSize() throws IOException {
     if (!isPacked()) {

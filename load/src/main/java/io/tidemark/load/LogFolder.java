@@ -3,23 +3,25 @@ package io.tidemark.load;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotLinkException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Lists a followed path, and the files that it has been rotated to in its own folder. */
+/**
+ * Lists a followed path, and the files that it has been rotated to in its own folder. If it is a
+ * link, so are those beside each path that it leads to.
+ */
 public final class LogFolder {
   /** The rotated files are in no order. */
   record Listing(List<LogFile> rotated, @Nullable LogFile live) {
@@ -40,9 +42,14 @@ public final class LogFolder {
     }
   }
 
+  /** As many as Linux follows. */
+  private static final int MAX_LINKS = 40;
+
   final Path path;
   private final Path folder;
-  private final Pattern rotatedName;
+
+  /** The path, and those that it led to at the last listing. */
+  private List<FeedName> names;
 
   /** Where a file system keeps no time of birth, Java gives that of the last change instead. */
   private boolean keepsBirths;
@@ -60,17 +67,29 @@ public final class LogFolder {
     this.readsBirths = readsBirths;
     this.path = path;
     this.folder = path.resolveSibling("");
-    String name = path.getFileName().toString();
-    int dot = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
-    // feed.jsonl.1, feed.jsonl-20270105, feed.1.jsonl or feed-2027-01-05.jsonl; not feed-2.jsonl.
-    // Any further ending counts as packing, so that no file is passed over for an unknown one.
-    rotatedName =
-        Pattern.compile(
-            "(?:%s([-._]\\d[-._\\dT]*?)|%s(\\.\\d+|[-._]\\d{4}[-._\\dT]*)%s)((?:\\.\\d?[a-zA-Z]\\w*)*)"
-                .formatted(
-                    Pattern.quote(name),
-                    Pattern.quote(name.substring(0, dot)),
-                    Pattern.quote(name.substring(dot))));
+    this.names = List.of(new FeedName(path));
+  }
+
+  List<Path> paths() {
+    return names.stream().map(name -> name.path).toList();
+  }
+
+  /** The last may be missing, as it is during a rotation. */
+  private void followLinks() throws IOException {
+    var paths = new ArrayList<>(List.of(path));
+    try {
+      while (paths.size() <= MAX_LINKS
+          && Files.isSymbolicLink(paths.getLast())
+          && !Files.isDirectory(path)) {
+        Path link = paths.getLast();
+        paths.add(inRealFolder(link.resolveSibling(Files.readSymbolicLink(link))));
+      }
+    } catch (NoSuchFileException | NotLinkException beingReplaced) {
+      // It leads no further for now.
+    }
+    if (!paths.equals(paths())) {
+      names = paths.stream().map(FeedName::new).toList();
+    }
   }
 
   /** The form of a path that names its follower. The file itself may be a link. */
@@ -96,8 +115,12 @@ public final class LogFolder {
   }
 
   /** Changes when a file is made, renamed or removed. */
-  FileTime modified() throws IOException {
-    return Files.getLastModifiedTime(folder);
+  List<FileTime> modified() throws IOException {
+    var times = new ArrayList<>(List.of(Files.getLastModifiedTime(folder)));
+    for (FeedName name : names.subList(1, names.size())) {
+      times.add(FileTime.fromMillis(name.folder.toFile().lastModified())); // It may be gone.
+    }
+    return times;
   }
 
   /**
@@ -116,7 +139,11 @@ public final class LogFolder {
   private Listing listOnce() throws IOException {
     // The path comes first: whatever has been rotated away from that file is then listed too.
     LogFile live = live();
-    var rotated = new ArrayList<>(files(folder, entry -> !rank(entry).isEmpty()));
+    followLinks();
+    var rotated = new ArrayList<LogFile>();
+    for (FeedName name : names) {
+      rotated.addAll(files(name.folder, name::isRotated));
+    }
     // The path may be a link to the current dated file. Later dates are then still to come.
     for (LogFile target : List.copyOf(rotated)) {
       if (live != null && target.id().mayBe(live.id())) {
@@ -144,10 +171,24 @@ public final class LogFolder {
 
   /** This file, if it has a name here that is neither the path nor that of a rotated file. */
   @Nullable LogFile findAside(FileId id) throws IOException {
-    return files(folder, entry -> !entry.equals(path) && rank(entry).isEmpty()).stream()
-        .filter(file -> file.id().mayBe(id))
-        .findAny()
-        .orElse(null);
+    return find(id, aside(names.getFirst()));
+  }
+
+  private List<LogFile> aside(FeedName name) throws IOException {
+    return files(name.folder, entry -> !paths().contains(entry) && !name.isRotated(entry));
+  }
+
+  /** This file, if it lies aside, or has a rotated name in a subfolder. */
+  @Nullable LogFile findMoved(FileId id) throws IOException {
+    var moved = new ArrayList<>(archived(0));
+    for (FeedName name : names) {
+      moved.addAll(aside(name));
+    }
+    return find(id, moved);
+  }
+
+  private static @Nullable LogFile find(FileId id, List<LogFile> files) {
+    return files.stream().filter(file -> file.id().mayBe(id)).findAny().orElse(null);
   }
 
   /**
@@ -155,14 +196,22 @@ public final class LogFolder {
    * are still being compressed. A subfolder that has the path's own name in it is another feed's.
    */
   List<LogFile> archived(long sinceMillis) throws IOException {
+    var found = new LinkedHashSet<LogFile>();
+    for (FeedName name : names) {
+      found.addAll(archived(name, sinceMillis));
+    }
+    return List.copyOf(found);
+  }
+
+  private List<LogFile> archived(FeedName name, long sinceMillis) throws IOException {
     var found = new ArrayList<LogFile>();
     try (var subfolders =
         Files.newDirectoryStream(
-            folder, entry -> Files.isDirectory(entry) && Files.isReadable(entry))) {
+            name.folder, entry -> Files.isDirectory(entry) && Files.isReadable(entry))) {
       for (Path each : subfolders) {
         if (Files.getLastModifiedTime(each).toMillis() >= sinceMillis
-            && !Files.exists(each.resolve(path.getFileName()))) {
-          var there = new Listing(files(each, entry -> !rank(entry).isEmpty()), null);
+            && !Files.exists(each.resolve(name.path.getFileName()))) {
+          var there = new Listing(files(each, name::isRotated), null);
           for (LogFile file : there.rotated()) {
             if (!file.isPacked()
                 || (file.isCompressed()
@@ -189,17 +238,6 @@ public final class LogFolder {
     return found;
   }
 
-  private String rank(Path file) {
-    return rotation(file)
-        .map(name -> name.group(name.group(1) != null ? 1 : 2).substring(1))
-        .orElse("");
-  }
-
-  private Optional<Matcher> rotation(Path file) {
-    Matcher name = rotatedName.matcher(file.getFileName().toString());
-    return name.matches() && !LogFile.isBackup(file) ? Optional.of(name) : Optional.empty();
-  }
-
   /** Null unless it is a regular file. */
   @Nullable LogFile describe(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
@@ -208,13 +246,18 @@ public final class LogFolder {
     try {
       Map<String, Object> about = attributes(file);
       FileTime modified = time(about, "lastModifiedTime");
+      FeedName.Ending ending =
+          names.stream()
+              .flatMap(name -> name.ending(file).stream())
+              .findFirst()
+              .orElse(FeedName.Ending.NONE);
       return new LogFile(
           file,
           id(about),
           modified.toMillis(),
           number(about, "size"),
-          rank(file),
-          rotation(file).map(name -> name.group(3)).orElse(""));
+          ending.rank(),
+          ending.packing());
     } catch (NoSuchFileException e) {
       return null;
     }

@@ -141,10 +141,10 @@ public final class NamedLoad {
 
   /** A follower records itself before it looks for a load too, so one always finds the other. */
   private void announce(long savedLine) throws IOException {
-    if (file != null && input.hasIncrements()) {
+    if (file != null) {
       LoadedFile.record(file, bookmarks);
       if (choice != Choice.AGAIN) {
-        new Followers(new LogFolder(LogFolder.inRealFolder(file)), bookmarks).requireNone();
+        new Followers(file, new LogFolder(LogFolder.inRealFolder(file)), bookmarks).requireNone();
       }
     }
     if (savedLine > 0 && savedLine < input.lastLine()) {

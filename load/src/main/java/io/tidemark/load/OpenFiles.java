@@ -3,8 +3,10 @@ package io.tidemark.load;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The files that a follower holds open, each once. */
@@ -46,7 +48,18 @@ final class OpenFiles implements Closeable {
   }
 
   boolean isEmpty(LogFile file) throws IOException, Ambiguity {
-    return file.size() == 0 || (file.isPacked() && file.isReadable() && of(file).isEmpty());
+    return file.isTooSmallForLines()
+        || (file.isPacked() && file.isReadable() && of(file).isEmpty());
+  }
+
+  List<LogFile> withLines(List<LogFile> files) throws IOException, Ambiguity {
+    var found = new ArrayList<LogFile>();
+    for (LogFile file : files) {
+      if (!isEmpty(file)) {
+        found.add(file);
+      }
+    }
+    return found;
   }
 
   void keepOnly(Collection<OpenFile> kept, FileId current) throws IOException {

@@ -5,10 +5,16 @@ import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,49 +31,65 @@ final class PathWatch implements Closeable {
     static final Counts NONE = new Counts(0, 0);
   }
 
-  private final Path path;
+  private final Map<Path, WatchKey> keys = new HashMap<>();
+  private final Set<Path> vacant = new HashSet<>();
   private @Nullable WatchService service;
-  private @Nullable WatchKey key;
-  private boolean vacant;
   private long arrivals;
   private long edits;
-
-  PathWatch(Path path) {
-    this.path = path;
-  }
 
   /**
    * The counts since the first call.
    *
+   * @param paths the followed one, and those that it leads to
    * @param exactly whether to wait for the events that are on their way
    */
-  Counts count(boolean exactly) {
+  Counts count(List<Path> paths, boolean exactly) {
     try {
-      if (key == null || exactly) {
-        // The JDK's thread answers a registration, and then hands on the events that it has read.
-        register();
-        key = register();
+      for (Path path : paths) {
+        // A new link and the making of its target are one arrival.
+        if (keys.containsKey(path)
+            ? exactly
+            : path.equals(paths.getFirst()) || Files.exists(path)) {
+          // The JDK's thread answers a registration, and then hands on the events that it has read.
+          register(path);
+          keys.put(path, register(path));
+        }
       }
-      key.pollEvents().forEach(this::add);
+      Set<WatchKey> polled = Set.copyOf(keys.values());
+      polled.forEach(this::poll);
+      keys.keySet().retainAll(paths);
+      vacant.retainAll(paths);
+      polled.stream().filter(key -> !keys.containsValue(key)).forEach(WatchKey::cancel);
     } catch (IOException noWatchLeft) {
       arrivals += 2;
     }
     return new Counts(arrivals, edits);
   }
 
-  private WatchKey register() throws IOException {
+  private WatchKey register(Path path) throws IOException {
     service = service != null ? service : path.getFileSystem().newWatchService();
     return path.resolveSibling("").register(service, ENTRY_CREATE, ENTRY_DELETE);
   }
 
-  private void add(WatchEvent<?> event) {
+  private void poll(WatchKey key) {
+    for (WatchEvent<?> event : key.pollEvents()) {
+      keys.keySet().stream()
+          .filter(path -> key.equals(keys.get(path)))
+          .forEach(path -> add(path, event));
+    }
+  }
+
+  private void add(Path path, WatchEvent<?> event) {
     boolean created = event.kind().equals(ENTRY_CREATE);
     if (!(event.context() instanceof Path name)) {
       arrivals += 2;
     } else if (name.equals(path.getFileName())) {
-      arrivals += created ? 1 : 0;
-      edits += created && !vacant ? 1 : 0;
-      vacant = !created;
+      if (created) {
+        arrivals++;
+        edits += vacant.remove(path) ? 0 : 1;
+      } else {
+        vacant.add(path);
+      }
     } else if (created && name.toString().startsWith(path.getFileName().toString())) {
       edits += LogFile.isBackup(name) ? 1 : 0;
     }

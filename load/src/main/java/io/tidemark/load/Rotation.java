@@ -93,6 +93,7 @@ final class Rotation {
       rotated = wasCopied(current) || wasReplaced(current, emptyIsNew);
     }
     if (rotated) {
+      scan.requireOrder();
       addSuccessors(accepted);
     }
     if (!doubts.isEmpty() && choice != Choice.RESUME) {
@@ -144,14 +145,15 @@ final class Rotation {
   private void recoverFinished() throws IOException, Ambiguity {
     for (int i = 0; i < files.size() - 1; i++) {
       FileOffset old = files.get(i).saved();
-      if (!files.get(i).isMissing() || (scan.isWatched() && !old.hasUnsaved())) {
+      if (!files.get(i).isMissing() || (scan.isWatched() && !old.hasUnsaved()) || recoverMoved(i)) {
         continue;
       }
       LogFile found = old.hasUnsaved() ? holderOfUnsaved(old) : holderOfSaved(old);
       if (found != null) {
         rebind(i, found, true);
-      } else if (old.hasUnsaved()) {
-        files.set(i, new TrackedFile(old.withSize(old.offset()), null, null));
+      } else {
+        archived.requireNoneLonger(old);
+        files.set(i, new TrackedFile(old.withSize(Math.min(old.size(), old.offset())), null, null));
       }
       if (old.hasUnsaved()
           || (found != null
@@ -161,6 +163,21 @@ final class Rotation {
         doubts.add("a rotated file that was saved up to line %d is gone".formatted(old.line()));
       }
     }
+  }
+
+  /** Opens a rotated file that has left the listing, since a producer may still add to it. */
+  private boolean recoverMoved(int index) throws IOException, Ambiguity {
+    FileOffset old = files.get(index).saved();
+    LogFile moved = old.copy() ? null : folder.findMoved(old.file());
+    if (moved == null || moved.isPacked()) {
+      return false;
+    }
+    OpenFile content = open.of(moved);
+    boolean same = moved.id().isSurely(old.file()) ? content.holds(old) : content.repeats(old);
+    if (same) {
+      files.set(index, TrackedFile.of(old, null, content));
+    }
+    return same;
   }
 
   private @Nullable LogFile holderOfUnsaved(FileOffset old) throws IOException, Ambiguity {
@@ -205,7 +222,7 @@ final class Rotation {
         continue;
       }
       boolean older = file.modifiedMillis() <= self.modifiedMillis();
-      if ((older || hasChanged()) && (file.isReadable() || !scan.isWatched()) && mayBeCopy(file)) {
+      if ((older || hasChanged()) && !isPassedOver(file, self) && mayBeCopy(file)) {
         boolean seen =
             saved.offset() == 0
                 && older
@@ -217,6 +234,15 @@ final class Rotation {
       }
     }
     return false;
+  }
+
+  /** Whether a file that cannot be read is known to be no copy from before a truncation. */
+  private boolean isPassedOver(LogFile file, LogFile self) throws IOException, Ambiguity {
+    return !file.isReadable()
+        && scan.isWatched()
+        && (!hasChanged()
+            || open.of(self).repeats(saved)
+            || (!file.isCompressed() && !scan.listing.namesakes(file).isEmpty()));
   }
 
   private static String spareOrMissed(LogFile later, LogFile copy) {
@@ -465,13 +491,7 @@ final class Rotation {
   }
 
   private List<LogFile> withLines() throws IOException, Ambiguity {
-    var found = new ArrayList<LogFile>();
-    for (LogFile file : fresh) {
-      if (!open.isEmpty(file)) {
-        found.add(file);
-      }
-    }
-    return found;
+    return open.withLines(fresh);
   }
 
   private Ambiguity question() {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The order of rotated files, the oldest first. */
 final class RotationOrder {
@@ -32,6 +33,32 @@ final class RotationOrder {
     }
     sorted.sort(RISING.reversed());
     return wereCreatedInOrder(sorted) ? sorted : byTime(files);
+  }
+
+  /**
+   * In the order that leads away from an earlier file's number. Null unless all have numbers, on
+   * one side of it.
+   *
+   * @param earlier -1 if there is none. Numbers then fall, as logrotate's do
+   */
+  static @Nullable List<LogFile> byNumber(List<LogFile> files, int earlier) {
+    if (files.stream().anyMatch(file -> number(file) < 0)) {
+      return null;
+    } else if (earlier < 0 || files.stream().allMatch(file -> number(file) < earlier)) {
+      // Hours, days and months are padded with zeros, and start over.
+      return files.stream().anyMatch(file -> file.rank().matches("0.+"))
+          ? null
+          : byTime(files).stream().sorted(RISING.reversed()).toList();
+    }
+    return files.stream().allMatch(file -> number(file) > earlier)
+        ? byTime(files).stream().sorted(RISING).toList()
+        : null;
+  }
+
+  /** Whether they were made, or last changed, in this order. */
+  static boolean timesAgree(List<LogFile> files) {
+    List<Long> times = files.stream().map(LogFile::modifiedMillis).toList();
+    return wereCreatedInOrder(files) || times.equals(times.stream().sorted().toList());
   }
 
   static List<LogFile> byTime(List<LogFile> files) {

@@ -96,7 +96,7 @@ final class Tail implements Closeable {
       LongSupplier nanos) {
     this.folder = folder;
     this.open = new OpenFiles(folder);
-    this.watch = new PathWatch(folder.path);
+    this.watch = new PathWatch();
     this.stored = state;
     this.choice = choice;
     this.store = store;
@@ -173,7 +173,7 @@ final class Tail implements Closeable {
     long startNanos = nanos.getAsLong();
     var scan = new FolderScan(files, horizonMillis, folder.list(), listing, open);
     boolean recent = listing != null && nanos.getAsLong() - listedNanos < RECENT.toNanos();
-    PathWatch.Counts events = watch.count(!scan.isLive(scan.tracked.getLast()));
+    PathWatch.Counts events = watch.count(folder.paths(), !scan.isLive(scan.tracked.getLast()));
     var interval =
         new Rotation.Interval(recent, unexplained(events, scan.listing.live()), pending.hasBegun());
     var rotation = new Rotation(folder, open, scan, files.getLast().saved(), interval, choice);
@@ -277,7 +277,7 @@ final class Tail implements Closeable {
     }
   }
 
-  private void adopt(Look look, long horizon) throws Ambiguity {
+  private void adopt(Look look, long horizon) throws IOException, Ambiguity {
     FileOffset current = files.getLast().saved();
     var next = new ArrayList<>(look.plan.files());
     long raised = trim(next, look.plan.waiting(), horizon);
@@ -316,25 +316,33 @@ final class Tail implements Closeable {
    * Lets go of the saved files that are gone, and then of the idlest, so that one which a producer
    * has never closed stays. Returns the horizon that covers them.
    */
-  private long trim(List<TrackedFile> all, List<LogFile> waiting, long horizon) throws Ambiguity {
+  private long trim(List<TrackedFile> all, List<LogFile> waiting, long horizon)
+      throws IOException, Ambiguity {
     // The horizon must stay before every file with lines that is not recorded.
     long limit =
         LongStream.concat(
-                waiting.stream().filter(file -> file.size() > 0).mapToLong(LogFile::modifiedMillis),
+                open.withLines(waiting).stream().mapToLong(LogFile::modifiedMillis),
                 all.stream()
                     .skip(TailState.MAX_FILES)
                     .filter(each -> each.file() != null && !each.file().rank().isEmpty())
                     .mapToLong(each -> each.saved().modifiedMillis()))
             .min()
             .orElse(Long.MAX_VALUE);
-    List<TrackedFile> finished =
-        all.subList(0, all.size() - 1).stream()
-            .filter(each -> !each.saved().hasUnsaved())
-            .sorted(
-                Comparator.comparing((TrackedFile each) -> !each.isMissing())
-                    .thenComparingLong(each -> each.saved().modifiedMillis()))
-            .toList();
+    var finished = new ArrayList<>(all.subList(0, all.size() - 1));
+    finished.removeIf(each -> each.saved().hasUnsaved());
     int spare = finished.size() - FINISHED_KEPT;
+    var changedMillis = new HashMap<TrackedFile, Long>();
+    for (TrackedFile each : finished) {
+      LogFile moved =
+          spare > 0 && each.file() == null ? folder.findMoved(each.saved().file()) : null;
+      if (moved != null) {
+        changedMillis.put(each, moved.modifiedMillis());
+      }
+    }
+    finished.sort(
+        Comparator.comparing((TrackedFile each) -> !each.isMissing())
+            .thenComparingLong(
+                each -> changedMillis.getOrDefault(each, each.saved().modifiedMillis())));
     long raised = horizon;
     for (TrackedFile each : finished) {
       if ((each.isMissing() || spare > 0) && each.saved().modifiedMillis() < limit) {
@@ -383,12 +391,16 @@ final class Tail implements Closeable {
   }
 
   /** Closes the saved files that were compressed or removed, so that their room is freed. */
-  private void release() {
-    List<TrackedFile> done =
-        files.subList(0, files.size() - 1).stream()
-            .filter(each -> each.content() != null && !each.saved().hasUnsaved())
-            .filter(each -> each.file() == null || each.saved().copy())
-            .toList();
+  private void release() throws IOException {
+    var done = new ArrayList<TrackedFile>();
+    for (TrackedFile each : files.subList(0, files.size() - 1)) {
+      if (each.content() != null
+          && !each.saved().hasUnsaved()
+          && (each.saved().copy()
+              || (each.file() == null && !each.saved().file().isOpenAndLinked()))) {
+        done.add(each);
+      }
+    }
     if (finishedStill.hasLasted(done.stream().map(TrackedFile::saved).toList(), LONG_PATIENCE)) {
       files.replaceAll(
           each -> done.contains(each) ? new TrackedFile(each.saved(), each.file(), null) : each);

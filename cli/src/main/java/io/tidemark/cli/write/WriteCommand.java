@@ -115,7 +115,7 @@ public final class WriteCommand extends TablesAction {
     Path path = file == null || file.toString().equals("-") ? null : file.toAbsolutePath();
     // A file that has just been rotated may be missing for a moment.
     if (follow && path != null && (Files.isRegularFile(path) || Files.notExists(path))) {
-      followFile(LogFolder.inRealFolder(path));
+      followFile(path);
     }
     try (InputStream in = path == null ? System.in : Files.newInputStream(path)) {
       if (follow) {
@@ -138,7 +138,8 @@ public final class WriteCommand extends TablesAction {
     return resume ? Choice.RESUME : again ? Choice.AGAIN : Choice.ASK;
   }
 
-  private void followFile(Path path) throws IOException, InterruptedException {
+  private void followFile(Path given) throws IOException, InterruptedException {
+    Path path = LogFolder.inRealFolder(given);
     try (Origins origins = cluster.connect()) {
       Bookmarks bookmarks = bookmarks(origins, name);
       BookmarkClient own = bookmarks.ofFollower(path);
@@ -147,7 +148,7 @@ public final class WriteCommand extends TablesAction {
             "TIDEMARK_NAME is set, and may be a node's. Say whose file this is: --name NAME if each machine has its own at this path, or --name '' if not");
       }
       try (var proof = new FeedProof(origins, path, own.name())) {
-        new FileFollower(path, bookmarks, proof, this::progress).run(choice());
+        new FileFollower(given, path, bookmarks, proof, this::progress).run(choice());
       }
     }
   }

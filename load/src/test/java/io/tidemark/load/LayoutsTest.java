@@ -1,0 +1,124 @@
+package io.tidemark.load;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rotations behind links, into subfolders, with other compressors, and with misleading times. */
+class LayoutsTest extends FeedStory {
+  @ParameterizedTest
+  @ValueSource(strings = {"out.log", "logs/out.log"})
+  void aCopyBesideALinksTargetIsRead(String name) throws IOException {
+    Files.createDirectory(dir.resolve("logs"));
+    Path target = Files.move(feed, dir.resolve(name));
+    Files.createSymbolicLink(feed, target);
+    append(feed, "a", "b");
+    follow();
+    append(feed, "c");
+    copy(dir.resolve(name + ".1"));
+    truncate();
+    append(feed, "d");
+    assertAllSavedOnce();
+  }
+
+  private Path rotateIntoSubfolder(int number) throws IOException {
+    append(feed, "a" + number, "b" + number);
+    follow();
+    Path old = rename(Files.createDirectories(dir.resolve("old")).resolve("feed.jsonl." + number));
+    append(feed, "c" + number);
+    follow();
+    return old;
+  }
+
+  @Test
+  void lateLinesInASubfolderOutliveAQuietMinuteARestartAndLaterRotations() throws IOException {
+    Path old = rotateIntoSubfolder(1);
+    followForAMinute();
+    append(old, "after a minute");
+    assertAllSavedOnce();
+    stop();
+    for (int number = 2; number < 9; number++) {
+      append(old, "late" + number);
+      rotateIntoSubfolder(number);
+    }
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void lateLinesThatWereCompressedInASubfolderAreAQuestion() throws IOException {
+    Path old = rotateIntoSubfolder(1);
+    stop();
+    append(old, "late");
+    Path packed = pack(old);
+    assertAsks("has more lines");
+    stop();
+    Files.move(packed, rotated("1.gz"));
+    assertAllSavedOnceAfterOneAnswer();
+  }
+
+  @Test
+  void anUnreadableCopyOfAFileThatWasLastSeenEmptyIsAQuestionUnlessItIsEmpty() throws IOException {
+    follow();
+    stamp(Files.write(rotated("1.xz"), new byte[32]));
+    truncate();
+    assertAllSavedOnce();
+    pauseFor(3);
+    stamp(Files.write(rotated("2.xz"), new byte[200]));
+    truncate();
+    append(feed, "a");
+    assertAsks("2.xz", "unpack");
+  }
+
+  @Test
+  void anEmptyCompressedFileDoesNotHoldUpALongBacklog() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    stop();
+    for (int day = 10; day < 28; day++) {
+      pack(rename(rotated("202701" + day)));
+      if (day != 11) {
+        append(feed, "day" + day);
+      }
+    }
+    assertAllSavedOnceAfterOneAnswer();
+  }
+
+  @Test
+  void risingNumbersHoldThoughAFileIsBornBeforeItsEarlierCopy() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    stop();
+    rename(rotated(1));
+    append(feed, "c");
+    copy(rotated(2));
+    truncate();
+    append(feed, "d");
+    rename(rotated(3));
+    answer(Choice.RESUME);
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void noFlagChoosesBetweenNumbersAndTimes() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    stop();
+    for (int number = 3; number > 0; number--) {
+      append(feed, "in" + number);
+      pack(rename(rotated(number)));
+    }
+    for (int number = 1; number <= 3; number++) {
+      Path file = rotated(number + ".gz");
+      stamp(Files.move(Files.copy(file, dir.resolve("sed")), file, StandardCopyOption.ATOMIC_MOVE));
+    }
+    answer(Choice.RESUME);
+    assertAsks("order", "touch");
+    stop();
+    stamp(rotated("1.gz"));
+    assertAllSavedOnceAfterOneAnswer();
+  }
+}

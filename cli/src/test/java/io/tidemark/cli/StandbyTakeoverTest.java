@@ -91,7 +91,13 @@ class StandbyTakeoverTest {
         .orElseThrow();
   }
 
-  static void awaitStrictRules(OneOrigin origin) {
+  private void awaitStrictRules() {
+    awaitStrictRules(primary);
+    follow();
+    awaitStrictRules(standby);
+  }
+
+  private static void awaitStrictRules(OneOrigin origin) {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() ->
@@ -106,7 +112,7 @@ class StandbyTakeoverTest {
 
   @Test
   void onlyAFollowerThatStartsAfterATakeoverIsHeard() {
-    awaitStrictRules(standby);
+    awaitStrictRules();
     retire(standby, Copy.SOURCE);
     UUID log = UUID.fromString(source(Copy.SOURCE).path("identity").asString());
     var late =
@@ -182,7 +188,7 @@ class StandbyTakeoverTest {
   void aFeedWithNoSourcesIsTakenOver() {
     declare(primary, "silent");
     follow();
-    awaitStrictRules(standby);
+    awaitStrictRules();
     retire(standby, Copy.SOURCE);
     assertThat(feeds(standby)).isEqualTo(feeds(primary));
   }
@@ -190,7 +196,7 @@ class StandbyTakeoverTest {
   @Test
   void aLoadThatWentBackIsNotSavedAgainAndMayGoOnThere() throws IOException {
     Path load = Files.writeString(dir.resolve("load"), ONE_MORE.replace('\'', '"') + "}\n");
-    awaitStrictRules(standby);
+    awaitStrictRules();
     try (var _ = new FollowerStandIn(standby)) {
       assertThat(standby.run("write", load, "--name", "day").code()).isZero();
       assertThat(standby.run("follow", "--from", primary.url(), "--send-erasures-back").code())
@@ -263,6 +269,27 @@ class StandbyTakeoverTest {
                   .forEach(i -> primary.call(Call.of("DELETE", "/v1/cuts/cut-" + i))));
       Outcome outcome = standby.run("follow", "--from", proxy.url(), "--until-end", "--reload");
       assertThat(outcome.code()).as(outcome.err()).isZero();
+    }
+  }
+
+  @Test
+  void anAddressOfAnotherClusterIsPassedOver() throws IOException {
+    count(0);
+    try (var other =
+            new OneOrigin(
+                Files.createDirectory(dir.resolve("x")), "{\"key\":\"x\",\"tags\":{}}\n");
+        var second = new HttpProxy(primary.url());
+        var empty = new OneOrigin(dir.resolve("c"))) {
+      for (OneOrigin each : List.of(standby, empty)) {
+        Outcome outcome =
+            each.run(
+                "follow",
+                "--from",
+                String.join(",", other.url(), primary.url(), second.url()),
+                "--until-end");
+        assertThat(outcome.code()).as(outcome.err()).isZero();
+        assertThat(each.rows()).isEqualTo(primary.rows());
+      }
     }
   }
 }

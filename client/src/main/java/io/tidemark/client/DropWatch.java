@@ -106,4 +106,9 @@ final class DropWatch implements Directory {
     followed = catalog.logId();
     origins.remember(catalog);
   }
+
+  @Override
+  public boolean isHearsay() {
+    return origins.isHearsay();
+  }
 }

@@ -134,4 +134,15 @@ class DropWatchTest {
     assertThat(watch().lookup(OLD).join().logId()).isEqualTo(NEW);
     assertThatThrownBy(watch().lookup(NEW)::join).hasMessageContaining(origin.url);
   }
+
+  @Test
+  void aRelaysAnswerIsHearsayUntilAnOriginAnswers() {
+    other.offer(OLD);
+    DropWatch watch = watch(other.url);
+    assertThat(watch.lookup(OLD).join().logId()).isEqualTo(OLD);
+    assertThat(watch.isHearsay()).isTrue();
+    origin.offer(NEW);
+    assertThat(watch.lookup(OLD).join().logId()).isEqualTo(NEW);
+    assertThat(watch.isHearsay()).isFalse();
+  }
 }

@@ -60,6 +60,7 @@ public final class ClusterFollower {
   private final Consumer<String> progress;
   private final Tables tables;
   private final LevelWord word;
+  private final FeatureWord features;
   private final UUID log;
   private volatile @Nullable Place reached;
   private @Nullable Copier copier;
@@ -83,6 +84,7 @@ public final class ClusterFollower {
     this.progress = progress;
     tables = new Tables(upstream, origins, progress);
     word = new LevelWord(upstream, origins);
+    features = new FeatureWord(upstream, origins);
     log = begin();
   }
 
@@ -182,6 +184,9 @@ public final class ClusterFollower {
       } catch (IOException | UnavailableException | RefusedException e) {
         copier = null;
         upstream.moveOn();
+        if (Upstream.isOfAnotherLog(e)) {
+          upstream.requireAnyOfItsLog();
+        }
         if (e instanceof RefusedException passing && Tables.passes(passing)) {
           postponeReload(passing);
         } else if (e instanceof RefusedException refusal) {
@@ -251,6 +256,7 @@ public final class ClusterFollower {
     copier.writers().ask();
     copier.bookmarks().bring(sentBack);
     Upstream.Look look = look(taken);
+    features.give(look);
     boolean newer = look.version() > taken.version();
     if (goal == null && !newer) {
       goal = look.head();

@@ -62,6 +62,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   UUID begin(boolean resumes) throws IOException {
     JsonNode seed = get("/v1/seed").path("seed");
     if (!seed.isObject()) {
+      upstream.origins().choosingLog(true);
       Baseline first = Baseline.take(upstream);
       if (upstream.look().version() != first.version()) {
         first.releaseAt(upstream.origins());
@@ -78,6 +79,9 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
           "only an empty cluster can begin to follow another, and this one was seeded");
     }
     UUID log = UUID.fromString(seed.path("former_log").asString());
+    // Any one address may have passed to another cluster.
+    upstream.origins().onlyLog(log);
+    upstream.requireAnyOfItsLog();
     Call finish = Call.post("/v1/seed/finish").query("id", SEED).query("table_later", true);
     if (!seed.path("finished").asBoolean()) {
       copyErasures(log);

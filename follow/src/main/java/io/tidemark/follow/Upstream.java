@@ -2,10 +2,12 @@ package io.tidemark.follow;
 
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
+import io.tidemark.core.Failures;
 import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -102,6 +105,7 @@ public final class Upstream {
   Look look() {
     List<URI> urls = origins.known();
     int first = preferred.get();
+    var foreign = new HashSet<URI>();
     for (int tried = 1; ; tried++) {
       int index = (first + tried - 1) % urls.size();
       try {
@@ -109,10 +113,32 @@ public final class Upstream {
         preferred.set(index);
         return look;
       } catch (UnavailableException e) {
-        if (tried == urls.size()) {
+        if (isOfAnotherLog(e)) {
+          foreign.add(urls.get(index));
+        }
+        if (tried == urls.size() && foreign.containsAll(origins.urls())) {
+          throw new Failure(
+              "the followed cluster has changed its log, as every address now names another (%s). Only an empty cluster can follow the new one"
+                  .formatted(Failures.describe(e)),
+              e);
+        } else if (tried == urls.size()) {
           throw e;
         }
       }
+    }
+  }
+
+  static boolean isOfAnotherLog(Exception failure) {
+    return failure.getCause() instanceof RefusedException refusal
+        && refusal.code().equals("wrong_log");
+  }
+
+  /** Fails if every address names another log than the one that calls keep to. */
+  void requireAnyOfItsLog() {
+    try {
+      look();
+    } catch (UnavailableException e) {
+      // One that is silent may still have it.
     }
   }
 

@@ -16,4 +16,11 @@ public interface Directory {
   default CompletableFuture<Catalog> lookup(UUID held) {
     return lookup();
   }
+
+  /**
+   * Whether the last answer was only a relay's, which may be of another cluster than the origins.
+   */
+  default boolean isHearsay() {
+    return false;
+  }
 }

@@ -145,6 +145,12 @@ public final class HttpDirectory implements Directory {
     return answer.whenComplete((found, _) -> lastAnswer = new Answer(found));
   }
 
+  @Override
+  public boolean isHearsay() {
+    Answer last = lastAnswer;
+    return last != null && last.catalog() == null;
+  }
+
   /** Null until a look-up has ended. A node makes its first once it has read its disk. */
   public @Nullable Answer lastAnswer() {
     return lastAnswer;

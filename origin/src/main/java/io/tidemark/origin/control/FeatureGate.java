@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -38,6 +39,9 @@ public final class FeatureGate {
   private final Supplier<Collection<String>> voters;
   private final Function<String, @Nullable OriginStanding> standings;
   private volatile Supplier<Stream<FeatureGate>> others = Stream::empty;
+  private volatile List<String> ofPrimary = List.of();
+  private volatile BooleanSupplier follows = () -> false;
+  private volatile @Nullable Long followedNanos;
 
   /**
    * @param standings of each origin by name; null for a silent one
@@ -56,6 +60,37 @@ public final class FeatureGate {
   /** Names the gates of the cluster's tables at any moment. This one may be among them. */
   public void decideWith(Supplier<Stream<FeatureGate>> gates) {
     others = gates;
+  }
+
+  /** Says how to tell whether the table is a standby, to which a primary's nodes may come. */
+  public void standsByWhile(BooleanSupplier test) {
+    follows = test;
+  }
+
+  /** Takes a follower's word of the features that its primary has enabled. */
+  public void hearOfPrimary(List<String> enabled) {
+    ofPrimary = enabled.stream().filter(waiting()::containsKey).toList();
+  }
+
+  /** Whether this origin has heard of any, which the leader may not have. */
+  public boolean hasHeardOfPrimary() {
+    return !ofPrimary.isEmpty();
+  }
+
+  /** Those nodes take a while to move after a takeover. */
+  private boolean mayInheritNodes() {
+    long now = surveys.get().nowNanos();
+    if (follows.getAsBoolean()) {
+      followedNanos = now;
+    }
+    Long last = followedNanos;
+    return last != null && now - last < HEARD_WITHIN.toNanos();
+  }
+
+  private boolean awaitsPrimary(String feature) {
+    return mayBeLacked(feature)
+        && all().anyMatch(FeatureGate::mayInheritNodes)
+        && all().noneMatch(gate -> gate.ofPrimary.contains(feature));
   }
 
   private Stream<FeatureGate> all() {
@@ -87,7 +122,8 @@ public final class FeatureGate {
     return offered().stream()
         .filter(feature ->
             isEnabledInAny(feature)
-                || (hasListened(Sighting.SILENCE)
+                || (!awaitsPrimary(feature)
+                    && hasListened(Sighting.SILENCE)
                     && !mayMissOneThatLacks(feature)
                     && lacking(feature).isEmpty()))
         .findFirst()
@@ -173,6 +209,8 @@ public final class FeatureGate {
   private String describeWait(String feature) {
     if (isEnabledInAny(feature)) {
       return "another table has it, so it will be within seconds";
+    } else if (awaitsPrimary(feature)) {
+      return "it waits until `follow` finds it enabled in the followed cluster, or until ten minutes after a takeover";
     }
     List<String> lacking = lacking(feature);
     if (lacking.isEmpty()) {

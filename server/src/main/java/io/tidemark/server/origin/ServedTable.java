@@ -1,6 +1,7 @@
 package io.tidemark.server.origin;
 
 import io.tidemark.api.status.FleetStatus;
+import io.tidemark.api.write.Copy;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.TableName;
 import io.tidemark.core.TablePolicy;
@@ -18,6 +19,7 @@ import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableDefinition;
@@ -49,6 +51,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -181,6 +184,7 @@ final class ServedTable {
             withholder.load();
           }
         });
+    standBy(http);
     chores.every(OFTEN, "drop the prints of an ended cut", publishes::tidy);
     chores.every(
         Duration.ofSeconds(1), "announce the table's settings", () -> announce(takesBuilds));
@@ -220,6 +224,30 @@ final class ServedTable {
       }
       LockSupport.parkNanos(OFTEN.toNanos());
     }
+  }
+
+  /** Keeps a standby's features behind its primary's. */
+  private void standBy(HttpServer http) {
+    FeatureGate gate = origin.features();
+    gate.standsByWhile(() -> origin.consensus().proofs().feed(Copy.SOURCE).isPresent());
+    http.post(
+        "/v1/copies/features",
+        Permission.WRITE,
+        request -> {
+          gate.hearOfPrimary(
+              List.of(Objects.requireNonNullElse(request.query("names"), "").split(",", -1)));
+          return Response.json(Map.of());
+        });
+    origin
+        .chores()
+        .every(
+            OFTEN,
+            "enable a feature of the followed cluster",
+            () -> {
+              if (gate.hasHeardOfPrimary() && origin.consensus().caughtUp()) {
+                gate.due().ifPresent(command -> origin.proposer().propose(command).join());
+              }
+            });
   }
 
   private void announce(boolean takesBuilds) {

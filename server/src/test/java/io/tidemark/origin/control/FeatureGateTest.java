@@ -142,4 +142,21 @@ class FeatureGateTest {
     story.run(Duration.ofSeconds(2));
     assertThat(its.due()).contains(ENABLE);
   }
+
+  @Test
+  void aStandbyWaitsForItsPrimaryOrForTenMinutesAfterATakeover() {
+    story.actors.get("sub-3").nodeInfo = NEW;
+    gate.standsByWhile(() -> true);
+    story.run(Duration.ofMinutes(11));
+    assertThat(gate.due()).isEmpty();
+    gate.hearOfPrimary(List.of("later"));
+    assertThat(gate.due()).contains(ENABLE);
+
+    gate.hearOfPrimary(List.of());
+    gate.standsByWhile(() -> false);
+    story.run(Duration.ofMinutes(9));
+    assertThat(gate.due()).isEmpty();
+    story.run(Duration.ofMinutes(2));
+    assertThat(gate.due()).contains(ENABLE);
+  }
 }

@@ -333,7 +333,7 @@ final class Lineage {
               + (failure == null ? "no answer" : Failures.describe(failure));
       return;
     }
-    doubting = false;
+    doubting = directory.isHearsay();
     problem = null;
     if (!Features.missing(found.features()).isEmpty()) {
       // Only its tree is of use, to tell the origins that this node is cut off.

@@ -1,0 +1,53 @@
+package io.tidemark.follow;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Features;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Tells this cluster which features the followed one has enabled. It enables no others, as it must
+ * be able to serve that cluster's subscribers. For one thread.
+ */
+final class FeatureWord {
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  private final Upstream upstream;
+  private final Origins origins;
+  private long dueNanos = System.nanoTime();
+
+  FeatureWord(Upstream upstream, Origins origins) {
+    this.upstream = upstream;
+    this.origins = origins;
+  }
+
+  /** It is repeated, as only the memory of the origin that hears it keeps it. */
+  void give(Upstream.Look look) {
+    if (System.nanoTime() - dueNanos < 0) {
+      return;
+    }
+    dueNanos = System.nanoTime() + PAUSE.toNanos();
+    // No subscriber of 0.3.0 can join this cluster in any case.
+    List<String> enabled =
+        look.isRelease3()
+            ? Features.supported()
+            : Catalog.fromBytesOrTree(
+                    upstream.origins().callAt(look.origin(), brief(Call.get("/v1/catalog"))))
+                .features();
+    try {
+      origins.call(
+          brief(Call.post("/v1/copies/features").query("names", String.join(",", enabled))));
+    } catch (RefusedException e) {
+      if (e.status() != 404) { // Release 0.4.0 has no such route, and nothing to hold back.
+        throw e;
+      }
+    }
+  }
+
+  private static Call brief(Call call) {
+    return call.patience(PAUSE).retryFor(Duration.ZERO);
+  }
+}

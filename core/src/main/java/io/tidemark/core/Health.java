@@ -49,6 +49,9 @@ public record Health(
     @Nullable MemoryUse memory) {
   public static final long NONE = -1;
 
+  /** In the reason of a subscriber that waits for a first version. */
+  public static final String UNPUBLISHED = "no table has been published yet";
+
   public Health {
     problems = List.copyOf(problems);
   }

@@ -1,6 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
 import io.tidemark.store.Table;
 import java.time.Duration;
@@ -40,9 +41,7 @@ final class Reasons {
     String awaited =
         catalog == null
             ? "no origin or relay has answered yet"
-            : !parts.table().loaded() && catalog.versions().isEmpty()
-                ? "no table has been published yet"
-                : "";
+            : !parts.table().loaded() && catalog.versions().isEmpty() ? Health.UNPUBLISHED : "";
     return Stream.of(
             awaited, parts.integrity().lacksGroups() ? OTHER_SLICE : "", planner.activity())
         .filter(words -> !words.isEmpty())

@@ -2,6 +2,7 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.seed.CapturedState;
+import io.tidemark.api.status.Drops;
 import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
@@ -9,6 +10,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Health;
 import io.tidemark.core.TableName;
 import io.tidemark.core.TablePolicy;
 import io.tidemark.formats.Json;
@@ -18,6 +20,7 @@ import io.tidemark.transfer.TableSpec;
 import io.tidemark.transfer.backup.Backup;
 import io.tidemark.transfer.backup.BackupFolder;
 import io.tidemark.transfer.backup.BackupSet;
+import io.tidemark.transfer.backup.DropTransfer;
 import io.tidemark.transfer.backup.ErasureTransfer;
 import io.tidemark.transfer.backup.StateExport;
 import java.io.IOException;
@@ -31,6 +34,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** Writes one exact state to a folder, from the origins or from a subscriber. */
 @Command(
@@ -66,6 +70,8 @@ public final class BackupCommand extends TablesAction {
 
   private final Map<TableName, TableSpec> specs = new LinkedHashMap<>();
 
+  private final List<String> droppedNames = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     if (onlyErasures && subscriber != null) {
@@ -87,12 +93,30 @@ public final class BackupCommand extends TablesAction {
       return;
     }
     try (Origins node = connect(TableName.DEFAULT)) {
-      Replies.tree(node.call(Call.get("/v1/status")))
-          .path("tables")
-          .forEachEntry((name, status) ->
-              specs.put(
-                  new TableName(name),
-                  TableSpec.of(name, Replies.as(TablePolicy.class, status.get("policy")))));
+      Replies.tree(node.call(Call.get("/v1/status"))).path("tables").forEachEntry(this::noteHeld);
+    }
+  }
+
+  /** A table of which the subscriber has no rows must not stop the others' backup. */
+  private void noteHeld(String name, JsonNode status) {
+    String reason = status.path("reason").asString("");
+    if (status.path("dropped").asBoolean(false)) {
+      droppedNames.add(name);
+    } else if (reason.contains(Health.UNPUBLISHED) && !reason.contains("loading ")) {
+      progress("leaving out %s, of which this subscriber has no version".formatted(name));
+    } else {
+      specs.put(
+          new TableName(name),
+          TableSpec.of(name, Replies.as(TablePolicy.class, status.get("policy"))));
+    }
+  }
+
+  private Drops drops() throws IOException {
+    if (subscriber != null) {
+      return new Drops(List.of(), droppedNames);
+    }
+    try (Origins origins = cluster.connectToCluster()) {
+      return DropTransfer.read(origins).orElse(Drops.NONE);
     }
   }
 
@@ -116,6 +140,7 @@ public final class BackupCommand extends TablesAction {
       throw new Failure(
           "no table is listed for these credentials, so nothing was backed up. A node from before 0.4.0 lists none: use the command of its own release");
     }
+    Drops drops = drops();
     var folder = new BackupFolder(to);
     var entries = new ArrayList<BackupSet.Entry>();
     return forEach(
@@ -133,7 +158,7 @@ public final class BackupCommand extends TablesAction {
                           Map.of("unused", true), "It has no version, so only its name is noted.");
           entries.add(new BackupSet.Entry(specOf(table), unused != null, hasFolder));
           if (entries.size() == tables.size()) {
-            folder.finish(new BackupSet(entries));
+            folder.finish(new BackupSet(entries), drops);
           }
           return result;
         });

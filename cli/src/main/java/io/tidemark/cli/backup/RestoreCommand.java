@@ -1,6 +1,7 @@
 package io.tidemark.cli.backup;
 
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.status.Drops;
 import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.client.http.Origins;
@@ -11,6 +12,7 @@ import io.tidemark.transfer.TableSpec;
 import io.tidemark.transfer.backup.Backup;
 import io.tidemark.transfer.backup.BackupFolder;
 import io.tidemark.transfer.backup.BackupSet;
+import io.tidemark.transfer.backup.DropTransfer;
 import io.tidemark.transfer.backup.Restoration;
 import io.tidemark.transfer.backup.Seeding;
 import java.io.IOException;
@@ -103,6 +105,9 @@ public final class RestoreCommand extends TablesAction {
         listOfUnused(set.get(table)).ifPresent(list -> lists.put(table, list));
       }
     }
+    if (cluster.tables().isEmpty()) {
+      restoreDrops(BackupSet.dropsIn(from));
+    }
     return forEach(
         tables,
         table -> {
@@ -117,6 +122,19 @@ public final class RestoreCommand extends TablesAction {
           return new Result(
               Map.of("unused", true), "It had no version, so there are no rows to restore.");
         });
+  }
+
+  private void restoreDrops(Drops drops) throws IOException {
+    if (dryRun || drops.equals(Drops.NONE)) {
+      return;
+    }
+    try (Origins origins = cluster.connectToCluster()) {
+      DropTransfer.restore(origins, drops)
+          .ifPresent(why ->
+              progress(
+                  "the cluster cannot note that %s had been dropped (%s): take them off every subscriber's list"
+                      .formatted(drops.names(), why)));
+    }
   }
 
   private void restoreEmpty(TableSpec table) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidemark.origin.directory;
 
+import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.StateDigest;
@@ -19,6 +20,9 @@ public sealed interface TableCommand {
 
   /** It names the log, so that a late copy spares the next table of that name. */
   record Drop(UUID logId) implements TableCommand {}
+
+  /** Adds the drops that a backup records. Needs {@link io.tidemark.core.Features#STRICT_RULES}. */
+  record RestoreDrops(List<UUID> logs, List<TableName> names) implements TableCommand {}
 
   /** Sets a table's {@link RateLimits}. One that is null stays as it is. */
   record Limit(long number, @Nullable Long table, @Nullable Long writer) implements TableCommand {}
@@ -49,6 +53,12 @@ public sealed interface TableCommand {
                 to.bool(4, c.awaitsRestore).message(5, c.limits::write);
               });
       case Drop c -> out.message(2, to -> to.uuid(1, c.logId));
+      case RestoreDrops c ->
+          out.message(
+              5,
+              to ->
+                  to.values(1, c.logs, (id, bytes) -> bytes.uuid(id))
+                      .strings(2, c.names.stream().map(TableName::value).toList()));
       case Limit c ->
           out.message(
               3, to -> to.uint(1, c.number).optionalUint(2, c.table).optionalUint(3, c.writer));
@@ -81,6 +91,9 @@ public sealed interface TableCommand {
         in.forEach(2, table -> digests.put(table.uint(1), table.messages(2, StateDigest::read)));
         yield new Beat((Proposal.Beat) in.message(1, Proposal::read), digests);
       }
+      case 5 ->
+          new RestoreDrops(
+              in.values(1, Decoder::uuid), in.strings(2).stream().map(TableName::read).toList());
       default -> null;
     };
   }

@@ -72,6 +72,7 @@ public record TableDirectory(
               .map(this::without)
               .orElse(this);
       case TableCommand.Limit limit -> limit(limit);
+      case TableCommand.RestoreDrops earlier -> after(earlier);
       case TableCommand.Beat _ -> this;
     };
   }
@@ -111,6 +112,28 @@ public record TableDirectory(
         requests,
         appended(dropped, gone.logId()),
         appended(droppedNames, gone.name()));
+  }
+
+  /** No table that exists is touched, and this cluster's own drops are the last to be forgotten. */
+  private TableDirectory after(TableCommand.RestoreDrops earlier) {
+    List<UUID> live = tables.stream().map(TableDefinition::logId).toList();
+    return new TableDirectory(
+        created,
+        tables,
+        limits,
+        requests,
+        latest(earlier.logs().stream().filter(log -> !live.contains(log)), dropped),
+        latest(
+            earlier.names().stream().filter(name -> !name.isDefault() && get(name).isEmpty()),
+            droppedNames));
+  }
+
+  private static <T> List<T> latest(Stream<T> earlier, List<T> own) {
+    return Stream.concat(earlier, own.stream()).toList().reversed().stream()
+        .distinct()
+        .limit(IDS_KEPT)
+        .toList()
+        .reversed();
   }
 
   private TableDirectory limit(TableCommand.Limit limit) {

@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.api.status.Drops;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Features;
@@ -19,6 +20,7 @@ import io.tidemark.origin.directory.TableDirectory;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
@@ -26,6 +28,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /** Creates, lists, caps and drops tables. */
 public record TableRoutes(Origin defaultTable, NamedTables named) {
@@ -35,6 +38,8 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
   private static final Duration FEATURE_WAIT = Sighting.SILENCE.plusSeconds(3);
 
   private static final Duration OPEN_WAIT = Duration.ofSeconds(2);
+
+  private static final int DROPS_BYTES = 2 << 20;
 
   public void register(HttpServer server) {
     HttpServer http = server.wholeNode();
@@ -57,6 +62,8 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
           return Response.json(request.mayUse(name) && directory().droppedNames().contains(name));
         });
     new TicketRoutes(defaultTable.proposer(), consensus()::wallMillis).registerForTables(http);
+    http.get(Drops.PATH, Permission.OBSERVE, this::drops);
+    http.post(Drops.PATH, Permission.ADMIN, this::restoreDrops);
     http.onUnknownTable(this::awaitIfKnown);
   }
 
@@ -139,9 +146,11 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
 
   private void change(Request request, TableCommand command) {
     WriteRoutes.requireCaughtUp(consensus());
-    await(FEATURE_WAIT, () -> defaultTable.state().features().contains(Features.TABLES));
+    String feature =
+        command instanceof TableCommand.RestoreDrops ? Features.STRICT_RULES : Features.TABLES;
+    await(FEATURE_WAIT, () -> defaultTable.state().features().contains(feature));
     try {
-      defaultTable.features().require(Features.TABLES);
+      defaultTable.features().require(feature);
     } catch (RefusedException e) {
       throw ControlAnswers.refused(e);
     }
@@ -196,6 +205,32 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
       change(request, new TableCommand.Drop(log));
     }
     return Response.json(Json.object("dropped", name.value(), "log_id", log.toString()));
+  }
+
+  private Response drops(Request request) {
+    catchUp();
+    TableDirectory now = directory();
+    return Response.json(
+        new Drops(
+            now.dropped(),
+            now.droppedNames().stream().filter(request::mayUse).map(TableName::value).toList()));
+  }
+
+  private Response restoreDrops(Request request) throws IOException {
+    Drops earlier;
+    try {
+      earlier = Json.mapper().readValue(request.bytes(DROPS_BYTES), Drops.class);
+    } catch (JacksonException _) {
+      earlier = null;
+    }
+    if (earlier == null) {
+      throw ApiException.badRequest("the body must have the lists `logs` and `names`");
+    }
+    change(
+        request,
+        new TableCommand.RestoreDrops(
+            earlier.logs(), earlier.names().stream().map(Request::tableNamed).toList()));
+    return drops(request);
   }
 
   private Response limit(Request request) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.status.Drops;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.TableName;
@@ -128,9 +129,14 @@ public final class BackupFolder {
   }
 
   /** The same for a set, once each table's folder in this one is whole. */
-  public void finish(BackupSet set) throws IOException {
+  public void finish(BackupSet set, Drops drops) throws IOException {
+    if (!drops.equals(Drops.NONE)) {
+      byte[] dropped = Json.mapper().writeValueAsBytes(drops);
+      write(BackupSet.DROPS_SUM, out -> out.write(BackupSet.sumOf(dropped, BackupSet.DROPS)));
+      write(BackupSet.DROPS, out -> out.write(dropped));
+    }
     byte[] json = Json.mapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(set);
-    write(BackupSet.SUM, out -> out.write(BackupSet.sumOf(json)));
+    write(BackupSet.SUM, out -> out.write(BackupSet.sumOf(json, BackupSet.FILE)));
     write(BackupSet.FILE, out -> out.write(json));
     sync(dir);
     sync(dir.resolve(".."));

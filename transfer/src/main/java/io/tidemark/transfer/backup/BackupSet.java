@@ -1,8 +1,10 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.api.status.Drops;
 import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.TableSpec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +24,10 @@ public record BackupSet(List<Entry> tables) {
   static final String FILE = "tables.json";
   static final String SUM = "tables.sha256";
 
+  // Apart, as release 0.4.0 refuses a list with a field that it does not know.
+  static final String DROPS = "drops.json";
+  static final String DROPS_SUM = "drops.sha256";
+
   /** An unused table has had no version. It has a folder only for a list of erased keys. */
   public record Entry(TableSpec table, boolean unused, boolean hasFolder) {}
 
@@ -37,7 +43,7 @@ public record BackupSet(List<Entry> tables) {
     }
     byte[] json = Files.readAllBytes(file);
     boolean hasSum = Files.exists(dir.resolve(SUM));
-    if (hasSum && !Arrays.equals(sumOf(json), Files.readAllBytes(dir.resolve(SUM)))) {
+    if (hasSum && !Arrays.equals(sumOf(json, FILE), Files.readAllBytes(dir.resolve(SUM)))) {
       throw damaged(file, "it does not match its checksum in " + SUM);
     }
     BackupSet set;
@@ -52,9 +58,22 @@ public record BackupSet(List<Entry> tables) {
     return Optional.of(set);
   }
 
+  /** The drops that the set in this folder records. */
+  public static Drops dropsIn(Path dir) throws IOException {
+    Path file = dir.resolve(DROPS);
+    if (!Files.exists(file) && !Files.exists(dir.resolve(DROPS_SUM))) {
+      return Drops.NONE;
+    }
+    byte[] json = Files.readAllBytes(file);
+    if (!Arrays.equals(sumOf(json, DROPS), Files.readAllBytes(dir.resolve(DROPS_SUM)))) {
+      throw damaged(file, "it does not match its checksum in " + DROPS_SUM);
+    }
+    return Replies.as(Drops.class, Replies.tree(json));
+  }
+
   /** As {@code sha256sum} prints it. */
-  static byte[] sumOf(byte[] json) {
-    return (HexFormat.of().formatHex(BackupFolder.sha256().digest(json)) + "  " + FILE + "\n")
+  static byte[] sumOf(byte[] json, String name) {
+    return (HexFormat.of().formatHex(BackupFolder.sha256().digest(json)) + "  " + name + "\n")
         .getBytes(StandardCharsets.ISO_8859_1);
   }
 

@@ -1,0 +1,20 @@
+package io.tidemark.api.status;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What a cluster remembers of the tables that were dropped.
+ *
+ * @param logs which nodes may delete
+ * @param names not used again since, and for which no host waits
+ */
+public record Drops(List<UUID> logs, List<String> names) {
+  public static final String PATH = "/v1/drops";
+  public static final Drops NONE = new Drops(List.of(), List.of());
+
+  public Drops {
+    logs = List.copyOf(logs);
+    names = List.copyOf(names);
+  }
+}

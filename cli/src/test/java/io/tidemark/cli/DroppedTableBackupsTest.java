@@ -1,0 +1,49 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.Subscriber;
+import io.tidemark.core.TableName;
+import io.tidemark.sidecar.SidecarNode;
+import io.tidemark.transfer.backup.BackupSet;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class DroppedTableBackupsTest extends TableStory {
+  @Test
+  void aSubscribersDroppedAndUnpublishedTablesDoNotStopItsBackup() throws Exception {
+    create("spend", "ids");
+    run("table", "drop", "ids", "--yes");
+    Path to = dir.resolve("rescue");
+    try (SidecarNode node = sidecar("spend", "ids", "default")) {
+      Subscriber host = node.subscriber();
+      await()
+          .atMost(LIMIT)
+          .until(() ->
+              host.table("ids").isDropped()
+                  && host.status().health().reason().contains("published"));
+
+      run("backup", "--all-tables", "--subscriber", node.node().http(), "--to", to);
+    }
+
+    BackupSet set = BackupSet.in(to).orElseThrow();
+    assertThat(set.names()).containsExactly(new TableName("spend"));
+    assertThat(BackupSet.dropsIn(to).names()).containsExactly("ids");
+  }
+
+  @Test
+  void aHostThatMissedADropHearsOfItFromTheRestoredCluster() throws Exception {
+    create("ids");
+    ready(holding("ids")).close();
+    run("table", "drop", "ids", "--yes");
+    run("backup", "--all-tables", "--to", dir.resolve("nightly"));
+    origin.close();
+    origin = origin.replacedBy(dir.resolve("empty"));
+    run("restore", "--from", dir.resolve("nightly"));
+
+    try (Subscriber host = holding("ids").start()) {
+      await().atMost(LIMIT).until(host::isDropped);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.tidemark.transfer.backup;
+
+import io.tidemark.api.status.Drops;
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.formats.Json;
+import io.tidemark.transfer.Replies;
+import java.util.Optional;
+import java.util.Set;
+
+/** Moves a cluster's record of dropped tables into a backup, and out of it. */
+public final class DropTransfer {
+  private static final String EARLIER_RELEASE = "not_found";
+
+  private DropTransfer() {}
+
+  /** Empty if the origins' release cannot list them. */
+  public static Optional<Drops> read(Origins cluster) {
+    try {
+      return Optional.of(Replies.as(Drops.class, Replies.tree(cluster.call(Call.get(Drops.PATH)))));
+    } catch (RefusedException e) {
+      if (!e.code().equals(EARLIER_RELEASE)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Returns why the cluster cannot take them, which must not keep its tables from being restored.
+   */
+  public static Optional<String> restore(Origins cluster, Drops drops) {
+    try {
+      cluster.call(Call.post(Drops.PATH).json(Json.mapper().writeValueAsBytes(drops)));
+      return Optional.empty();
+    } catch (RefusedException e) {
+      if (!Set.of(EARLIER_RELEASE, "feature_disabled", "forbidden").contains(e.code())) {
+        throw e;
+      }
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+}

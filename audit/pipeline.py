@@ -118,6 +118,8 @@ class Pipeline:
                 code, answer = -9, {}
             self.publishing.clear()
             self.record.add("publish", id=build, t0=t0, code=code, flags=flags, answer=answer)
+            if answer.get("error") == "base_replaced":  # Its cut was taken while another version was going out.
+                command.append("--force=older")
             return True if code == 0 or (code == 1 and (quality == "duplicate" or self.has(build))) else None
 
         self.insist(attempt)

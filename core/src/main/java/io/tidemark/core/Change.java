@@ -104,6 +104,7 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl)
     if (problem != null) {
       throw new IllegalArgumentException(problem);
     }
+    requireATag();
     return new Change(op, key, tags, by, time, seconds);
   }
 
@@ -128,7 +129,18 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl)
     if (!op.setsTags()) {
       throw new IllegalArgumentException("only put, set_tags and increment take a deadline");
     }
-    long seconds = deadline.getEpochSecond() + Integer.signum(deadline.getNano());
+    requireATag();
+    return expiringAt(deadline.getEpochSecond() + Integer.signum(deadline.getNano()));
+  }
+
+  private void requireATag() {
+    if (tags.equals(Tags.EMPTY)) {
+      throw new IllegalArgumentException(
+          "the change has a ttl or a deadline but no tag, and only tags expire: give it a tag");
+    }
+  }
+
+  private Change expiringAt(long seconds) {
     return new Change(op, key, tags.withDeadline(seconds), by, time);
   }
 
@@ -136,9 +148,7 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl)
   public Change countedFrom(long unixMillis) {
     return ttl == 0
         ? this
-        : withDeadline(
-            Instant.ofEpochSecond(
-                Math.clamp(Math.ceilDiv(unixMillis, 1000) + ttl, 1, Deadlines.LATEST)));
+        : expiringAt(Math.clamp(Math.ceilDiv(unixMillis, 1000) + ttl, 1, Deadlines.LATEST));
   }
 
   /** The size of tags once a ttl has become their deadlines. */

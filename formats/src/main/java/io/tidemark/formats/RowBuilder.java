@@ -151,10 +151,7 @@ public final class RowBuilder {
   /** Appends the encoded row. */
   public void writeRow(byte[] key, Encoder out) {
     Limits.check("a key", key.length, Limits.KEY_BYTES);
-    if (marks == 0 && commonDeadline != Deadlines.NEVER) {
-      throw new FormatException(
-          "the row has a deadline but no tag, and only tags expire: give it a tag");
-    }
+
     writeTags(out.bytes(key));
   }
 
@@ -165,6 +162,10 @@ public final class RowBuilder {
   }
 
   private void writeTags(Encoder out) {
+    if (marks == 0 && commonDeadline != Deadlines.NEVER) {
+      throw new FormatException(
+          "the row has a deadline but no tag, and only tags expire: give it a tag");
+    }
     int start = out.length();
     writeSorted(out);
     if (!hasDeadlines()) {

@@ -157,4 +157,12 @@ class ChangeJsonTest {
     int[] text = random.ints(random.nextInt(6), 0, alphabet.length).map(i -> alphabet[i]).toArray();
     return new String(text, 0, text.length).getBytes(UTF_8);
   }
+
+  @Test
+  void aChangeWithNoTagTakesNoDeadline() {
+    for (String end : List.of("\"ttl\": \"1s\"}", "\"expires\": 1800000000}")) {
+      assertThatThrownBy(() -> parse("{\"op\": \"put\", \"key\": \"k\", \"tags\": {}, " + end))
+          .hasMessageContaining("only tags expire");
+    }
+  }
 }

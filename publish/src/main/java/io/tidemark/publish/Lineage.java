@@ -37,11 +37,7 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds)
   /** Refuses a build that would undo a rollback, or a build whose changes cannot be kept. */
   void check(Basis basis) {
     Input input = input();
-    if (input == null
-        || !input.read
-        || canKeep(input)
-        || request.forces(Guess.OLDER)
-        || isPutBack(basis, input)) {
+    if (input == null || !input.read || canKeep(input) || isPutBack(basis, input)) {
       return;
     }
     List<Published> later = history.buildsSince(input.version).orElse(null);
@@ -69,7 +65,7 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds)
   }
 
   private @Nullable Input input() {
-    if (request.changedOnly() || request.ageMs() != null) {
+    if (request.changedOnly() || request.forces(Guess.OLDER)) {
       return null;
     }
     String name = request.cut();

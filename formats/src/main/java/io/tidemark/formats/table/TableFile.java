@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -133,7 +134,8 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
         Integer.MAX_VALUE,
         new SimpleFileVisitor<>() {
           @Override
-          public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes) {
+          public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes)
+              throws IOException {
             if (inner.endsWith("_delta_log")) {
               throw new FormatException(
                   folder
@@ -148,7 +150,8 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
           }
 
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
             checkFinished(file);
             if (isPart(file)) {
               onPart.accept(file);
@@ -159,7 +162,7 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
   }
 
   /** Refuses what the committers of Hadoop, Spark and Databricks leave while a job writes. */
-  private static void checkFinished(Path path) {
+  private static void checkFinished(Path path) throws IOException {
     String name = String.valueOf(path.getFileName());
     boolean staged =
         name.equals("_temporary")
@@ -168,8 +171,23 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
     boolean begun =
         name.startsWith("_started_")
             && !Files.exists(path.resolveSibling(name.replace("_started_", "_committed_")));
-    if ((staged || begun) && !Files.exists(path.resolveSibling("_SUCCESS"))) {
-      throw new FormatException(path + " shows that the job has not finished writing its parts");
+    if ((staged || begun) && !succeededSince(path)) {
+      throw new FormatException(
+          path + " shows that the job has not finished writing its parts. If it has, remove that");
+    }
+  }
+
+  /** A job that overwrites its output in place leaves the {@code _SUCCESS} of the run before. */
+  private static boolean succeededSince(Path mark) throws IOException {
+    Path success = mark.resolveSibling("_SUCCESS");
+    if (!Files.exists(success)) {
+      return false;
+    }
+    FileTime ended = Files.getLastModifiedTime(success);
+    try (var later =
+        Files.find(
+            mark, Integer.MAX_VALUE, (_, file) -> file.lastModifiedTime().compareTo(ended) > 0)) {
+      return later.findAny().isEmpty();
     }
   }
 

@@ -89,7 +89,7 @@ class DeadlineColumnsTest {
           i % 2 == 0
               ? Change.setTags(new byte[1], tags.build())
               : Change.increment(new byte[1], new byte[] {(byte) random.nextInt()}, i);
-      if (relative) {
+      if (relative && !change.tags().equals(Tags.EMPTY)) {
         change = change.withTtl(Duration.ofMillis(random.nextLong(1, 1L << 40)));
         change = random.nextBoolean() ? change : change.countedFrom(1_799_000_000_001L);
       }

@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,7 +153,7 @@ class TableReaderTest {
     }
     for (String other :
         List.of(
-            "_SUCCESS", ".part-0.jsonl.crc", "part-1.crc", ".git/x.jsonl", "_temporary/x.jsonl")) {
+            ".part-0.jsonl.crc", "part-1.crc", ".git/x.jsonl", "_temporary/x.jsonl", "_SUCCESS")) {
       write(other, "not rows");
     }
     write("empty.jsonl", "");
@@ -401,5 +402,14 @@ class TableReaderTest {
     assertThatThrownBy(() -> read(damaged, options))
         .isInstanceOf(FormatException.class)
         .hasMessageContaining("row 1");
+  }
+
+  @Test
+  void anEarlierRunsSuccessDoesNotFinishAJob() throws IOException {
+    write("part.jsonl", lines(0, 1));
+    write(".spark-staging-1/part.jsonl", "");
+    write("_SUCCESS", "");
+    Files.setLastModifiedTime(folder.resolve("_SUCCESS"), FileTime.fromMillis(0));
+    assertThatThrownBy(() -> read(folder)).hasMessageContaining("has not finished");
   }
 }

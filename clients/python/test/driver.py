@@ -20,7 +20,7 @@ def show(row: tidemark.Row | None, names: list[bytes] | None = None) -> str:
     text = ""
     for name, value in row.items():
         if name.isascii():
-            assert name.decode() in row and row.get(name.decode()) == row[name.decode()] == value
+            assert row.get(name.decode()) == row[name.decode()] == value
         index = f"{names.index(name)}#" if names else ""
         text += f"{index}{name.hex()}={value.hex()}@{row.deadlines.get(name, -1)},"
     return text + ";"

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
-/** What release 0.3.0 left on disk and said of it: see {@code released/make-86c4e4f4.py}. */
+/** What release 0.3.0 left on disk and said of it: see {@code released/make-site.py}. */
 abstract class ReleaseThreeSite extends ReleasedSite {
   /** The canary of the held build comes first. */
   static final List<String> BIDDERS = List.of("bidder-2", "bidder-1");
@@ -18,7 +18,12 @@ abstract class ReleaseThreeSite extends ReleasedSite {
       Set.of("now", "silent_ms", "lag_ms", "snapshot_position", "snapshot_bytes", "delta_bytes");
 
   ReleaseThreeSite() {
-    super("86c4e4f4");
+    this("86c4e4f4");
+  }
+
+  /** The same site, as a later release made it. */
+  ReleaseThreeSite(String commit) {
+    super(commit);
   }
 
   /** Every origin answers with all that the release answered just before it was killed. */

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 /**
  * The journals of three killed clusters of release 0.3.0, with the batches and the state that it
- * made of them. See {@code released/make-86c4e4f4.py} in the module {@code cli}.
+ * made of them. See {@code released/make-site.py} in the module {@code cli}.
  */
 class ReleasedJournalTest {
   static final List<String> CLUSTERS = List.of("primary", "standby", "restored");

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Has release 0.3.0 write all that ReleaseThreeNightsTest and ReleasedJournalTest open.
+"""Has release 0.3.0 or 0.4.0 write all that ReleaseThreeSite and ReleasedJournalTest open.
 
-    make-86c4e4f4.py CHECKOUT FIRST_PORT
+    make-site.py CHECKOUT FIRST_PORT
 
-It writes site-86c4e4f4.tgz beside itself. That holds the folders of three origins, a relay, two subscribers, a standby
+It writes site-COMMIT.tgz beside itself. That holds the folders of three origins, a relay, two subscribers, a standby
 and a restored cluster, all killed; backups; a cut's stamp with its export; the files that `write` read; and facts.json.
-It also has Replay.java write the journals' entries, with what that release makes of them, for the origin module.
+For 0.3.0, Replay.java writes the journals' entries, with what that release makes of them, for the origin module.
 """
 
 import json
@@ -18,13 +18,14 @@ import urllib.request
 from pathlib import Path
 
 CHECKOUT, FIRST_PORT = Path(sys.argv[1]).resolve(), int(sys.argv[2])
+COMMIT = subprocess.check_output(["git", "-C", CHECKOUT, "rev-parse", "--short=8", "HEAD"], text=True).strip()
 HERE = Path(__file__).resolve().parent
 ORIGINS = ["origin-1", "origin-2", "origin-3"]
 LONE = ["standby", "restored"]
 BIDDERS = ["bidder-1", "bidder-2"]
 PORTS = {name: FIRST_PORT + 10 * n for n, name in enumerate([*ORIGINS, *LONE, *BIDDERS, "relay"])}
 # A bookmark belongs to a full path, so the test puts the file back here.
-FOLLOWED = Path("/tmp/tidemark-86c4e4f4-lines.jsonl")
+FOLLOWED = Path(f"/tmp/tidemark-{COMMIT}-lines.jsonl")
 running = []
 
 
@@ -176,11 +177,16 @@ def senders():
     write(writer=generated, seq=1, changes=[add("generated")])
 
 
+def named(name):
+    """Only 0.3.0 takes increments in a run with no name."""
+    return [] if COMMIT == "86c4e4f4" else [f"--name={name}"]
+
+
 def loads():
     """Finished runs of `write`, two that stopped after their first 100,000 lines, and a followed file."""
-    run("write", lines("finished.jsonl", *3 * [add("finished")]))
+    run("write", lines("finished.jsonl", *3 * [add("finished")]), *named("finished"))
     run("write", lines("finished-named.jsonl", *3 * [add("finished-named")]), "--name=monday")
-    run("write", lines("half.jsonl", *100_000 * [add("half")], add("word")), code=1)
+    run("write", lines("half.jsonl", *100_000 * [add("half")], add("word")), *named("half"), code=1)
     run("write", lines("half-named.jsonl", *100_000 * [add("half-named")], add("word")), "--name=tuesday", code=1)
     write(writer="mender", seq=1, changes=[{"op": "put", "key": "word", "tags": {"n": "0"}}])
     FOLLOWED.write_bytes((root / lines("lines.jsonl", *3 * [add("lines")])).read_bytes())
@@ -189,6 +195,16 @@ def loads():
     until(lambda: head() == goal and call("origin-1", "/v1/feeds")["feeds"])
     follower.kill()
     FOLLOWED.unlink()
+
+
+def named_tables():
+    """What 0.4.0 added: a table with deadlines, one that was dropped, and a backup of all."""
+    for table in ["spend", "dropped"]:
+        run("table", "create", table, "--no-builds")
+        run("write", lines("spend.jsonl", add("lasting"), add("expiring", ttl="3000d")), f"--table={table}", "--name=a")
+    run("table", "drop", "dropped", "--yes")
+    run("backup", "--all-tables", "--to=all-tables")
+    return run("export", "--table=spend", "--at=2").splitlines()
 
 
 def follow():
@@ -221,6 +237,8 @@ with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as r
         run("backup", "--to=list", "--only-erasures")
         run("backup", "--to=standby-backup", at="standby")
         facts = {"backed_up": rows()}
+        if COMMIT != "86c4e4f4":
+            facts["spend"] = named_tables()
 
         node("origin", "restored", "--wave-interval=0s", "--await-restore")
         until(lambda: call("restored", "/v1/seed"))
@@ -243,10 +261,12 @@ with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as r
     finally:
         kill()
     tar = ["tar", "--owner=0", "--group=0", "-czSf"]
-    subprocess.check_call([*tar, HERE / "site-86c4e4f4.tgz", "-C", root, "."])
+    subprocess.check_call([*tar, HERE / f"site-{COMMIT}.tgz", "-C", root, "."])
+    if COMMIT != "86c4e4f4":
+        sys.exit()
     replay = ["java", "-cp", f"{CHECKOUT}/out/cli/lib/*", HERE / "Replay.java"]
     for name in ["primary", *LONE]:
         journal, members = (f"{name}/origin-1/journal", 1) if name in LONE else ("origin-1/journal", 3)
         subprocess.check_call([*replay, root / journal, str(members), str(facts[name]["chain"]), f"{replays}/{name}"])
     resources = HERE.parents[4] / "origin/src/test/resources/released"
-    subprocess.check_call([*tar, resources / "86c4e4f4-replays.tgz", "-C", replays, "."])
+    subprocess.check_call([*tar, resources / f"{COMMIT}-replays.tgz", "-C", replays, "."])

@@ -65,7 +65,7 @@ def corrected(built: Tags | None, changes: list[tuple[Change, bool]]) -> Tags | 
         apply(own, change)
     row = {name: value for name, value in own[key].items() if not from_log.get(name, replaced)}
     row |= {name: value for name, value in logged.get(key, {}).items() if from_log.get(name, replaced)}
-    return row if (row or exists) and not deleted else None
+    return row if exists and not deleted else None
 
 
 def text_hash(text: str) -> int:

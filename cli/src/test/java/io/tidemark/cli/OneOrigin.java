@@ -70,7 +70,8 @@ public final class OneOrigin implements AutoCloseable {
             Duration.ZERO,
             usual.bulk(),
             /* awaitRestore= */ true,
-            usual.preferredLeader()));
+            usual.preferredLeader(),
+            OriginOptions.DEFAULT_MAX_DOWNTIME));
   }
 
   private OneOrigin(NodeOptions options, Duration logRetention) throws IOException {

@@ -19,6 +19,7 @@ import java.util.List;
  * @param upstream the name of its primary parent, or empty
  * @param children those that it is primary for
  * @param leaving whether it is stopping cleanly, and should be dropped from the count and the tree
+ * @param wallMillis what its wall clock read; 0 if it does not say
  */
 public record Report(
     Node node,
@@ -30,6 +31,7 @@ public record Report(
     String upstream,
     int children,
     boolean leaving,
+    long wallMillis,
     UnknownFields unknown) {
   public Report(
       Node node,
@@ -51,6 +53,7 @@ public record Report(
         upstream,
         children,
         leaving,
+        0,
         UnknownFields.NONE);
   }
 
@@ -71,6 +74,23 @@ public record Report(
         upstream,
         children,
         leaving,
+        wallMillis,
+        unknown);
+  }
+
+  /** This report with a reading of its node's wall clock. */
+  public Report dated(long millis) {
+    return new Report(
+        node,
+        place,
+        incarnation,
+        sequence,
+        nodeInfo,
+        health,
+        upstream,
+        children,
+        leaving,
+        millis,
         unknown);
   }
 
@@ -86,13 +106,14 @@ public record Report(
         upstream,
         children,
         leaving,
+        wallMillis,
         unknown);
   }
 
   public void write(FieldWriter out) {
     out.message(1, node, Node::write).fixed(2, place).fixed(3, incarnation).uint(4, sequence);
     out.message(5, nodeInfo, NodeInfo::write).message(6, health, Health::write);
-    out.string(7, upstream).uint(8, children).bool(9, leaving);
+    out.string(7, upstream).uint(8, children).bool(9, leaving).uint(12, wallMillis);
     out.unknown(unknown);
   }
 
@@ -107,6 +128,7 @@ public record Report(
         in.string(7),
         in.upTo(8, Integer.MAX_VALUE),
         in.bool(9),
+        in.uint(12),
         in.unknown());
   }
 }

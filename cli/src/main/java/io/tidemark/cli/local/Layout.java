@@ -149,7 +149,7 @@ public record Layout(
   }
 
   private List<String> originFlags(int base) {
-    var flags = new ArrayList<>(List.of("--wave-interval", "1s"));
+    var flags = new ArrayList<>(List.of("--wave-interval", "1s", "--max-downtime", "3650d"));
     if (origins > 1) {
       flags.add("--peers");
       flags.add(eachOrigin(i -> "origin-" + (i + 1) + "=" + address(base + PORTS_A_NODE * i)));

@@ -111,6 +111,13 @@ public final class OriginCommand extends NodeCommand {
       description = "Lead whenever this origin is healthy. Give it to those nearest the writers.")
   boolean preferredLeader;
 
+  @Option(
+      names = "--max-downtime",
+      paramLabel = "DURATION",
+      description =
+          "A lone origin exits if its clock says that it was down for longer. Default: 7d.")
+  Duration maxDowntime = DEFAULTS.maxDowntime();
+
   @Mixin BulkOptions bulk;
 
   private List<String> joinUrls() {
@@ -156,6 +163,7 @@ public final class OriginCommand extends NodeCommand {
             waveInterval,
             bulk.settings(),
             awaitRestore,
-            preferredLeader));
+            preferredLeader,
+            maxDowntime));
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.net.FileTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,5 +53,19 @@ class LostJournalTest {
         .content()
         .doesNotContain("-> ready")
         .contains("journal/ ends at position " + head + ", but log/ holds changes through 2");
+  }
+
+  @Test
+  void namedTablesShowThatAJournalIsMissingEvenWithoutTheMark() throws Exception {
+    try (var cluster = new ProcessCluster(dir, 1).start()) {
+      NodeProcess origin = cluster.origins.getFirst();
+      cluster.run("table", "create", "kept", "--no-builds");
+      origin.stop();
+      for (String lost : List.of("journal", "member/high-water", "chunks", "log")) {
+        FileTrees.delete(origin.dir.resolve(lost));
+      }
+      assertThat(origin.start().awaitExit()).isOne();
+      assertThat(origin.log()).contains("tables/ holds tables");
+    }
   }
 }

@@ -46,6 +46,18 @@ final class Leader implements Role {
     followers.values().forEach(Progress::heartbeat);
   }
 
+  /**
+   * For a leader that steps down unheard. Only it could have counted its copies of these entries,
+   * so it may forget them, as if they had never reached its disk. Kept, they would be committed
+   * after the outage, with dates from before it.
+   */
+  void dropUncommitted() {
+    long kept = Math.max(first, self.commit());
+    if (log.lastIndex() > kept && self.hasCommittedMembers()) {
+      self.storage.dropAfter(kept);
+    }
+  }
+
   /** Keeps a follower for each other member. */
   private void enlist() {
     followers.keySet().retainAll(self.members().names());

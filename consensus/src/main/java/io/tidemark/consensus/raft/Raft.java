@@ -75,6 +75,7 @@ public final class Raft {
     if (role instanceof Leader leader) {
       if (!leader.hasQuorum()) {
         self.note(Event.LOST_QUORUM);
+        leader.dropUncommitted();
         health.onPoorlyLed();
         role = null;
       } else if (pulsed) {

@@ -255,4 +255,17 @@ class ReplicationScriptsTest {
         .as("an append from before it")
         .containsExactly(new Reject(2, 0, id(2, 2)));
   }
+
+  @Test
+  void whatALeaderTookAsAnOutageBeganIsNotCommittedAfterIt() {
+    var s = new Script(3);
+    s.b.kill();
+    s.c.kill();
+    EntryId id = s.propose(s.a);
+    s.pass(10_000);
+    s.b.start();
+    s.c.start();
+    s.saveEverywhere();
+    assertThat(s.isCommitted(id)).isFalse();
+  }
 }

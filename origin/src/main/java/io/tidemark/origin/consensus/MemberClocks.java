@@ -5,18 +5,23 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
 
 /**
  * The least that each member's clock can read, known from the log alone: a tick was stamped before
  * it was applied here, however long it waited on the way. Safe on any thread.
  */
 final class MemberClocks {
+  /** Removed members make way, so that with its own they always fit a token. */
+  private static final int KEPT = Moment.CLOCKS - 1;
+
   private record Known(long id, PeerClock bound) {}
 
   private final Clock clock;
   private final long ownId;
-  private final Map<String, Known> byMember = new HashMap<>();
+
+  /** The one that was heard longest ago comes first. */
+  private final LinkedHashMap<String, Known> byMember = new LinkedHashMap<>();
 
   MemberClocks(Clock clock, long ownId) {
     this.clock = clock;
@@ -25,15 +30,14 @@ final class MemberClocks {
 
   /** Takes any member's tick, as it is applied. */
   synchronized void heard(Proposal.Beat beat) {
-    byMember
-        .compute(
-            beat.member().name(),
-            (_, old) ->
-                old != null && old.id == beat.clockId()
-                    ? old
-                    : new Known(beat.clockId(), new PeerClock()))
-        .bound
-        .sample(beat.atNanos(), clock.nanos());
+    Known old = byMember.get(beat.member().name());
+    Known known =
+        old != null && old.id == beat.clockId() ? old : new Known(beat.clockId(), new PeerClock());
+    known.bound.sample(beat.atNanos(), clock.nanos());
+    byMember.putLast(beat.member().name(), known);
+    if (byMember.size() > KEPT) {
+      byMember.pollFirstEntry();
+    }
   }
 
   /** Since a reading of this member's own clock. */

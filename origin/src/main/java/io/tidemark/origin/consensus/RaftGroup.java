@@ -57,6 +57,9 @@ public final class RaftGroup {
 
     /** Durably deletes their logs, which are of an abandoned history. None is open. */
     CompletableFuture<?> discardLogs();
+
+    /** Whether the disk held any of their folders at the start. */
+    boolean foundFolders();
   }
 
   final ConsensusOptions options;
@@ -169,6 +172,19 @@ public final class RaftGroup {
   /** A preferred member asks only a leader that passes this test to make way. */
   public void claimsLeadOnlyFrom(Predicate<String> leaders) {
     mayClaimFrom = leaders;
+  }
+
+  /**
+   * The longest outage that a lone origin takes its wall clock's word for. Call it before the
+   * start.
+   */
+  public void limitDowntime(Duration most) {
+    replication.limitDowntime(most);
+  }
+
+  /** See {@link LeaderClock#compareWith}. */
+  public void onFleetClocks(long[] readings) {
+    env.loop().execute(() -> replication.onFleetClocks(readings));
   }
 
   /** As far as this member has applied the log. */
@@ -409,6 +425,12 @@ public final class RaftGroup {
     @Override
     public void onDirectory(TableDirectory directory) {
       Optional.ofNullable(keeper).ifPresent(named -> named.onDirectory(directory));
+    }
+
+    @Override
+    public boolean foundNamedTables() {
+      Keeper named = keeper;
+      return named != null && named.foundFolders();
     }
 
     @Override

@@ -20,6 +20,8 @@ import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.writes.EntryBatcher;
 import io.tidemark.origin.writes.LeaderClock;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -62,6 +64,8 @@ final class Replication implements Machine {
   /** Until this process has led, or has run beside other voters. */
   private boolean wasDown = true;
 
+  private Duration maxDowntime = ChronoUnit.FOREVER.getDuration();
+
   /** The last entry that changed the directory or a named table. */
   private long lastChange = -1;
 
@@ -77,6 +81,9 @@ final class Replication implements Machine {
 
     /** Durably deletes the logs of the named tables, none of which is open. */
     CompletableFuture<?> discardNamedLogs();
+
+    /** Whether the disk held a named table's folder at the start. */
+    boolean foundNamedTables();
   }
 
   Replication(
@@ -158,6 +165,18 @@ final class Replication implements Machine {
     return datedTerm == now.term() && slot != null && slot.leads(now);
   }
 
+  /** To be called before the start. */
+  void limitDowntime(Duration most) {
+    maxDowntime = most;
+  }
+
+  /** See {@link LeaderClock#compareWith}. */
+  void onFleetClocks(long[] readings) {
+    if (leads(TableDefinition.DEFAULT)) {
+      clock.compareWith(readings, defaultTable().wallMillis());
+    }
+  }
+
   /** Whether this member would lead, but cannot date an entry yet. */
   boolean awaitsClocks() {
     return defaultSlot.leads(status) && datedTerm != status.term();
@@ -165,6 +184,12 @@ final class Replication implements Machine {
 
   /** Lets this member lead, if it only waited for the clocks that have now been heard. */
   void setClock() {
+    long lastMillis = defaultTable().unixMillis();
+    var down = Duration.ofMillis(env.clock().wallMillis() - lastMillis);
+    if (awaitsClocks() && wasDown && lastMillis > 0 && down.compareTo(maxDowntime) > 0) {
+      raft.failed().completeExceptionally(new DoubtfulClockException(down));
+      return;
+    }
     if (awaitsClocks()
         && clock.takeOver(defaultTable().wallMillis(), defaultTable().unixMillis(), wasDown)) {
       wasDown = false;
@@ -351,6 +376,9 @@ final class Replication implements Machine {
     if (!acceptsLoss && !discarded && applier.head() < table.savedThrough()) {
       return "saved writes are missing: journal/ ends at position %d, but log/ holds changes through %d. Put the journal back, or restore a backup into empty folders"
           .formatted(applier.head(), table.savedThrough());
+    }
+    if (wasDown && directory.created() == 0 && listener.foundNamedTables()) {
+      return "saved writes are missing: tables/ holds tables that journal/ knows nothing of. Nothing was deleted. Put the journal back, or restore a backup into empty folders";
     }
     String objection = highWater.objection(status.logId());
     return objection != null || acceptsLoss || !applier.equals(defaultApplier)

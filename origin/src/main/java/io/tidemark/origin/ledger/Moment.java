@@ -18,7 +18,7 @@ public record Moment(Map<Long, Long> readings) {
   public static final Moment NONE = new Moment(Map.of());
 
   /** Room for the clocks of five origins, and for those of their former lives. */
-  private static final int CLOCKS = 16;
+  public static final int CLOCKS = 16;
 
   /** The later of the two on each clock. Clocks that have long gone unnamed are dropped. */
   Moment orLater(Moment other) {
@@ -42,9 +42,10 @@ public record Moment(Map<Long, Long> readings) {
     out.list(readings.entrySet(), (each, to) -> to.i64(each.getKey()).i64(each.getValue()));
   }
 
+  /** Release 0.4.0 could commit more than {@link #CLOCKS}. */
   static Moment decode(Decoder in) {
     var readings = new LinkedHashMap<Long, Long>();
-    for (int left = in.upTo(CLOCKS); left > 0; left--) {
+    for (int left = in.count(); left > 0; left--) {
       readings.put(in.i64(), in.i64());
     }
     return new Moment(Collections.unmodifiableMap(readings));
@@ -65,6 +66,7 @@ public record Moment(Map<Long, Long> readings) {
   public static Moment fromToken(String token) {
     try {
       Moment moment = decode(new Decoder(Base64.getUrlDecoder().decode(token)));
+      Decoder.require(moment.readings.size() <= CLOCKS, "it names too many clocks");
       Decoder.require(moment.token().equals(token), "its checksum is wrong");
       return moment;
     } catch (RuntimeException e) {

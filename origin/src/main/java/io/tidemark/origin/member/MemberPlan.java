@@ -53,6 +53,10 @@ public record MemberPlan(
       requireFree(name, address);
       return new Propose(members.with(name, address));
     }
+    if (members.version() == 0 && !running.contains(name)) {
+      // One that was started empty with --join learns of the members only from a change of them.
+      return new Propose(members.with(name, address));
+    }
     String trouble = members.voters().contains(name) ? troubles.get(name) : ailments().get(name);
     if (trouble != null) {
       return new Wait("%s (%s)".formatted(name, trouble));

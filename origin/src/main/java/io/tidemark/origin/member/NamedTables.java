@@ -67,6 +67,7 @@ public final class NamedTables implements RaftGroup.Keeper {
   private final Executor threads;
   private final Disk disk;
   private final Host host;
+  private final boolean foundFolders;
   private final Map<TableName, Running> running = new ConcurrentSkipListMap<>();
   private final Map<TableDefinition, String> problems = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
@@ -85,6 +86,7 @@ public final class NamedTables implements RaftGroup.Keeper {
     this.first = defaultTable;
     this.disk = disk.folder(TableName.FOLDER);
     this.host = host;
+    foundFolders = holdsTables(this.disk);
     env = first.loops().control();
     threads = first.loops().threads();
     first.consensus().group().keptBy(this);
@@ -98,6 +100,20 @@ public final class NamedTables implements RaftGroup.Keeper {
   /** A table's folder inside {@link TableName#FOLDER}. Another of the same name has another. */
   public static String folderOf(TableDefinition table) {
     return table.name() + "." + table.logId();
+  }
+
+  private static boolean holdsTables(Disk disk) {
+    try {
+      return disk.folders().stream().anyMatch(FOLDER.asMatchPredicate());
+    } catch (IOException unreadable) {
+      // Each table reports that as it opens.
+      return false;
+    }
+  }
+
+  @Override
+  public boolean foundFolders() {
+    return foundFolders;
   }
 
   private TableDirectory directory() {

@@ -17,6 +17,9 @@ import java.util.function.Supplier;
  */
 public final class LeaderClock {
 
+  /** Clocks this close agree, given the time that a report takes. */
+  private static final long AGREED_MILLIS = 10_000;
+
   private final Clock clock;
   private final IntSupplier voters;
   private final Supplier<long[]> peerClocks;
@@ -55,6 +58,20 @@ public final class LeaderClock {
       downMillis = Math.max(downMillis, clock.wallMillis() - millis);
     }
     return true;
+  }
+
+  /**
+   * A lone origin may have started before its wall clock was set. It follows that clock forward
+   * once most of its subscribers' and relays' agree with it.
+   */
+  public void compareWith(long[] fleetClocks, long ledgerMillis) {
+    long own = clock.wallMillis();
+    long agreeing =
+        Arrays.stream(fleetClocks).filter(other -> Math.abs(other - own) < AGREED_MILLIS).count();
+    if (voters.getAsInt() == 1 && 2 * agreeing > fleetClocks.length) {
+      long behind = own - millis(ledgerMillis) - downMillis;
+      downMillis += behind > 2 * AGREED_MILLIS ? behind : 0;
+    }
   }
 
   private int witnesses() {

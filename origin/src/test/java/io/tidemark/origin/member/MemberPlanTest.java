@@ -87,4 +87,11 @@ class MemberPlanTest {
     assertThat(all.toAdd("d", "d:1")).isEqualTo(new Propose(THREE.with("d", "d:1")));
     assertThat(all.toRemove("c")).isEqualTo(new Propose(THREE.without("c")));
   }
+
+  @Test
+  void addingASilentFounderAtItsOwnAddressPutsTheMembersInTheLogOnce() {
+    Members logged = THREE.with("c", "c:1");
+    assertThat(plan(THREE, "c").toAdd("c", "c:1")).isEqualTo(new Propose(logged));
+    assertThat(plan(logged, "c").toAdd("c", "c:1")).isEqualTo(new Wait("c (dead)"));
+  }
 }

@@ -112,4 +112,16 @@ class LeaderClockTest implements Clock {
     assertThat(leader.millis(ledger)).isEqualTo(ledger);
     assertThat(leader.downMillis()).isEqualTo(DAYS);
   }
+
+  @Test
+  void aLoneOriginFollowsItsCorrectedClockOnlyIfTheFleetAgrees() {
+    var lone = new LeaderClock(this, () -> 1, () -> new long[0]);
+    lone.takeOver(1000, 1000, true);
+    ownSkewMillis = DAYS;
+    lone.compareWith(new long[0], 1000);
+    lone.compareWith(new long[] {DAYS, 1000}, 1000);
+    assertThat(lone.downMillis()).isZero();
+    lone.compareWith(new long[] {DAYS, DAYS, 1000}, 1000);
+    assertThat(lone.millis(1000) + lone.downMillis()).isEqualTo(DAYS);
+  }
 }

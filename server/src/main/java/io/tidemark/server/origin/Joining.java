@@ -11,6 +11,7 @@ import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.member.Chores;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,8 @@ final class Joining implements Chores.Chore {
   private static final Logger LOG = LoggerFactory.getLogger(Joining.class);
   private static final Call QUESTION =
       Call.get(OriginList.PATH).patience(Duration.ofSeconds(3)).retryFor(Duration.ofSeconds(5));
+
+  private static final Duration BETWEEN_QUESTIONS = Duration.ofSeconds(2);
 
   private final NodeOptions node;
   private final Consensus consensus;
@@ -37,7 +40,7 @@ final class Joining implements Chores.Chore {
     if (known || consensus.caughtUp()) {
       return;
     }
-    try (var origins = new Origins(node.origins(), node.credentials())) {
+    try (var origins = new Origins(node.origins(), node.credentials()).choosingLog(true)) {
       UUID logId = Json.mapper().readValue(origins.call(QUESTION), OriginList.class).logId();
       UUID own = consensus.membership().status().logId();
       if (own != null && !own.equals(logId)) {
@@ -47,7 +50,11 @@ final class Joining implements Chores.Chore {
             own);
       }
       consensus.membership().mayJoin(logId);
-      known = true;
+      known = own != null;
+      if (!known) {
+        // The addresses that did not answer may yet outvote those that did.
+        LockSupport.parkNanos(BETWEEN_QUESTIONS.toNanos());
+      }
     } catch (UnavailableException | RefusedException e) {
       if (!consensus.caughtUp()) {
         LOG.warn("No origin of --join says which cluster to join: {}", e.getMessage());

@@ -20,8 +20,10 @@ import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
+import io.tidemark.origin.consensus.DoubtfulClockException;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.fleet.Survey;
 import io.tidemark.origin.member.Chores;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
@@ -154,9 +156,13 @@ public final class OriginNode implements RunningNode {
     host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
     CompletableFuture.anyOf(origin.failed(), named.failed())
         .whenComplete((_, failure) -> stop(node.dir(), Failures.cause(failure)));
+    consensus.group().limitDowntime(options.maxDowntime());
     origin.start(first.rollbacks());
     startChores(named);
     refuseLateOrders(http);
+    origin
+        .chores()
+        .every(Duration.ofSeconds(1), "compare clocks with the fleet", () -> compareClocks(named));
     if (!node.origins().isEmpty()) {
       origin.chores().every(OFTEN, "ask which cluster to join", new Joining(node, consensus));
     }
@@ -181,6 +187,28 @@ public final class OriginNode implements RunningNode {
             "this origin was paused, and cannot tell how old the request is: send it again");
       }
     });
+  }
+
+  private void compareClocks(NamedTables named) {
+    if (origin.consensus().members().voters().size() > 1) {
+      return;
+    }
+    var byNode = new HashMap<String, Long>();
+    for (Origin each :
+        tables.keySet().stream().flatMap(name -> named.get(name).stream()).toList()) {
+      Survey survey = each.watch().survey();
+      survey
+          .sightings()
+          .forEach((name, last) -> {
+            if (survey.present(last) && last.report().wallMillis() > 0) {
+              byNode.put(name, last.report().wallMillis());
+            }
+          });
+    }
+    origin
+        .consensus()
+        .group()
+        .onFleetClocks(byNode.values().stream().mapToLong(Long::longValue).toArray());
   }
 
   private void show(TableName name, ServedTable table) {
@@ -213,7 +241,8 @@ public final class OriginNode implements RunningNode {
         RemovalNote.write(dir, Failures.describe(cause));
         NodeHost.exit(0, Failures.describe(cause));
       }
-      case OtherMembersException _ -> NodeHost.exit(1, Failures.describe(cause));
+      case OtherMembersException _, DoubtfulClockException _ ->
+          NodeHost.exit(1, Failures.describe(cause));
       default -> NodeHost.exit(cause);
     }
   }

@@ -15,6 +15,7 @@ import java.util.Set;
  * @param diskReserveBytes writes are refused unless a majority of origins has this much free
  * @param awaitRestore whether an empty cluster takes no writes until it has been seeded
  * @param preferredLeader whether it asks for the lead whenever it is fit for it
+ * @param maxDowntime the longest outage that a lone origin takes its wall clock's word for
  */
 public record OriginOptions(
     Map<String, String> peers,
@@ -25,9 +26,11 @@ public record OriginOptions(
     Duration waveInterval,
     BulkSettings bulk,
     boolean awaitRestore,
-    boolean preferredLeader) {
+    boolean preferredLeader,
+    Duration maxDowntime) {
   public static final Duration DEFAULT_LOG_RETENTION = Duration.ofDays(2);
   public static final Duration DEFAULT_WAVE_INTERVAL = Duration.ofSeconds(30);
+  public static final Duration DEFAULT_MAX_DOWNTIME = Duration.ofDays(7);
 
   public static OriginOptions of(Map<String, String> peers) {
     return new OriginOptions(
@@ -39,7 +42,8 @@ public record OriginOptions(
         DEFAULT_WAVE_INTERVAL,
         BulkSettings.defaults(),
         false,
-        false);
+        false,
+        DEFAULT_MAX_DOWNTIME);
   }
 
   public OriginOptions withTimes(Duration retention, Duration interval) {
@@ -52,6 +56,7 @@ public record OriginOptions(
         interval,
         bulk,
         awaitRestore,
-        preferredLeader);
+        preferredLeader,
+        maxDowntime);
   }
 }

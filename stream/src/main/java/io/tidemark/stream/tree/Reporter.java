@@ -64,7 +64,7 @@ final class Reporter {
       sequence++;
       last = report;
       dueNanos = now + EVERY_NANOS - EVERY_NANOS / 10;
-      pass(List.of(report));
+      pass(List.of(report.dated(Math.max(0, clock.wallMillis()))));
     }
   }
 

@@ -479,8 +479,14 @@ public final class Ledger {
       seed = seed.withEpochsOf(startRestore.cursors());
     }
     // The commit of the seed's table has marked what that lacks, which a second seeding would undo.
-    if (!seed.finished() && !(isStrict() && control.hasVersions())) {
-      senders().seed(startRestore.cursors(), startRestore.version(), wallMillis);
+    if (!seed.finished()) {
+      Cursors cursors = startRestore.cursors();
+      if (isStrict() && control.hasVersions()) {
+        cursors =
+            cursors.withSources(
+                cursors.sources().stream().filter(each -> !sources.has(each.name())).toList());
+      }
+      senders().seed(cursors, startRestore.version(), wallMillis);
     }
     return new Outcome.Answered(index, new byte[0]);
   }

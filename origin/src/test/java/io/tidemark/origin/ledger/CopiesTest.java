@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Features;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Outcome.Reason;
@@ -96,7 +95,7 @@ class CopiesTest {
   }
 
   @Test
-  void aSeedTakesNoCursorsOnceItHasItsTable() {
+  void aSeedKeepsItsSourcesOnceItHasItsTable() {
     var restored =
         new TestLedger() {
           @Override
@@ -110,8 +109,9 @@ class CopiesTest {
           }
         };
     member.apply(copy("log", 0, records(-1, 0, 0)));
-    restored.apply(new Proposal.StartRestore("seed", TestLedger.LOG, Cursors.none(2)));
     restored.apply(new Proposal.StartRestore("seed", TestLedger.LOG, member.ledger.cursors(1)));
-    assertThat(restored.ledger.sources()).isEmpty();
+    member.apply(copy("log", 2, records(0, 1, 0)));
+    restored.apply(new Proposal.StartRestore("seed", TestLedger.LOG, member.ledger.cursors(1)));
+    assertThat(restored.ledger.offset("t")).isZero();
   }
 }

@@ -76,14 +76,15 @@ def honest_old_version(history: History) -> Iterator[str]:
 
 
 def serves_cut_off(history: History) -> Iterator[str]:
-    """Until its turn an old subscriber answers reads. It is behind while old relays run, and then cut off."""
+    """Until its turn an old subscriber answers reads. Only a rolling upgrade never leaves it cut off."""
     for window in history.events["left_old"]:
         t0, t1 = window["t0"], window["t1"]
         reads = [read for read in history.events["read"] if read["node"] == window["node"] and t0 < read["t0"] < t1]
         times = sorted([t0, t1, *(read["t0"] for read in reads if "rows" in read)])
         if (gap := max(later - earlier for earlier, later in itertools.pairwise(times))) > FRESH_S:
             yield f"no read was answered for {gap:.1f} s: {brief(window)}"
-        for since, allowed in (t0, {"behind", "cut_off"}), (window["orphaned"], {"cut_off"}):
+        stages = [(t0, {"behind", "cut_off"}), (window["orphaned"], {"cut_off"})]
+        for since, allowed in stages if window["orphaned"] else [(t0, {"live", "behind"})]:
             states = {read.get("state", read.get("says")) for read in reads if read["t0"] > since + FRESH_S} - {None}
             if not states or states - allowed:
                 yield f"it said {states or 'nothing'} from {since + FRESH_S:.1f}: {brief(window)}"

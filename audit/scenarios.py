@@ -38,6 +38,7 @@ class Scenario:
     rows: int = 10_000
     flags: dict[str, str] = field(default_factory=dict)
     upgrade: signal.Signals | None = None
+    one_by_one: bool = False
     traits: Traits = Traits()
 
 
@@ -147,6 +148,7 @@ SCENARIOS = {
     # The table is larger than the log that a subscriber misses meanwhile, or else it might rightly load a snapshot.
     "upgrade": Scenario(ALL, seconds=20, rows=40_000, upgrade=signal.SIGTERM),
     "upgrade-killed": Scenario(ALL, seconds=30, rows=40_000, upgrade=signal.SIGKILL),
+    "upgrade-rolling": Scenario(ALL, seconds=20, rows=40_000, upgrade=signal.SIGTERM, one_by_one=True),
     "upgrade-odd-rows": Scenario(ALL, seconds=20, rows=40_000, upgrade=signal.SIGTERM, traits=Traits(odd_rows=True)),
 }
 
@@ -258,7 +260,7 @@ class Run:
         return {"versions": versions, "cuts": sorted(cuts)}
 
     def upgrade(self, number: signal.Signals) -> None:
-        """In place, as docs/upgrading.md has it: all origins at once, then relays, then subscribers."""
+        """In place, as docs/upgrading.md has it: the origins, then relays, then subscribers."""
         cluster = self.cluster
         time.sleep(20)
         with self.pipeline.turn:
@@ -272,16 +274,17 @@ class Run:
             assert writer.process
             writer.process.wait(60)
             cut, before, t0 = self.pipeline.cut(), self.stored(), now()
-            self.replace(cluster.origins, number)
-            stopped = now()
-            self.wait(lambda: self.unready("origin"))
+            for group in [[origin] for origin in cluster.origins] if self.scenario.one_by_one else [cluster.origins]:
+                self.replace(group, number)
+                stopped = now()
+                self.wait(lambda: self.unready("origin"))
             self.record.add("upgraded", before=before, after=self.stored())
             self.pipeline.insist(lambda origin: Reader(cluster, origin).export(cut["position"]))
             time.sleep(max(0, stopped + 2 * FRESH_S - now()))
             for node in cluster.of("relay"):
                 self.replace([node], number)
                 self.wait(lambda: request(node.host, "GET /readyz")[0] != 200 and node.name)
-            orphaned = now()
+            orphaned = None if self.scenario.one_by_one else now()
             time.sleep(FRESH_S + 2)
             for node in cluster.subscribers:
                 self.record.add("left_old", node=node.name, t0=stopped, orphaned=orphaned)

@@ -246,7 +246,7 @@ public final class BatchLog {
       if (e.getCause() instanceof Error error) {
         throw error;
       }
-      throw new IOException(Failures.describe(e.getCause()), e);
+      throw new IOException(Failures.describe(Objects.requireNonNull(e.getCause())), e);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.io.Turn;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
@@ -21,6 +22,7 @@ final class ChunkUnpacker {
   private record Unpacked(PreparedChunk chunk, Buffers buffers) {}
 
   static final int MOST_AHEAD = 6;
+  private static final int FEW_AHEAD = 3;
 
   /** Unpacking takes seven times as long as placing, and no increment is saved until it is done. */
   private static final int AHEAD_AT_AN_ORIGIN = 16;
@@ -29,6 +31,8 @@ final class ChunkUnpacker {
   private final Download download;
   private final Groups groups;
   private final Runnable wake;
+  private final Turn turn;
+  private final int mostAhead;
   private final Consumer<Throwable> failed;
   private final ArrayDeque<Unpacked> unpacked = new ArrayDeque<>();
 
@@ -52,9 +56,8 @@ final class ChunkUnpacker {
     this.wake = wake;
     this.failed = failed;
     int most = Double.isInfinite(parts.settings().stagingCores()) ? AHEAD_AT_AN_ORIGIN : MOST_AHEAD;
-    for (int ahead = parts.budget().unlimited() ? most : 3; ahead > 0; ahead--) {
-      buffers.add(new Buffers(new Encoder(0), new Encoder(0)));
-    }
+    mostAhead = parts.budget().unlimited() ? most : FEW_AHEAD;
+    turn = new Turn(parts.env(), Turn.Work.UNPACK_CHUNKS, wake);
   }
 
   /**
@@ -66,15 +69,37 @@ final class ChunkUnpacker {
       buffers.add(lent.buffers());
     }
     lent = unpacked.poll();
-    while (!ended && !buffers.isEmpty()) {
+    if (inUse() == 0 && turn.isOver()) {
+      turn.release();
+    }
+    while (hasRoom() && turn.take()) {
       underWay++;
-      Buffers spare = buffers.remove();
+      Buffers spare = buffers.isEmpty() ? new Buffers(new Encoder(0), new Encoder(0)) : buffers.remove();
       download
           .next()
           .thenApplyAsync(piece -> piece.map(it -> unpack(it, spare)), parts.budget()::work)
           .whenCompleteAsync(this::arrived, parts.env().loop());
     }
+    if (ended && inUse() == 0) {
+      close();
+    } else if (!turn.isHeld()) {
+      buffers.clear();
+    }
     return lent == null ? null : lent.chunk();
+  }
+
+  private int inUse() {
+    return underWay + unpacked.size() + (lent == null ? 0 : 1);
+  }
+
+  private boolean hasRoom() {
+    return !ended && !turn.isOver() && inUse() < (turn.isWanted() ? FEW_AHEAD : mostAhead);
+  }
+
+  /** Gives up its turn and its spare buffers. */
+  void close() {
+    turn.leave();
+    buffers.clear();
   }
 
   private Unpacked unpack(Download.Piece piece, Buffers spare) {

@@ -67,6 +67,12 @@ final class CursorTracker {
    * counts only if it leads to the table's hash chain, as the origins may have gone back since.
    */
   boolean catchUp(long position, long chain, long logAfter) {
+    boolean more = readSlice(position, chain, logAfter);
+    reader.turn().release();
+    return more;
+  }
+
+  private boolean readSlice(long position, long chain, long logAfter) {
     var limit = new UnpackLimit(SLICE_CHANGES);
     while (book != null && book.position() < position) {
       if (limit.full()) {

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.io.Turn;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Failures;
 import io.tidemark.core.MalformedException;
@@ -32,6 +33,7 @@ final class LogReader {
   private final Env env;
   private final Feed feed;
   private final Runnable wake;
+  private final Turn turn;
   private final ArrayDeque<Batch> fetched = new ArrayDeque<>();
 
   /** Batches that workers have been asked to unpack, and the contents of those that they have. */
@@ -51,6 +53,12 @@ final class LogReader {
     this.env = env;
     this.feed = feed;
     this.wake = wake;
+    turn = new Turn(env, Turn.Work.UNPACK_LOG, wake);
+  }
+
+  /** It takes this to hand out a large batch. Its user releases it once that is off the heap. */
+  Turn turn() {
+    return turn;
   }
 
   /** The batch straight after the position, or null if it is not here yet. */
@@ -64,13 +72,13 @@ final class LogReader {
     } else if (fetched.isEmpty() && !busy) {
       fetch(after);
     }
-    return fetched.isEmpty() || fetched.getFirst().after() != after ? null : fetched.removeFirst();
+    return nextIf(after, _ -> true);
   }
 
   /** As {@link #next}, but only a batch that is at hand and passes the test. */
   @Nullable Batch nextIf(long after, Predicate<Batch> test) {
     Batch first = fetched.peekFirst();
-    return first != null && first.after() == after && test.test(first)
+    return first != null && first.after() == after && test.test(first) && (!UnpackLimit.isLarge(first) || turn.take())
         ? fetched.removeFirst()
         : null;
   }
@@ -88,7 +96,7 @@ final class LogReader {
     int changes = 0;
     for (Batch batch : fetched) {
       all.add(batch);
-      if (all.tooLarge()) {
+      if (all.tooLarge() || (UnpackLimit.isLarge(batch) && !turn.isFree())) {
         return;
       }
       if (!unpacked.containsKey(batch)) {

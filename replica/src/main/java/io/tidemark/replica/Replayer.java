@@ -59,6 +59,14 @@ final class Replayer {
 
   /** Brings the stage closer to a position, and tells whether it could. */
   boolean advance(Stage staged, long goal) {
+    boolean advanced = step(staged, goal);
+    if (underWay.isEmpty()) {
+      reader.turn().release();
+    }
+    return advanced;
+  }
+
+  private boolean step(Stage staged, long goal) {
     Stretch first = underWay.peek();
     if (first != null && first.batches.getFirst().after() != staged.position()) {
       close();
@@ -83,7 +91,8 @@ final class Replayer {
   private boolean hasRoom() {
     return !closing
         && underWay.size() < MOST_UNDER_WAY
-        && underWay.stream().mapToLong(Stretch::rawBytes).sum() < MOST_RAW_BYTES;
+        && underWay.stream().mapToLong(Stretch::rawBytes).sum() < MOST_RAW_BYTES
+ && (underWay.isEmpty() || !reader.turn().isOver()) && reader.turn().take();
   }
 
   private boolean start(Stage staged, long goal, int changes, Executor thread) {
@@ -158,6 +167,7 @@ final class Replayer {
   void close() {
     underWay.forEach(stretch -> stretch.replay.close());
     underWay.clear();
+    reader.turn().leave();
     closing = false;
   }
 }

@@ -231,6 +231,7 @@ final class Served {
         break;
       }
     }
+    reader.turn().release();
     if (backlog) {
       costs.replayed(applied.size(), env.clock().threadNanos() - ranBefore);
     }

@@ -218,6 +218,7 @@ final class StageBuilder {
   }
 
   void close() {
+    intake.close();
     replayer.close();
   }
 

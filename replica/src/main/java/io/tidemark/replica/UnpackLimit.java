@@ -10,6 +10,7 @@ import io.tidemark.core.MalformedException;
  */
 final class UnpackLimit {
   private static final int RAW_BYTES = 2 << 20;
+  private static final int LARGE_CHANGES = 5000;
 
   /** A sweep counts as one change, but costs as many. The log has at most two a second. */
   private static final long SPAN_MILLIS = 4000;
@@ -20,6 +21,13 @@ final class UnpackLimit {
 
   UnpackLimit(int changes) {
     changesLeft = changes;
+  }
+
+  /** Whether a batch unpacks to so much that a node's tables must take turns at the like. */
+  static boolean isLarge(Batch batch) {
+    var limit = new UnpackLimit(LARGE_CHANGES);
+    limit.add(batch);
+    return limit.full();
   }
 
   /** Is told of a batch before it is unpacked. */

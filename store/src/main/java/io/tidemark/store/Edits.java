@@ -165,7 +165,7 @@ final class Edits {
               : null;
       if (next != null) {
         row.mergedFrom = servedSlot;
-        row.staged = next.copy();
+        row.staged = row.keep(next);
       }
     }
   }

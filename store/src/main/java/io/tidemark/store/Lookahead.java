@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.core.MalformedException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,6 +17,9 @@ import java.util.function.BiConsumer;
 final class Lookahead {
   /** A thread takes this many rows at a time. */
   static final int SHARE = 32;
+
+  /** Bounds the images on the heap, as a small change to a wide row makes a wide image. */
+  static final int MOST_BYTES = 8 << 20;
 
   /** What one thread works with. */
   record Tools(RowWriter rows, Prefetch prefetch, EditMerger merger) {
@@ -35,6 +40,7 @@ final class Lookahead {
   private final long era;
   private final long[] pin;
   private final AtomicInteger claimed = new AtomicInteger();
+  private final AtomicLong imageBytes = new AtomicLong();
 
   /** The writer until it closes this, and each thread that is at work. */
   private final AtomicInteger users = new AtomicInteger(1);
@@ -73,7 +79,7 @@ final class Lookahead {
 
   /** Works out some rows, if any are left to take. */
   boolean runShare(Tools tools) {
-    if (closed || users.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+    if (closed || isFull() || users.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
       return false;
     }
     try {
@@ -103,8 +109,17 @@ final class Lookahead {
     }
   }
 
+  /** A copy of an image for the writer, or null if there is no room and it must work that out. */
+  @Nullable NextImage keep(NextImage image) {
+    return imageBytes.addAndGet(image.length()) > MOST_BYTES ? null : image.copy();
+  }
+
+  private boolean isFull() {
+    return imageBytes.get() > MOST_BYTES;
+  }
+
   int unclaimed() {
-    return closed ? 0 : Math.max(0, rows.size() - claimed.get());
+    return closed || isFull() ? 0 : Math.max(0, rows.size() - claimed.get());
   }
 
   /** Whether a call of {@link #run} has ended. */

@@ -71,6 +71,11 @@ final class RowChanges implements Comparable<RowChanges> {
     return next != null && next.previous() == previous ? next : null;
   }
 
+  /** As {@link Lookahead#keep}. */
+  @Nullable NextImage keep(NextImage image) {
+    return lookahead == null ? null : lookahead.keep(image);
+  }
+
   int shard() {
     return Shards.of(keyHash);
   }

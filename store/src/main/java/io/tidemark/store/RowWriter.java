@@ -84,14 +84,14 @@ final class RowWriter {
   }
 
   /**
-   * Works out what a row's changes make of this slot; null for a row in pages. It only reads the
+   * Works out what a row's changes make of this slot; null for a row in pages, or with no room. It only reads the
    * table, so any thread may call it that has this object to itself.
    */
   @Nullable NextImage workOut(RowChanges row, long previous) {
     boolean live = Slot.live(previous);
     return live && Pages.paged(Slot.address(previous))
         ? null
-        : next(row, previous, live && !sweepsAny(row, Slot.address(previous))).copy();
+        : row.keep(next(row, previous, live && !sweepsAny(row, Slot.address(previous))));
   }
 
   /** The result's bytes are valid until the next call. */

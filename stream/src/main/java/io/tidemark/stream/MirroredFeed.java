@@ -64,7 +64,7 @@ public final class MirroredFeed implements Feed {
     this.feed = feed;
     this.source = source;
     this.env = env;
-    live = new Live(env.clock(), () -> WINDOW_BYTES);
+    live = new Live(feed.live().window().another(env.clock(), WINDOW_BYTES));
     source
         .loop()
         .execute(() -> {

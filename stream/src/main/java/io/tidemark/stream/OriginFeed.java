@@ -66,7 +66,7 @@ public final class OriginFeed extends LocalFeed {
     this.env = env;
     this.self = self;
     this.bulk = bulk;
-    live = new Live(env.clock(), () -> settings.windowBytes(Role.ORIGIN));
+    live = new Live(settings.newWindow(env.clock(), Role.ORIGIN));
     log = new BatchLog(env, disk, settings.segmentBytes(), true);
     log.become("saved", true);
     log.lastBlocking();

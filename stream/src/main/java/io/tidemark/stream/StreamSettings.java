@@ -1,5 +1,7 @@
 package io.tidemark.stream;
 
+import io.tidemark.core.io.Clock;
+import io.tidemark.stream.log.Window;
 import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
 import java.time.Duration;
@@ -72,6 +74,15 @@ public record StreamSettings(
   /** The same for the tables of one node, which share an eighth of the heap and one link. */
   public StreamSettings sharedBy(IntSupplier tables, long heapBytes) {
     Pace shared = newAskBudget();
+    return sharing(tables, heapBytes, () -> shared);
+  }
+
+  /** The same for one of a subscriber's tables, which share an eighth of the heap. */
+  public StreamSettings sharingHeap(int tables, long heapBytes) {
+    return sharing(() -> tables, heapBytes, largeAnswers);
+  }
+
+  private StreamSettings sharing(IntSupplier tables, long heapBytes, Supplier<Pace> answers) {
     return new StreamSettings(
         windowBytes,
         segmentBytes,
@@ -87,7 +98,7 @@ public record StreamSettings(
           int count = tables.getAsInt();
           return count > 1 ? heapBytes / HEAP_PARTS / count : Long.MAX_VALUE;
         },
-        () -> shared);
+        answers);
   }
 
   public static StreamSettings defaults() {
@@ -175,8 +186,10 @@ public record StreamSettings(
 
   /** The size of the window in a node of this role. */
   public long windowBytes(Role role) {
-    return role == Role.SUBSCRIBER
-        ? windowBytes / 32
-        : Math.min(windowBytes, heapShareBytes.getAsLong());
+    return Math.min(role == Role.SUBSCRIBER ? windowBytes / 32 : windowBytes, heapShareBytes.getAsLong());
+  }
+
+  public Window newWindow(Clock clock, Role role) {
+    return new Window(clock, () -> windowBytes(role), heapShareBytes);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.core.io;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
@@ -39,6 +40,11 @@ public interface Loop extends Executor {
 
   /** Says that this loop's table has news. */
   default void stir() {}
+
+  /** Where this loop's table queues for a {@link Turn}; null for the default, which never waits. */
+  default @Nullable Turns turns(Turn.Work work) {
+    return null;
+  }
 
   /** Tells of an error that goes on into a future, where it could pass for a bad disk or peer. */
   default void sawError(Error error) {}

@@ -13,11 +13,12 @@ import java.util.function.Function;
 public final class SharedEnvs {
   private final Map<Plane, SharedPlane> planes = new EnumMap<>(Plane.class);
   private final Map<TableName, TableScope> open = new ConcurrentHashMap<>();
+  private final Map<Turn.Work, Turns> turns = new EnumMap<>(Turn.Work.class);
   private final Function<Env, Loop> newLoop;
 
-  /** With everything on the loops that are there, as in a simulation. */
+  /** With everything on the loops that are there, and one turn at a time, as in a simulation. */
   public SharedEnvs(Env env) {
-    this(env, env, Env::loop);
+    this(env, env, Env::loop, 0);
   }
 
   /**
@@ -27,7 +28,14 @@ public final class SharedEnvs {
    * @param newLoop makes a table's own loop, as urgent as that of the given world
    */
   public SharedEnvs(Env urgent, Env bulk, Function<Env, Loop> newLoop) {
+    this(urgent, bulk, newLoop, Runtime.getRuntime().maxMemory());
+  }
+
+  private SharedEnvs(Env urgent, Env bulk, Function<Env, Loop> newLoop, long heapBytes) {
     this.newLoop = newLoop;
+    for (Turn.Work work : Turn.Work.values()) {
+      turns.put(work, new Turns(heapBytes));
+    }
     for (Plane plane : Plane.values()) {
       if (plane.isShared()) {
         Env env = plane == Plane.SHARED_BULK ? bulk : urgent;
@@ -41,7 +49,7 @@ public final class SharedEnvs {
     if (table.isDefault()) {
       return TableScope.ofDefault();
     }
-    var scope = new TableScope(table, planes, newLoop, closed -> open.remove(table, closed));
+    var scope = new TableScope(table, planes, turns, newLoop, closed -> open.remove(table, closed));
     if (open.putIfAbsent(table, scope) != null) {
       throw new IllegalStateException("the table " + table + " is open already");
     }

@@ -29,6 +29,7 @@ public final class TableScope {
 
   private final TableName name;
   private final Map<Plane, SharedPlane> planes;
+  private final Map<Turn.Work, Turns> turns;
   private final Function<Env, Loop> newLoop;
   private final Consumer<TableScope> onClose;
   private final Map<Plane, Listener> listeners = new ConcurrentHashMap<>();
@@ -41,6 +42,7 @@ public final class TableScope {
   private final AtomicBoolean closed = new AtomicBoolean();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final Idleness idleness = new Idleness();
+  private final LongTimers timers = new LongTimers();
   private volatile @Nullable UUID logId;
   private volatile @Nullable Consumer<Throwable> onFailure;
   private final List<GuardedNetwork> guarded = new CopyOnWriteArrayList<>();
@@ -52,17 +54,19 @@ public final class TableScope {
   TableScope(
       TableName name,
       Map<Plane, SharedPlane> planes,
+      Map<Turn.Work, Turns> turns,
       Function<Env, Loop> newLoop,
       Consumer<TableScope> onClose) {
     this.name = name;
     this.planes = planes;
+    this.turns = turns;
     this.newLoop = newLoop;
     this.onClose = onClose;
   }
 
   /** That of the default table, which has the node's own worlds and ends only with the node. */
   public static TableScope ofDefault() {
-    return new TableScope(TableName.DEFAULT, Map.of(), Env::loop, _ -> {});
+    return new TableScope(TableName.DEFAULT, Map.of(), Map.of(), Env::loop, _ -> {});
   }
 
   /** For logs: the table whose task this thread is running, or else the default one. */
@@ -121,6 +125,8 @@ public final class TableScope {
       onClose.accept(this);
       failLinks("the peer no longer serves the table " + name);
       guarded.forEach(GuardedNetwork::close);
+      timers.close();
+ leaveTurns();
       leave();
     }
     return ended;
@@ -143,6 +149,9 @@ public final class TableScope {
         var _ = close();
       } finally {
         CURRENT.set(TableName.DEFAULT);
+        if (closed.get()) {
+          leaveTurns(); // The task may have taken one meanwhile.
+        }
         leave();
       }
     };
@@ -160,6 +169,10 @@ public final class TableScope {
             onLoops.decrementAndGet();
           }
         };
+  }
+
+  private void leaveTurns() {
+    turns.values().forEach(queue -> queue.leave(turn -> turn.loop() instanceof ScopedLoop loop && equals(loop.scope())));
   }
 
   private void leave() {
@@ -231,7 +244,16 @@ public final class TableScope {
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-      return loop.schedule(delay, looped(task));
+      return timers.schedule(loop, delay, looped(task));
+    }
+
+    TableScope scope() {
+      return TableScope.this;
+    }
+
+    @Override
+    public @Nullable Turns turns(Turn.Work work) {
+      return turns.get(work);
     }
 
     @Override

@@ -288,6 +288,7 @@ public final class Origin {
   /** Stops a named table, without blocking. */
   CompletableFuture<Void> stop() {
     chores.close();
+    consensus.releaseMemory();
     return consensus
         .close()
         .thenCompose(_ -> tables.close())

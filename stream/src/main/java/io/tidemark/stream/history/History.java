@@ -1,5 +1,6 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.core.io.Turn;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -67,6 +68,7 @@ public final class History {
   private final Connections connections;
   private final StretchCache cache;
   private final Unfinished unfinished;
+  private final Turn turn;
   private final long aheadChanges;
   private final Map<Long, CompletableFuture<List<Batch>>> diskReads = new HashMap<>();
   private final TreeMap<Long, Fetch> fetches = new TreeMap<>();
@@ -114,7 +116,8 @@ public final class History {
     this.bulk = bulk;
     this.sources = sources;
     this.connections = new Connections(env, role);
-    this.cache = new StretchCache(() -> settings.windowBytes(role));
+    this.cache = new StretchCache(env.loop(), () -> settings.windowBytes(role), settings.heapShareBytes());
+    this.turn = new Turn(env, Turn.Work.FETCH_LARGE_BATCH, () -> {});
     this.unfinished = new Unfinished(env);
     this.aheadChanges = settings.sealedChanges();
   }
@@ -326,7 +329,7 @@ public final class History {
             return completedFuture(reply);
           }
           CompletableFuture<HistoryFetch.Reply> whole =
-              assembling.thenCompose(_ -> assemble(reply, after, askedIn));
+              assembling.thenCompose(_ -> turn.await()).thenCompose(_ -> assemble(reply, after, askedIn)).whenComplete((_, _) -> turn.leave());
           assembling = whole.handle((_, _) -> null);
           return assembling.thenCompose(_ -> whole);
         })
@@ -396,6 +399,7 @@ public final class History {
     }
     flowsFrom(whole == null ? reply.from() : null);
     if (whole == null) {
+      turn.take(); // It goes on even if its turn has lapsed, as it has its memory by now.
       return askLog(after, after + 1, false, true)
           .thenCompose(next -> assemble(next, after, askedIn));
     }

@@ -38,7 +38,11 @@ public final class Live {
   private volatile @Nullable Catalog catalog;
 
   public Live(Clock clock, LongSupplier windowBytes) {
-    window = new Window(clock, windowBytes);
+    this(new Window(clock, windowBytes));
+  }
+
+  public Live(Window window) {
+    this.window = window;
   }
 
   public Window window() {
@@ -67,6 +71,7 @@ public final class Live {
 
   /** Takes a tick on this node's clock, at or below the head. False if it proves nothing new. */
   public boolean tick(Tick tick) {
+    window.trim();
     Tick below = tickAt(tick.position());
     if (below != null && below.atNanos() >= tick.atNanos()) {
       return false;

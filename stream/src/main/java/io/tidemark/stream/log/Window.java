@@ -19,6 +19,7 @@ public final class Window {
 
   private final Clock clock;
   private final LongSupplier limitBytes;
+  private final LongSupplier heapShareBytes;
 
   // Entries below the start are evicted. They are removed in bulk, as removal shifts the rest.
   private final ArrayList<Batch> batches = new ArrayList<>();
@@ -30,8 +31,19 @@ public final class Window {
   private volatile long head;
 
   public Window(Clock clock, LongSupplier limitBytes) {
+    this(clock, limitBytes, () -> Long.MAX_VALUE);
+  }
+
+  /** A burst may pass the limit, but stays past the table's share of the heap only while young. */
+  public Window(Clock clock, LongSupplier limitBytes, LongSupplier heapShareBytes) {
+    this.heapShareBytes = heapShareBytes;
     this.clock = clock;
     this.limitBytes = limitBytes;
+  }
+
+  /** An empty window with another limit, and the same share of the heap. Safe on any thread. */
+  public Window another(Clock itsClock, long itsLimitBytes) {
+    return new Window(itsClock, () -> itsLimitBytes, heapShareBytes);
   }
 
   /** Safe on any thread. */
@@ -66,7 +78,7 @@ public final class Window {
   /** Adds the batch that follows the head. */
   public void append(Batch batch) {
     long now = clock.nanos();
-    evict(now);
+    evict(now, limitBytes.getAsLong(), Limits.BATCH_BYTES);
     batches.add(batch);
     arrivals.add(new Arrival(now, totalBytes));
     totalBytes += Batches.weight(batch);
@@ -130,11 +142,19 @@ public final class Window {
     return Batches.indexAfter(batches, position);
   }
 
-  private void evict(long now) {
+  /** Lets go of what a table that has gone quiet holds past its share, even the newest batch. */
+  public void trim() {
+    long share = heapShareBytes.getAsLong();
+    if (start < batches.size() && totalBytes - arrivals.get(start).bytesBefore() > share) {
+      evict(clock.nanos(), share, Long.MAX_VALUE);
+    }
+  }
+
+  private void evict(long now, long keptBytes, long youngBytes) {
     while (start < batches.size()) {
       Arrival oldest = arrivals.get(start);
-      long grace = now - oldest.nanos() < YOUNG_NANOS ? Limits.BATCH_BYTES : 0;
-      if (totalBytes - oldest.bytesBefore() <= limitBytes.getAsLong() + grace) {
+      long grace = now - oldest.nanos() < YOUNG_NANOS ? youngBytes : 0;
+      if (totalBytes - oldest.bytesBefore() - keptBytes <= grace) {
         break;
       }
       start++;

@@ -67,7 +67,7 @@ public final class Uplink {
     Role role = self.role();
     // A relay passes reports on at each review.
     reviewWhenIdle = role == Role.RELAY ? REVIEW_EVERY : Duration.ofSeconds(1);
-    live = new Live(env.clock(), () -> settings.windowBytes(role));
+    live = new Live(settings.newWindow(env.clock(), role));
     log = new BatchLog(env, disk, settings.segmentBytes(), false);
     history = new History(env, role, live, log, bulk, this::sources, settings);
     catalogFile =

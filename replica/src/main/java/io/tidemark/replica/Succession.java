@@ -78,6 +78,7 @@ public final class Succession {
       return true;
     }
     Batch next = reader.next(last.position());
+    reader.turn().release();
     if (next != null || reader.foundInsideBatch(last.position())) {
       former.forked = next == null || next.chainBefore() != last.chain();
       compared = true;

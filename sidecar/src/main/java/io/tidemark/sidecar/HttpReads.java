@@ -57,6 +57,7 @@ final class HttpReads {
   /** With {@code ?cursors}, the first line has all that a backup needs. */
   private Response dump(Request request) {
     boolean withCursors = request.queryFlag("cursors");
+    request.holdStream();
     Capture capture;
     Scan scan;
     Long staleness;

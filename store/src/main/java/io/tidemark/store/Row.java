@@ -194,6 +194,14 @@ public final class Row {
         owner.giveBack(live);
         return live.buffer().length();
       }
+      return storedLength();
+    } catch (MalformedException e) {
+      throw damaged();
+    }
+  }
+
+  int storedLength() {
+    try {
       int size = ImageReader.canonicalBytes(body + tagsOffset, body + length);
       validView();
       return size;

@@ -236,6 +236,12 @@ public final class TableView implements AutoCloseable {
     return found;
   }
 
+  /** As {@link Row#tagsLength}, but with the expired tags that await their sweep; 0 for no row. */
+  public int storedTagsLength(byte[] key) {
+    long found = find(Shards.hash(key, 0, key.length), key, 0, key.length, true);
+    return found == 0 ? 0 : new Row().point(this, opening, found, key.length, foundShard).storedLength();
+  }
+
   /**
    * Visits the key and the row of each of a shard's rows, in the order of their keys. A shard
    * outside the slice has none. Throws as {@link #get} does.
@@ -300,6 +306,10 @@ public final class TableView implements AutoCloseable {
 
   /** The block of the key's image in this state, or 0. */
   private long find(long keyHash, byte[] key, int offset, int length) {
+    return find(keyHash, key, offset, length, false);
+  }
+
+  private long find(long keyHash, byte[] key, int offset, int length, boolean evenExpired) {
     ViewState pinned = state();
     foundShard = Shards.of(keyHash);
     if (!holds(foundShard)) {
@@ -308,7 +318,7 @@ public final class TableView implements AutoCloseable {
     while (true) {
       long readable = source.readableBytes();
       try {
-        long image = search(pinned, keyHash, key, offset, length);
+        long image = search(pinned, keyHash, key, offset, length, evenExpired);
         requireValid(opening);
         return image;
       } catch (DivergedException | MalformedException e) {
@@ -317,7 +327,7 @@ public final class TableView implements AutoCloseable {
     }
   }
 
-  private long search(ViewState pinned, long keyHash, byte[] key, int offset, int length) {
+  private long search(ViewState pinned, long keyHash, byte[] key, int offset, int length, boolean evenExpired) {
     int shard = Shards.of(keyHash);
     long slot = Index.find(pinned.index(shard), keyHash, key, offset, length);
     if (slot != 0 && Block.born(Slot.block(slot)) > step) {
@@ -326,7 +336,7 @@ public final class TableView implements AutoCloseable {
     if (!Slot.hasAddress(slot)) {
       slot = Buckets.find(pinned.buckets(shard), keyHash, key, offset, length);
     }
-    return Slot.live(slot) && !hasExpired(Slot.address(slot), length) ? Slot.address(slot) : 0;
+    return Slot.live(slot) && (evenExpired || !hasExpired(Slot.address(slot), length)) ? Slot.address(slot) : 0;
   }
 
   private boolean hasExpired(long image, int keyLength) {

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.Objects;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -136,5 +137,18 @@ class LookaheadTest {
     assertSound();
     apply(10);
     assertThat(table.isHeldByViews()).as("a pin is left").isFalse();
+  }
+
+  @Test
+  void smallChangesToWideRowsLeaveOnlySoManyImagesOnTheHeap() {
+    Map<String, String> wide = Map.of("wide", "x".repeat(6000));
+    table.apply(IntStream.range(0, KEYS).mapToObj(i -> Change.put("k" + i, wide)).toList(), KEYS);
+    List<Change> counts = IntStream.range(0, KEYS).mapToObj(i -> Change.increment("k" + i, "n", 1)).toList();
+    var ahead = new Lookahead(table.engine(), (tools, rows) -> tools.workOut(rows, table.shards()));
+
+    ahead.of(RowChanges.group(counts, table.groups())).run();
+    ahead.close();
+
+    assertThat(ahead.rows().stream().map(row -> row.staged).filter(Objects::nonNull).mapToInt(NextImage::length).sum()).isBetween(1, Lookahead.MOST_BYTES);
   }
 }

@@ -44,6 +44,9 @@ final class TapReader {
   private @Nullable Table tapped;
   private @Nullable Pass pass;
 
+  /** The state that the rows have once none is pending. */
+  private Tap.@Nullable Mark nearing;
+
   /** The last state of the run before, until the next has been compared with it. */
   private @Nullable TapScan former;
 
@@ -105,12 +108,23 @@ final class TapReader {
 
   private boolean read(Tap current) {
     current.noteReading();
+    while (rows.takePending()) {
+      if (!events.isEmpty()) {
+        return true;
+      }
+    }
+    Tap.Mark reached = nearing;
+    if (reached != null) {
+      nearing = null;
+      pass = null;
+      reach(current, reached);
+      return true;
+    }
     Pass walk = pass;
     if (walk != null) {
       walk.visit.accept(walk.nextShard++);
       if (walk.nextShard == Shards.COUNT) {
-        pass = null;
-        reach(current, walk.mark);
+        nearing = walk.mark;
       }
       return true;
     }
@@ -119,8 +133,8 @@ final class TapReader {
       case Tap.Step step -> {
         // A change takes tags that have expired by its time for absent.
         rows.expireBy(timeOf(current, step.mark()));
-        step.rows().forEach(rows::replace);
-        reach(current, step.mark());
+        rows.step(step.rows());
+        nearing = step.mark();
       }
       case Tap.Rescan(TapScan state, Tap.Mark mark) -> {
         long formerTime = rows.time();
@@ -217,6 +231,8 @@ final class TapReader {
     closeTap();
     tap = null;
     tapped = null;
+    rows.dropPending();
+    nearing = null;
     pass = null;
     former = null;
     inRun = false;

@@ -1,5 +1,10 @@
 package io.tidemark.client.watch;
 
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import io.tidemark.core.Deadlines;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.RowUnpacker;
@@ -20,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * The rows that a watcher has been told of: those of one state of the table, less the tags that
  * have expired by one {@link #time}. Each method moves either the state or the time, and tells the
  * difference. Those that read the table throw as {@link TapScan} does.
+ *
+ * <p>A row that is spelled out can take a hundred times its packed size, so methods that take many
+ * rows leave them to {@link #takePending}, which must finish before the next is called.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole key.
 final class WatchedRows {
@@ -27,6 +35,10 @@ final class WatchedRows {
   private final Consumer<WatchEvent> events;
   private final RowUnpacker unpacker = new RowUnpacker();
   private final Encoder buffer = new Encoder();
+
+  /** Each takes one more row, or says that it has none left. */
+  private final Queue<BooleanSupplier> pending = new ArrayDeque<>();
+
   private long time;
 
   WatchedRows(long limitBytes, Consumer<WatchEvent> events) {
@@ -54,26 +66,27 @@ final class WatchedRows {
   /** Takes a shard's first rows. */
   void load(TapScan state, int shard, boolean tells) {
     boolean all = tells || kept.isWhole();
-    for (RowCopy row : all ? state.rows(shard) : state.rowsExpiring(shard, time, kept.horizon())) {
+    inTurn(all ? state.rows(shard) : state.rowsExpiring(shard, time, kept.horizon()), row -> {
       Tags tags = spell(row);
       kept.put(row.key(), tags, time);
       if (tells) {
         tell(row.key(), null, liveAt(tags, time));
       }
-    }
+    });
   }
 
   /** Takes a shard of the same state again, whose rows were last told as of another time. */
   void age(TapScan state, int shard, long former) {
     long through = Math.max(former, kept.horizon());
-    for (RowCopy row :
+    List<RowCopy> rows =
         kept.isWhole()
             ? state.rows(shard)
-            : state.rowsExpiring(shard, Math.min(former, time), through)) {
+            : state.rowsExpiring(shard, Math.min(former, time), through);
+ inTurn(rows, row -> {
       Tags tags = spell(row);
       kept.put(row.key(), tags, time);
       tell(row.key(), liveAt(tags, former), liveAt(tags, time));
-    }
+    });
   }
 
   /** Moves a shard to a later state. {@code before} is a scan of its own, if there is one. */
@@ -82,10 +95,8 @@ final class WatchedRows {
       after.skip(shard);
     } else if (kept.isWhole()) {
       Map<ByteBuffer, Tags> former = kept.rowsOf(shard);
-      for (RowCopy row : after.rows(shard)) {
-        replace(row.key(), former.remove(ByteBuffer.wrap(row.key())), spell(row));
-      }
-      former.forEach((key, tags) -> replace(key.array(), tags, null));
+      inTurn(after.rows(shard), row -> replace(row.key(), former.remove(ByteBuffer.wrap(row.key())), spell(row)));
+      then(() -> inTurn(former.entrySet(), row -> replace(row.getKey().array(), row.getValue(), null)));
     } else if (before != null) {
       compare(after.rowsSince(before, shard));
     } else {
@@ -100,13 +111,44 @@ final class WatchedRows {
   private void compare(TapScan.Sides sides) {
     var former = new LinkedHashMap<ByteBuffer, RowCopy>();
     sides.before().forEach(row -> former.put(ByteBuffer.wrap(row.key()), row));
-    for (RowCopy row : sides.after()) {
-      replace(new Tap.Replaced(former.remove(ByteBuffer.wrap(row.key())), row));
-    }
-    former.values().forEach(row -> replace(new Tap.Replaced(row, null)));
+    inTurn(sides.after(), row -> replace(new Tap.Replaced(former.remove(ByteBuffer.wrap(row.key())), row)));
+    then(() -> inTurn(former.values(), row -> replace(new Tap.Replaced(row, null))));
   }
 
-  void replace(Tap.Replaced row) {
+  /** Moves the state on by one step. */
+  void step(List<Tap.Replaced> rows) {
+    inTurn(rows, this::replace);
+  }
+
+  /** Takes at most one row, and returns false if nothing was pending. */
+  boolean takePending() {
+    BooleanSupplier first = pending.peek();
+    if (first != null && !first.getAsBoolean()) {
+      pending.remove();
+    }
+    return first != null;
+  }
+
+  /** The pending rows stay as they were last told. */
+  void dropPending() {
+    pending.clear();
+  }
+
+  private <T> void inTurn(Iterable<T> rows, Consumer<T> take) {
+    Iterator<T> left = rows.iterator();
+    if (left.hasNext()) {
+      pending.add(() -> {
+        take.accept(left.next());
+        return left.hasNext();
+      });
+    }
+  }
+
+  private void then(Runnable task) {
+    inTurn(List.of(task), Runnable::run);
+  }
+
+  private void replace(Tap.Replaced row) {
     RowCopy before = row.before();
     RowCopy after = row.after();
     if (before == null && after != null) {

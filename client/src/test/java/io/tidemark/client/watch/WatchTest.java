@@ -238,4 +238,20 @@ class WatchTest {
     watch.close();
     assertThatThrownBy(waiting::get).hasRootCauseMessage("the watch is closed");
   }
+
+  @Test
+  void theRowsOfOneStepAreSpelledOutAsTheyAreRead() {
+    host.publish(rows("0"));
+    var reader = new TapReader(host, ALL, () -> {});
+    while (reader.advance()) {}
+    reader.events.clear();
+    host.apply(IntStream.range(0, 2000).mapToObj(i -> set(i, "1").getFirst()).toList());
+
+    long told = 0;
+    while (reader.advance()) {
+      assertThat(reader.events).hasSizeLessThan(2);
+      told += reader.events.poll() instanceof Changed ? 1 : 0;
+    }
+    assertThat(told).isEqualTo(2000);
+  }
 }

@@ -202,6 +202,11 @@ public final class Request {
     body.memory().holdAnswer(bytes);
   }
 
+  /** Takes a streamed answer's memory now, or throws a 429: for one that is costly to begin. */
+  public void holdStream() {
+    holdAnswer(Responder.STREAM_BYTES);
+  }
+
   /** False once the caller has hung up, so that a long wait can be given up. */
   public boolean isConnected() {
     return connected.getAsBoolean();

@@ -20,7 +20,7 @@ final class Responder {
   static final String LENGTH = "Content-Length";
 
   /** What a streamed answer is taken to hold: the pieces on their way, and a chunk of rows. */
-  private static final int STREAM_BYTES = 4 << 20;
+  static final int STREAM_BYTES = 4 << 20;
 
   private final HttpConnection connection;
   private final RequestMemory memory;

@@ -410,4 +410,23 @@ class HttpServerTest {
     assertThatThrownBy(() -> caller.call(Call.get("/flag?on=no")))
         .hasMessageContaining("true or false");
   }
+
+  @Test
+  void aStreamThatIsCostlyToBeginIsRefusedBeforeThat() throws IOException {
+    var small = server(new HttpLimits(10, Duration.ofMinutes(1), SHORT, SHORT, 6 << 20));
+    var begun = new CompletableFuture<Void>();
+    var release = new CompletableFuture<Response>();
+    small.get("/stream", READ, request -> {
+      request.holdStream();
+      begun.complete(null);
+      return release.join();
+    });
+    String request = "GET /stream HTTP/1.1\nConnection: close\n\n";
+    try (var _ = connect(small, request)) {
+      begun.join();
+      assertThat(raw(small, request)).startsWith("HTTP/1.1 429");
+    } finally {
+      release.complete(Response.json(Map.of()));
+    }
+  }
 }

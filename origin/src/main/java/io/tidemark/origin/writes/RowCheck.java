@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import java.util.BitSet;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
@@ -69,6 +70,7 @@ final class RowCheck implements AutoCloseable {
   private final Proposal.Save save;
   private final @Nullable TableView view;
   private final RowWrite.Grouped grouped;
+  private final BitSet overgrown;
   private final List<Risk> risks = new ArrayList<>();
   private long applyBytes;
   private long checkBytes;
@@ -81,6 +83,7 @@ final class RowCheck implements AutoCloseable {
     this.save = survey.save();
     this.view = view;
     grouped = survey.grouped();
+    overgrown = survey.overgrown();
     long safeBytes = Limits.ROW_BYTES - survey.slackBytes(recent);
     for (int i = 0; i < grouped.rows().size(); i++) {
       RowWrite own = grouped.rows().get(i);
@@ -111,6 +114,11 @@ final class RowCheck implements AutoCloseable {
   /** What {@link #run} will cost, in the same measure. */
   long checkBytes() {
     return checkBytes;
+  }
+
+  /** As {@link WriteSurvey#overgrown}. */
+  BitSet overgrown() {
+    return overgrown;
   }
 
   /** Every row that the write names. */

@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import java.util.BitSet;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
@@ -179,6 +180,10 @@ public final class WriterQueues {
   private final ConcurrentLinkedQueue<Runnable> outcomes = new ConcurrentLinkedQueue<>();
 
   private final WriteMemory.Part memory;
+
+  /** The shards that a write has had swept in the last second, as the table may not show yet. */
+  private final BitSet sweptEarly = new BitSet(0);
+
   private int slowChecks;
   private boolean lookScheduled;
   private boolean trimScheduled;
@@ -585,6 +590,17 @@ public final class WriterQueues {
               dropIfIdle(queue);
             });
     answer(write, proposer.apply(kept).whenComplete(note));
+    if (!rows.overgrown().isEmpty()) {
+      rows.overgrown().stream().forEach(this::sweepEarly);
+    }
+  }
+
+  private void sweepEarly(int shard) {
+    if (!sweptEarly.get(shard)) {
+      sweptEarly.set(shard);
+      sweep(new Proposal.Sweep(shard, shard + 1));
+      later(Duration.ofSeconds(1), () -> sweptEarly.clear(shard));
+    }
   }
 
   /** Each check trims too. This lets go of the last writes before a pause. */

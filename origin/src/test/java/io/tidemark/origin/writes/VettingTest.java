@@ -594,4 +594,21 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
     assertThat(verdicts(write("y", set("n", "text").withTtl(Duration.ofHours(1)), COUNT)))
         .containsExactly(Reason.NOT_A_NUMBER);
   }
+
+  @Test
+  void aWriteToARowWithManyExpiredBytesHasItsShardSweptOnce() {
+    load(WIDEN);
+    verdicts(write(set("a", "1")));
+    commit();
+    assertThat(proposed).hasSize(1);
+
+    log.add(Change.delete("ann"));
+    log.add(WIDEN.withTtl(Duration.ofSeconds(1)).countedFrom(1000).at(1));
+    catchUp();
+    Stream.of(write(set("a", "2")), write(set("a", "3"))).forEach(queues::submit);
+    runAll();
+
+    int shard = Shards.of(Shards.hash(WIDEN.key(), 0, WIDEN.key().length));
+    assertThat(proposed).map(Proposed::proposal).filteredOn(Proposal.Sweep.class::isInstance).containsExactly(new Proposal.Sweep(shard, shard + 1));
+  }
 }

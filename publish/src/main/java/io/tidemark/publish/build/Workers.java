@@ -34,6 +34,9 @@ public final class Workers implements AutoCloseable {
   /** Small rows are nearly all objects, which the collector must trace however large the heap. */
   private static final int ROWS_AT_ONCE = 3_000_000;
 
+  /** Those of all tables, which have one heap between them. */
+  private static final AtomicInteger RUNNING_JOBS = new AtomicInteger();
+
   private final int threads;
   private final ExecutorService pool;
 
@@ -63,8 +66,7 @@ public final class Workers implements AutoCloseable {
   private record Running<T>(Weight weight, CompletableFuture<T> result) {}
 
   /**
-   * Runs tasks in parallel and takes their results in order. Those under way fit in a quarter of
-   * the heap, unless there is only one. No task is still running on return.
+   * Runs tasks in parallel and takes their results in order. Those under way fit in their job's equal part of a quarter of the heap, unless there is only one. No task is still running on return.
    *
    * @param tasks gives the next task, or null after the last
    */
@@ -74,6 +76,7 @@ public final class Workers implements AutoCloseable {
 
   private <T> void run(Job job, Supplier<@Nullable Task<T>> tasks, Consumer<T> results) {
     var running = new ArrayDeque<Running<T>>();
+    RUNNING_JOBS.incrementAndGet();
     try {
       for (Task<T> task; (task = tasks.get()) != null; ) {
         job.check();
@@ -90,15 +93,17 @@ public final class Workers implements AutoCloseable {
         takeFirst(job, running, results);
       }
     } finally {
+      RUNNING_JOBS.decrementAndGet();
       running.forEach(task -> task.result().handle((_, _) -> true).join());
     }
   }
 
   private <T> boolean lacksRoom(Deque<Running<T>> running, Weight more) {
     Weight held = running.stream().map(Running::weight).reduce(more, Weight::plus);
+    int jobs = RUNNING_JOBS.get();
     boolean fits =
-        held.rows() <= ROWS_AT_ONCE
-            && held.bytes() + held.rows() * ROW_BYTES <= Runtime.getRuntime().maxMemory() / 4;
+        held.rows() <= ROWS_AT_ONCE / jobs
+            && held.bytes() + held.rows() * ROW_BYTES <= Runtime.getRuntime().maxMemory() / 4 / jobs;
     return running.size() == 2 * threads || (!running.isEmpty() && (!fits || isHeapFilling()));
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.publish.Partitions;
@@ -27,5 +28,24 @@ class WorkersTest {
           held::addAndGet);
     }
     assertThat(most).hasValueLessThanOrEqualTo(3_000_000);
+  }
+
+  @Test
+  void theJobsOfSeveralTablesShareOneAllowance() {
+    var held = new AtomicLong();
+    var most = new AtomicLong();
+    long each = 200_000;
+    var table = new Weight(0, each * Partitions.COUNT);
+    try (var first = new Workers(12); var second = new Workers(12)) {
+      Runnable job = () -> second.<Long>eachPartition(new Job(), "counting", Partitions.COUNT, table,
+          _ -> {
+            most.accumulateAndGet(held.getAndAdd(each), Math::max);
+            return () -> -each;
+          }, held::addAndGet);
+      job.run();
+      long alone = most.getAndSet(0);
+      first.eachPartition(new Job(), "waiting", 1, table, _ -> () -> 0, _ -> job.run());
+      assertThat(most).hasValueLessThan(alone);
+    }
   }
 }

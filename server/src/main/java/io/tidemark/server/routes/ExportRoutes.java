@@ -26,6 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class ExportRoutes {
   private static final int OPEN_EXPORTS = 4;
 
+  /** An export has at least one task under way, which takes a part of this. */
+  private static final long HEAP_BYTES_AN_EXPORT = 128 << 20;
+
+  /** For all tables together. One table's exports leave another all of its room. */
+  private static final Semaphore ROOM_ON_THE_HEAP =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_AN_EXPORT, 2 * OPEN_EXPORTS, Integer.MAX_VALUE));
+
   private interface Writing {
     void run(OutputStream out, Job job) throws IOException;
   }
@@ -168,11 +175,16 @@ public final class ExportRoutes {
           if (!room.tryAcquire()) {
             throw ApiException.busy("this origin is serving " + OPEN_EXPORTS + " exports already");
           }
+          if (!ROOM_ON_THE_HEAP.tryAcquire()) {
+            room.release();
+            throw ApiException.busy("this origin is serving as many exports as its memory allows");
+          }
           try {
             writing.run(out, new Job());
           } catch (IOException | RuntimeException e) {
             throw Errors.explain(e);
           } finally {
+            ROOM_ON_THE_HEAP.release();
             room.release();
           }
         });

@@ -340,7 +340,9 @@ public final class SubscriberBuilder {
                 new Subscription.Settings(
                     memory.apply(each),
                     transfers,
-                    streams.getOrDefault(each, stream).sharingHeap(tables.size(), Runtime.getRuntime().maxMemory()),
+                    streams
+                        .getOrDefault(each, stream)
+                        .sharingHeap(tables.size(), Runtime.getRuntime().maxMemory()),
                     replica,
                     staging,
                     share == null

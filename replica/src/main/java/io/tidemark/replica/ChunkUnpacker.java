@@ -1,10 +1,10 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.io.Turn;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
 import io.tidemark.core.PackedChunk;
+import io.tidemark.core.io.Turn;
 import io.tidemark.store.PreparedChunk;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -74,7 +74,8 @@ final class ChunkUnpacker {
     }
     while (hasRoom() && turn.take()) {
       underWay++;
-      Buffers spare = buffers.isEmpty() ? new Buffers(new Encoder(0), new Encoder(0)) : buffers.remove();
+      Buffers spare =
+          buffers.isEmpty() ? new Buffers(new Encoder(0), new Encoder(0)) : buffers.remove();
       download
           .next()
           .thenApplyAsync(piece -> piece.map(it -> unpack(it, spare)), parts.budget()::work)

@@ -1,10 +1,10 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.io.Turn;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Failures;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Turn;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.InsideBatchException;
 import java.time.Duration;
@@ -78,7 +78,10 @@ final class LogReader {
   /** As {@link #next}, but only a batch that is at hand and passes the test. */
   @Nullable Batch nextIf(long after, Predicate<Batch> test) {
     Batch first = fetched.peekFirst();
-    return first != null && first.after() == after && test.test(first) && (!UnpackLimit.isLarge(first) || turn.take())
+    return first != null
+            && first.after() == after
+            && test.test(first)
+            && (!UnpackLimit.isLarge(first) || turn.take())
         ? fetched.removeFirst()
         : null;
   }

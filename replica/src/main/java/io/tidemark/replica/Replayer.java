@@ -92,7 +92,8 @@ final class Replayer {
     return !closing
         && underWay.size() < MOST_UNDER_WAY
         && underWay.stream().mapToLong(Stretch::rawBytes).sum() < MOST_RAW_BYTES
- && (underWay.isEmpty() || !reader.turn().isOver()) && reader.turn().take();
+        && (underWay.isEmpty() || !reader.turn().isOver())
+        && reader.turn().take();
   }
 
   private boolean start(Stage staged, long goal, int changes, Executor thread) {

@@ -25,7 +25,8 @@ class SharedHeapTest {
   private final Turn third = turnOf(tables.open(new TableName("third")));
 
   private Turn turnOf(TableScope table) {
-    return new Turn(table.env(node), Turn.Work.UNPACK_LOG, () -> woken.add(table.name().toString()));
+    return new Turn(
+        table.env(node), Turn.Work.UNPACK_LOG, () -> woken.add(table.name().toString()));
   }
 
   private List<Boolean> allTake() {

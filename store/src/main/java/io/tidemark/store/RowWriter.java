@@ -84,8 +84,8 @@ final class RowWriter {
   }
 
   /**
-   * Works out what a row's changes make of this slot; null for a row in pages, or with no room. It only reads the
-   * table, so any thread may call it that has this object to itself.
+   * Works out what a row's changes make of this slot; null for a row in pages, or with no room. It
+   * only reads the table, so any thread may call it that has this object to itself.
    */
   @Nullable NextImage workOut(RowChanges row, long previous) {
     boolean live = Slot.live(previous);

@@ -239,7 +239,9 @@ public final class TableView implements AutoCloseable {
   /** As {@link Row#tagsLength}, but with the expired tags that await their sweep; 0 for no row. */
   public int storedTagsLength(byte[] key) {
     long found = find(Shards.hash(key, 0, key.length), key, 0, key.length, true);
-    return found == 0 ? 0 : new Row().point(this, opening, found, key.length, foundShard).storedLength();
+    return found == 0
+        ? 0
+        : new Row().point(this, opening, found, key.length, foundShard).storedLength();
   }
 
   /**
@@ -327,7 +329,8 @@ public final class TableView implements AutoCloseable {
     }
   }
 
-  private long search(ViewState pinned, long keyHash, byte[] key, int offset, int length, boolean evenExpired) {
+  private long search(
+      ViewState pinned, long keyHash, byte[] key, int offset, int length, boolean evenExpired) {
     int shard = Shards.of(keyHash);
     long slot = Index.find(pinned.index(shard), keyHash, key, offset, length);
     if (slot != 0 && Block.born(Slot.block(slot)) > step) {
@@ -336,7 +339,9 @@ public final class TableView implements AutoCloseable {
     if (!Slot.hasAddress(slot)) {
       slot = Buckets.find(pinned.buckets(shard), keyHash, key, offset, length);
     }
-    return Slot.live(slot) && (evenExpired || !hasExpired(Slot.address(slot), length)) ? Slot.address(slot) : 0;
+    return Slot.live(slot) && (evenExpired || !hasExpired(Slot.address(slot), length))
+        ? Slot.address(slot)
+        : 0;
   }
 
   private boolean hasExpired(long image, int keyLength) {

@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import java.util.Objects;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.tidemark.core.Shards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -143,12 +143,19 @@ class LookaheadTest {
   void smallChangesToWideRowsLeaveOnlySoManyImagesOnTheHeap() {
     Map<String, String> wide = Map.of("wide", "x".repeat(6000));
     table.apply(IntStream.range(0, KEYS).mapToObj(i -> Change.put("k" + i, wide)).toList(), KEYS);
-    List<Change> counts = IntStream.range(0, KEYS).mapToObj(i -> Change.increment("k" + i, "n", 1)).toList();
+    List<Change> counts =
+        IntStream.range(0, KEYS).mapToObj(i -> Change.increment("k" + i, "n", 1)).toList();
     var ahead = new Lookahead(table.engine(), (tools, rows) -> tools.workOut(rows, table.shards()));
 
     ahead.of(RowChanges.group(counts, table.groups())).run();
     ahead.close();
 
-    assertThat(ahead.rows().stream().map(row -> row.staged).filter(Objects::nonNull).mapToInt(NextImage::length).sum()).isBetween(1, Lookahead.MOST_BYTES);
+    assertThat(
+            ahead.rows().stream()
+                .map(row -> row.staged)
+                .filter(Objects::nonNull)
+                .mapToInt(NextImage::length)
+                .sum())
+        .isBetween(1, Lookahead.MOST_BYTES);
   }
 }

@@ -1,9 +1,9 @@
 package io.tidemark.stream;
 
-import io.tidemark.core.io.Clock;
-import io.tidemark.stream.log.Window;
 import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
+import io.tidemark.core.io.Clock;
+import io.tidemark.stream.log.Window;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -186,7 +186,8 @@ public record StreamSettings(
 
   /** The size of the window in a node of this role. */
   public long windowBytes(Role role) {
-    return Math.min(role == Role.SUBSCRIBER ? windowBytes / 32 : windowBytes, heapShareBytes.getAsLong());
+    return Math.min(
+        role == Role.SUBSCRIBER ? windowBytes / 32 : windowBytes, heapShareBytes.getAsLong());
   }
 
   public Window newWindow(Clock clock, Role role) {

@@ -1,10 +1,5 @@
 package io.tidemark.client.watch;
 
-import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.List;
-import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import io.tidemark.core.Deadlines;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.RowUnpacker;
@@ -14,10 +9,15 @@ import io.tidemark.store.Tap;
 import io.tidemark.store.TapScan;
 import io.tidemark.store.ViewExpiredException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,13 +66,15 @@ final class WatchedRows {
   /** Takes a shard's first rows. */
   void load(TapScan state, int shard, boolean tells) {
     boolean all = tells || kept.isWhole();
-    inTurn(all ? state.rows(shard) : state.rowsExpiring(shard, time, kept.horizon()), row -> {
-      Tags tags = spell(row);
-      kept.put(row.key(), tags, time);
-      if (tells) {
-        tell(row.key(), null, liveAt(tags, time));
-      }
-    });
+    inTurn(
+        all ? state.rows(shard) : state.rowsExpiring(shard, time, kept.horizon()),
+        row -> {
+          Tags tags = spell(row);
+          kept.put(row.key(), tags, time);
+          if (tells) {
+            tell(row.key(), null, liveAt(tags, time));
+          }
+        });
   }
 
   /** Takes a shard of the same state again, whose rows were last told as of another time. */
@@ -82,11 +84,13 @@ final class WatchedRows {
         kept.isWhole()
             ? state.rows(shard)
             : state.rowsExpiring(shard, Math.min(former, time), through);
- inTurn(rows, row -> {
-      Tags tags = spell(row);
-      kept.put(row.key(), tags, time);
-      tell(row.key(), liveAt(tags, former), liveAt(tags, time));
-    });
+    inTurn(
+        rows,
+        row -> {
+          Tags tags = spell(row);
+          kept.put(row.key(), tags, time);
+          tell(row.key(), liveAt(tags, former), liveAt(tags, time));
+        });
   }
 
   /** Moves a shard to a later state. {@code before} is a scan of its own, if there is one. */
@@ -95,8 +99,11 @@ final class WatchedRows {
       after.skip(shard);
     } else if (kept.isWhole()) {
       Map<ByteBuffer, Tags> former = kept.rowsOf(shard);
-      inTurn(after.rows(shard), row -> replace(row.key(), former.remove(ByteBuffer.wrap(row.key())), spell(row)));
-      then(() -> inTurn(former.entrySet(), row -> replace(row.getKey().array(), row.getValue(), null)));
+      inTurn(
+          after.rows(shard),
+          row -> replace(row.key(), former.remove(ByteBuffer.wrap(row.key())), spell(row)));
+      then(() ->
+          inTurn(former.entrySet(), row -> replace(row.getKey().array(), row.getValue(), null)));
     } else if (before != null) {
       compare(after.rowsSince(before, shard));
     } else {
@@ -111,7 +118,9 @@ final class WatchedRows {
   private void compare(TapScan.Sides sides) {
     var former = new LinkedHashMap<ByteBuffer, RowCopy>();
     sides.before().forEach(row -> former.put(ByteBuffer.wrap(row.key()), row));
-    inTurn(sides.after(), row -> replace(new Tap.Replaced(former.remove(ByteBuffer.wrap(row.key())), row)));
+    inTurn(
+        sides.after(),
+        row -> replace(new Tap.Replaced(former.remove(ByteBuffer.wrap(row.key())), row)));
     then(() -> inTurn(former.values(), row -> replace(new Tap.Replaced(row, null))));
   }
 

@@ -20,12 +20,15 @@ final class LongTimers {
       return loop.schedule(delay, task);
     }
     Object key = keep(task);
-    Loop.Timer timer = loop.schedule(delay, () -> {
-      Runnable due = remove(key);
-      if (due != null) {
-        due.run();
-      }
-    });
+    Loop.Timer timer =
+        loop.schedule(
+            delay,
+            () -> {
+              Runnable due = remove(key);
+              if (due != null) {
+                due.run();
+              }
+            });
     return () -> {
       remove(key);
       timer.cancel();

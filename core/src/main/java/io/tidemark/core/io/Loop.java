@@ -1,8 +1,8 @@
 package io.tidemark.core.io;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread that runs tasks in order. Unless they say otherwise, its methods are safe on any

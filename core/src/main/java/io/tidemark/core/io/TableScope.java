@@ -126,7 +126,7 @@ public final class TableScope {
       failLinks("the peer no longer serves the table " + name);
       guarded.forEach(GuardedNetwork::close);
       timers.close();
- leaveTurns();
+      leaveTurns();
       leave();
     }
     return ended;
@@ -172,7 +172,10 @@ public final class TableScope {
   }
 
   private void leaveTurns() {
-    turns.values().forEach(queue -> queue.leave(turn -> turn.loop() instanceof ScopedLoop loop && equals(loop.scope())));
+    turns
+        .values()
+        .forEach(queue ->
+            queue.leave(turn -> turn.loop() instanceof ScopedLoop loop && equals(loop.scope())));
   }
 
   private void leave() {

@@ -110,12 +110,13 @@ public final class Turn {
 
   /** On any thread. */
   void onGranted() {
-    env.loop().execute(() -> {
-      if (turns != null && turns.isHeldBy(this) && take()) {
-        awaited.complete(null);
-        wake.run();
-      }
-    });
+    env.loop()
+        .execute(() -> {
+          if (turns != null && turns.isHeldBy(this) && take()) {
+            awaited.complete(null);
+            wake.run();
+          }
+        });
   }
 
   private void lapseIfUnused() {

@@ -416,11 +416,14 @@ class HttpServerTest {
     var small = server(new HttpLimits(10, Duration.ofMinutes(1), SHORT, SHORT, 6 << 20));
     var begun = new CompletableFuture<Void>();
     var release = new CompletableFuture<Response>();
-    small.get("/stream", READ, request -> {
-      request.holdStream();
-      begun.complete(null);
-      return release.join();
-    });
+    small.get(
+        "/stream",
+        READ,
+        request -> {
+          request.holdStream();
+          begun.complete(null);
+          return release.join();
+        });
     String request = "GET /stream HTTP/1.1\nConnection: close\n\n";
     try (var _ = connect(small, request)) {
       begun.join();

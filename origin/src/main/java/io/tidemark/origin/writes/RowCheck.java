@@ -1,6 +1,5 @@
 package io.tidemark.origin.writes;
 
-import java.util.BitSet;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
@@ -17,6 +16,7 @@ import io.tidemark.store.TableView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;

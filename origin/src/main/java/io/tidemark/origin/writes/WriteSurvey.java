@@ -2,10 +2,10 @@ package io.tidemark.origin.writes;
 
 import io.tidemark.core.Limits;
 import io.tidemark.core.Shards;
-import java.util.BitSet;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.store.Row;
 import io.tidemark.store.TableView;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param overgrown the shards of those rows that cannot wait for the next round of sweeps
  */
 record WriteSurvey(
-    Proposal.Save save, RowWrite.Grouped grouped, int[] liveBytes, long passedBytes, BitSet overgrown) {
+    Proposal.Save save,
+    RowWrite.Grouped grouped,
+    int[] liveBytes,
+    long passedBytes,
+    BitSet overgrown) {
   /** The row limit counts only live tags, so this bounds the rest. */
   private static final int EXPIRED_BYTES = Limits.ROW_BYTES / 4;
 
@@ -33,7 +37,9 @@ record WriteSurvey(
     for (int i = 0; view != null && i < liveBytes.length; i++) {
       byte[] key = grouped.rows().get(i).key;
       liveBytes[i] = view.storedTagsLength(key);
-      if (liveBytes[i] > EXPIRED_BYTES && liveBytes[i] - (view.get(key, 0, key.length, live) ? live.tagsLength() : 0) > EXPIRED_BYTES) {
+      if (liveBytes[i] > EXPIRED_BYTES
+          && liveBytes[i] - (view.get(key, 0, key.length, live) ? live.tagsLength() : 0)
+              > EXPIRED_BYTES) {
         overgrown.set(Shards.of(Shards.hash(key, 0, key.length)));
       }
     }

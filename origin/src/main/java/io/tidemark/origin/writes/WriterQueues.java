@@ -1,6 +1,5 @@
 package io.tidemark.origin.writes;
 
-import java.util.BitSet;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
@@ -14,6 +13,7 @@ import io.tidemark.origin.ledger.Proposal;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -609,6 +609,9 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
     runAll();
 
     int shard = Shards.of(Shards.hash(WIDEN.key(), 0, WIDEN.key().length));
-    assertThat(proposed).map(Proposed::proposal).filteredOn(Proposal.Sweep.class::isInstance).containsExactly(new Proposal.Sweep(shard, shard + 1));
+    assertThat(proposed)
+        .map(Proposed::proposal)
+        .filteredOn(Proposal.Sweep.class::isInstance)
+        .containsExactly(new Proposal.Sweep(shard, shard + 1));
   }
 }

@@ -66,7 +66,9 @@ public final class Workers implements AutoCloseable {
   private record Running<T>(Weight weight, CompletableFuture<T> result) {}
 
   /**
-   * Runs tasks in parallel and takes their results in order. Those under way fit in their job's equal part of a quarter of the heap, unless there is only one. No task is still running on return.
+   * Runs tasks in parallel and takes their results in order. Those under way fit in their job's
+   * equal part of a quarter of the heap, unless there is only one. No task is still running on
+   * return.
    *
    * @param tasks gives the next task, or null after the last
    */
@@ -103,7 +105,8 @@ public final class Workers implements AutoCloseable {
     int jobs = RUNNING_JOBS.get();
     boolean fits =
         held.rows() <= ROWS_AT_ONCE / jobs
-            && held.bytes() + held.rows() * ROW_BYTES <= Runtime.getRuntime().maxMemory() / 4 / jobs;
+            && held.bytes() + held.rows() * ROW_BYTES
+                <= Runtime.getRuntime().maxMemory() / 4 / jobs;
     return running.size() == 2 * threads || (!running.isEmpty() && (!fits || isHeapFilling()));
   }
 

@@ -1,10 +1,10 @@
 package io.tidemark.publish.build;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.publish.Partitions;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,12 +36,20 @@ class WorkersTest {
     var most = new AtomicLong();
     long each = 200_000;
     var table = new Weight(0, each * Partitions.COUNT);
-    try (var first = new Workers(12); var second = new Workers(12)) {
-      Runnable job = () -> second.<Long>eachPartition(new Job(), "counting", Partitions.COUNT, table,
-          _ -> {
-            most.accumulateAndGet(held.getAndAdd(each), Math::max);
-            return () -> -each;
-          }, held::addAndGet);
+    try (var first = new Workers(12);
+        var second = new Workers(12)) {
+      Runnable job =
+          () ->
+              second.<Long>eachPartition(
+                  new Job(),
+                  "counting",
+                  Partitions.COUNT,
+                  table,
+                  _ -> {
+                    most.accumulateAndGet(held.getAndAdd(each), Math::max);
+                    return () -> -each;
+                  },
+                  held::addAndGet);
       job.run();
       long alone = most.getAndSet(0);
       first.eachPartition(new Job(), "waiting", 1, table, _ -> () -> 0, _ -> job.run());

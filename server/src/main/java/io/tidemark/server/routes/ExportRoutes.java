@@ -31,7 +31,11 @@ public final class ExportRoutes {
 
   /** For all tables together. One table's exports leave another all of its room. */
   private static final Semaphore ROOM_ON_THE_HEAP =
-      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_AN_EXPORT, 2 * OPEN_EXPORTS, Integer.MAX_VALUE));
+      new Semaphore(
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / HEAP_BYTES_AN_EXPORT,
+              2 * OPEN_EXPORTS,
+              Integer.MAX_VALUE));
 
   private interface Writing {
     void run(OutputStream out, Job job) throws IOException;

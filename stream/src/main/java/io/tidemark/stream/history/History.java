@@ -1,6 +1,5 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.core.io.Turn;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -17,6 +16,7 @@ import io.tidemark.core.Role;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
+import io.tidemark.core.io.Turn;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.InsideBatchException;
 import io.tidemark.stream.StreamSettings;
@@ -116,7 +116,8 @@ public final class History {
     this.bulk = bulk;
     this.sources = sources;
     this.connections = new Connections(env, role);
-    this.cache = new StretchCache(env.loop(), () -> settings.windowBytes(role), settings.heapShareBytes());
+    this.cache =
+        new StretchCache(env.loop(), () -> settings.windowBytes(role), settings.heapShareBytes());
     this.turn = new Turn(env, Turn.Work.FETCH_LARGE_BATCH, () -> {});
     this.unfinished = new Unfinished(env);
     this.aheadChanges = settings.sealedChanges();
@@ -329,7 +330,10 @@ public final class History {
             return completedFuture(reply);
           }
           CompletableFuture<HistoryFetch.Reply> whole =
-              assembling.thenCompose(_ -> turn.await()).thenCompose(_ -> assemble(reply, after, askedIn)).whenComplete((_, _) -> turn.leave());
+              assembling
+                  .thenCompose(_ -> turn.await())
+                  .thenCompose(_ -> assemble(reply, after, askedIn))
+                  .whenComplete((_, _) -> turn.leave());
           assembling = whole.handle((_, _) -> null);
           return assembling.thenCompose(_ -> whole);
         })

@@ -1,9 +1,9 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.core.io.Loop;
-import java.time.Duration;
 import io.tidemark.core.Batch;
+import io.tidemark.core.io.Loop;
 import io.tidemark.stream.log.Batches;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -63,9 +63,10 @@ final class StretchCache {
   /** Some batches after the position; none if it is not cached. */
   List<Batch> read(long after, long through) {
     Map.Entry<Long, List<Batch>> stretch = byAfter.floorEntry(after);
-    List<Batch> found = stretch == null
-        ? List.of()
-        : Batches.take(Batches.after(stretch.getValue(), after), through, Batches.READ_BYTES);
+    List<Batch> found =
+        stretch == null
+            ? List.of()
+            : Batches.take(Batches.after(stretch.getValue(), after), through, Batches.READ_BYTES);
     readLately |= !found.isEmpty();
     return found;
   }

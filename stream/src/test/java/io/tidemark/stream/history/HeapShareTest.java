@@ -23,7 +23,10 @@ class HeapShareTest {
   @ParameterizedTest
   @CsvSource({"1, 0", "2, 0", "100, 1"})
   void aQuietTableKeepsItsLastWriteOnlyWithinItsShare(int tables, long heldAfter) {
-    Window window = StreamSettings.defaults().sharingHeap(tables, 256 << 20).newWindow(env.clock(), Role.SUBSCRIBER);
+    Window window =
+        StreamSettings.defaults()
+            .sharingHeap(tables, 256 << 20)
+            .newWindow(env.clock(), Role.SUBSCRIBER);
     window.append(large);
     window.trim();
     assertThat(window.after()).isZero();

@@ -37,11 +37,14 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds)
   /** Refuses a build that would undo a rollback, or a build whose changes cannot be kept. */
   void check(Basis basis) {
     Input input = input();
-    if (input == null || !input.read || canKeep(input) || isPutBack(basis, input)) {
+    if (input == null || canKeep(input)) {
       return;
     }
     List<Published> later = history.buildsSince(input.version).orElse(null);
-    if (later == null) {
+    boolean replaces = !input.read || isPutBack(basis, input);
+    if (later == null && replaces) {
+      return;
+    } else if (later == null) {
       throw refusal(
           "version %d, which has since been rolled back, and would bring its rows back"
               .formatted(input.version));
@@ -49,7 +52,8 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds)
     // Another run from the same cut is there to be replaced.
     String undone =
         later.reversed().stream()
-            .filter(build -> build.isChangedOnly() || !hasOwnStamp(build.terms().basis()))
+            .filter(
+                build -> build.isChangedOnly() || !(replaces || hasOwnStamp(build.terms().basis())))
             .map(build -> Long.toString(build.number()))
             .collect(joining(", "));
     if (!undone.isEmpty()) {
@@ -112,7 +116,7 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds)
     return history.all().stream()
         .filter(version -> version.number() > input.version && !version.status().stopped())
         .map(version -> version.terms().basis())
-        .anyMatch(old -> old != null && hasOwnStamp(old) && old.files().equals(basis.files()));
+        .anyMatch(old -> old != null && hasOwnStamp(old) && old.digest().equals(basis.digest()));
   }
 
   private boolean hasOwnStamp(@Nullable Basis other) {

@@ -6,6 +6,7 @@ import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.Digest;
+import io.tidemark.core.Features;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Basis;
@@ -205,12 +206,17 @@ public final class Publication implements Closeable {
     groundwork.finish(job);
     var rows =
         new UploadedRows(groundwork.known(), request.files(), sentRows, request.changedOnly());
-    String files =
-        Basis.files(
-            rows.ofRows(Digest.parse(sent), site.workers(), job).toString(), request.changedOnly());
+    String files = rows.ofRows(Digest.parse(sent), site.workers(), job).toString();
     long head = job.await(site.versions().sync());
     Seam seam = locate(head, job);
-    var basis = new Basis(request.at(), request.offsets(), seam.first(), files);
+    var basis =
+        new Basis(
+            request.at(),
+            request.offsets(),
+            seam.first(),
+            site.versions().has(Features.STRICT_RULES)
+                ? Basis.files(files, request.changedOnly())
+                : files);
     VersionHistory history = site.versions().history();
     Hold read = new Lineage(request, history, site.versions().holds()).kept();
     // A stamp is rightly behind those of the builds whose changes are kept.

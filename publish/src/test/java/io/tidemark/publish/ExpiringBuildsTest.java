@@ -437,4 +437,36 @@ class ExpiringBuildsTest {
     assertThatThrownBy(() -> publish(built, TestOrigin.request(Stamp.at(0), Set.of())))
         .hasMessageContaining("the table has 0 rows");
   }
+
+  @Test
+  void aPlainCounterKeepsACorrectionThatLooksLikeASum() throws IOException {
+    publish(Map.of("u", cap(10)), Stamp.at(0));
+    feed("slow", Change.setTags("v", Map.of("t", "")).withTtl(ofSeconds(100)));
+    for (String source : List.of("slow", "fast", "fast")) {
+      now++;
+      feed(source, Change.increment("u", "cap", 1));
+    }
+    assertThat(lagging(cap(1))).isEqualTo(cap(2));
+  }
+
+  @Test
+  void aPlainCounterThatPassedThroughZeroStaysReset() throws IOException {
+    publish(Map.of("u", cap(5)), Stamp.at(0));
+    write(
+        Change.setTags("v", Map.of("t", "")).withTtl(ofSeconds(100)),
+        Change.increment("u", "cap", -5));
+    now++;
+    write(Change.increment("u", "cap", 3));
+    publish(Map.of("u", Tags.EMPTY), Stamp.at(0));
+    assertThat(live(now).get("u")).isEqualTo(cap(-2));
+  }
+
+  @Test
+  void aCounterThatOnlyTheJobSawExpireStays() throws IOException {
+    publishPlain(10);
+    feed("slow", count(1, 1000));
+    feed("fast", count(2, 2));
+    origin.nowMillis = 1000 * (now + 4);
+    assertThat(lagging(null)).isEqualTo(cap(3).withDeadline(now + 1000));
+  }
 }

@@ -154,25 +154,7 @@ class LineageTest {
   void changedRowsCannotClaimRecordsThatTheirBaseLacks() {
     var past = new SourcePast(0, List.of(), 99, Holders.from(SourcePast.LACKING), 99, null);
     origin.started.add(new Cursors.Source("t", "", 99, -1, 0, false, "", "", List.of(), past));
-    var request =
-        new PublishRequest(
-            "",
-            origin.log.head(),
-            Map.of("t", 99L),
-            null,
-            List.of("line"),
-            null,
-            Set.of(),
-            false,
-            false,
-            false,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            true);
+    var request = changedOnly(Map.of("t", 99L));
     assertThatThrownBy(() -> origin.publish(Model.empty(), request))
         .hasMessageContaining("up to offset 99");
   }
@@ -184,5 +166,52 @@ class LineageTest {
     long at = read(cut());
     rollBack(1);
     assertThatThrownBy(() -> publish(table, at)).hasMessageContaining("rolled back");
+  }
+
+  @Test
+  void laterChangesDoNotHideWhatTheHourlyBuildDidAndASecondRunIsRefused() throws IOException {
+    long at = read(cut());
+    Model nightly = table.copy();
+    nightly.row("u2").put("score", "9");
+    nightly.rows().remove("u3");
+    hourly(model -> model.rows().remove("u2"));
+    hourly(model -> model.row("u3").put("h", "1"));
+    for (String key : List.of("u2", "u3")) {
+      origin.write(Change.increment(key, "n", 1));
+      table.row(key).put("n", "1");
+    }
+    publish(nightly, at);
+    assertThat(origin.table(4).digest()).isEqualTo(table.digest());
+    assertThatThrownBy(() -> publish(nightly, at)).hasMessageContaining("would undo version 2, 3");
+  }
+
+  @Test
+  void aRetryOfChangedRowsPassesAcrossAnUpgrade() throws IOException {
+    origin.upgraded = false;
+    long at = origin.log.head();
+    origin.publishChanges(Model.empty(), table, at);
+    var earlier = origin.history().live().orElseThrow();
+    Provenance.checkRetry(earlier, changedOnly(null), earlier.terms().basis().files());
+  }
+
+  private PublishRequest changedOnly(Map<String, Long> offsets) {
+    return new PublishRequest(
+        "",
+        origin.log.head(),
+        offsets,
+        null,
+        List.of("line"),
+        null,
+        Set.of(),
+        false,
+        false,
+        false,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        true);
   }
 }

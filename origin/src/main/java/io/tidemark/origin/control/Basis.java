@@ -23,20 +23,26 @@ public record Basis(long at, @Nullable Map<String, Long> offsets, long first, St
   /** No source has this name. Folded offsets keep under it the hash of all that they were. */
   private static final String HASH = "";
 
-  /** Ends {@link #files}, where every release keeps it. */
+  private static final String WHOLE = "+whole";
+
   private static final String CHANGED_ONLY = "+changed-only";
 
-  /** {@link #files} for rows with this digest. */
+  /** {@link #files} for rows with this digest. Release 0.4.0 would take it for another digest. */
   public static String files(String digest, boolean changedOnly) {
-    return changedOnly ? digest + CHANGED_ONLY : digest;
+    return digest + (changedOnly ? CHANGED_ONLY : WHOLE);
   }
 
   public boolean isChangedOnly() {
     return files.endsWith(CHANGED_ONLY);
   }
 
+  /** False if that was not recorded. */
+  public boolean isWhole() {
+    return files.endsWith(WHOLE);
+  }
+
   public String digest() {
-    return files.replace(CHANGED_ONLY, "");
+    return files.replace(CHANGED_ONLY, "").replace(WHOLE, "");
   }
 
   public boolean hasStamp(long otherAt, @Nullable Map<String, Long> otherOffsets) {

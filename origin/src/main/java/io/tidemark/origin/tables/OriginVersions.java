@@ -378,4 +378,9 @@ public record OriginVersions(
           }
         });
   }
+
+  @Override
+  public boolean has(String feature) {
+    return state.features().contains(feature);
+  }
 }

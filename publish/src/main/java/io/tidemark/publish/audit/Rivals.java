@@ -135,7 +135,7 @@ public record Rivals(
     return history.all().stream()
         .flatMap(version -> basis(version).stream())
         .anyMatch(
-            old -> old.files().equals(files) && old.hasStamp(stamp().at(), stamp().offsets()));
+            old -> old.digest().equals(files) && old.hasStamp(stamp().at(), stamp().offsets()));
   }
 
   private Rival ofCut(Hold cut) {
@@ -210,7 +210,7 @@ public record Rivals(
         basis.offsets() == null ? Map.of(Stamp.POSITIONS, last.at()) : Map.of();
     if (publishedBefore()) {
       return;
-    } else if (basis.files().equals(files)) {
+    } else if (basis.digest().equals(files)) {
       rivals.add(
           new Rival(
               Guess.SEAM,

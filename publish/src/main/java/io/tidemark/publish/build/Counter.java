@@ -81,6 +81,8 @@ final class Counter {
   private boolean builtIsSum;
   private boolean builtHasTheirDeadline;
   private boolean mayHaveClosed;
+  private long tracedTime;
+  private long firstHeldDeadline = Deadlines.NEVER;
 
   /** {@code takenLive} tells whether the live table applied the first increment itself. */
   Counter(@Nullable Count built, Increment first, boolean takenLive) {
@@ -100,7 +102,10 @@ final class Counter {
     total.add(next);
     anyDeadline |= next.deadline != Deadlines.NEVER;
     last = next;
-    lastHeld = next.held ? next : lastHeld;
+    if (next.held) {
+      lastHeld = next;
+      firstHeldDeadline = Math.min(firstHeldDeadline, next.deadline);
+    }
   }
 
   /** Whether the build holds an increment after one that it lacks, or may have dropped the tag. */
@@ -125,9 +130,12 @@ final class Counter {
       builtIsSum |= built.value == total.held - traced.held;
       builtHasTheirDeadline |= built.deadline == next.deadline;
     }
-    // A counter that falls can pass through 0 with no window closing.
+    // A counter can pass through 0 with no window closing, and none closes within a second.
     boolean telling =
-        anyDeadline || !traced.fell || built == null || built.value == total.held - traced.held;
+        anyDeadline
+            || (next.time > tracedTime
+                && (!traced.fell || (built != null && built.value == total.held - traced.held)));
+    tracedTime = next.time;
     if (shown == null && telling && new Count(total.all - traced.all, next.deadline).equals(live)) {
       shown = traced.openedBy(next);
     }
@@ -147,9 +155,15 @@ final class Counter {
       return added;
     } else if (built == null) {
       // The job dropped a counter that had expired by its own time, or else it meant to reset it.
-      return reopened || Count.at(live, now) == null ? live : added;
+      return reopened || firstHeldDeadline <= now || Count.at(live, now) == null ? live : added;
     } else if (lastHeld == null) {
       return added;
+    } else if (!reopened
+        && live != null
+        && live.deadline == built.deadline
+        && !(anyDeadline && builtHasTheirDeadline)) {
+      return added; // The build and the live table are in one window, which no held increment
+      // opened.
     }
     Window window = Objects.requireNonNullElse(shown, logged);
     boolean inBuild = window.position <= lastHeld.position;

@@ -132,7 +132,7 @@ final class Counters {
     }
   }
 
-  private static byte[] bytes(ByteBuffer name) {
+  static byte[] bytes(ByteBuffer name) {
     var bytes = new byte[name.remaining()];
     name.get(0, bytes);
     return bytes;

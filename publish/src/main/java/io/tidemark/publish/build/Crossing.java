@@ -31,7 +31,7 @@ final class Crossing {
   /** By name, the last change that sets or removes a tag, after the last replace. */
   private final Map<ByteBuffer, Mark> overwrites = new HashMap<>();
 
-  /** By name, the deadline of the last increment that the build holds; 0 if it lacks them all. */
+  /** By name, the first deadline of the increments that the build holds; 0 if it lacks them all. */
   private final Map<ByteBuffer, Long> counters = new HashMap<>();
 
   private Mark lastReplace = Mark.NONE;
@@ -76,7 +76,10 @@ final class Crossing {
       TagCursor tag = logged.change().tags().cursor();
       tag.next();
       var name = ByteBuffer.wrap(tag.name());
-      counters.merge(name, lacking ? 0 : tag.deadline(), (old, own) -> lacking ? old : own);
+      counters.merge(
+          name,
+          lacking ? 0 : tag.deadline(),
+          (old, own) -> old == 0 || own == 0 ? old + own : Math.min(old, own));
     }
   }
 

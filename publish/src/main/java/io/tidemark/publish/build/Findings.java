@@ -49,6 +49,7 @@ public final class Findings implements Closeable {
         expiring
             ? new Counters(log.stretch(partition, next.scope()), stamps.getFirst(), next, live)
             : null;
+    Keys built = Keys.of(later == null ? List.of() : next.all());
     Misfits misfits = log.apply(partition, tables, stamps);
     Rows firstBase = tables.size() > 1 ? tables.get(1) : null;
     var crossings = new HashMap<>(misfits.reordered());
@@ -71,7 +72,7 @@ public final class Findings implements Closeable {
       next.widen(firstBase);
     }
     if (later != null && firstBase != null) {
-      later.keep(partition, next, firstBase, log.time());
+      later.keep(partition, built, next, firstBase, log.time());
       fittedToBase = true;
     }
     if (!restores) {

@@ -79,11 +79,21 @@ public final class StoredChain implements RowSource, Closeable {
 
   @Override
   public Rows read(int partition, @Nullable Keys keys) {
+    return read(partition, keys, (_, _, apply) -> apply.run());
+  }
+
+  /** Is shown the rows at each delta's position, and has the delta applied to them. */
+  interface Onlooker {
+    void at(int delta, Rows rows, Runnable apply);
+  }
+
+  Rows read(int partition, @Nullable Keys keys, Onlooker onlooker) {
     if (keys != null && keys.isEmpty()) {
       return new Rows(keys);
     }
     var replay =
-        new Replay(partition, Rows.of(partition, snapshot.read(partition, keys), false, keys));
+        new Replay(
+            partition, Rows.of(partition, snapshot.read(partition, keys), false, keys), onlooker);
     log.stretch(partition, keys).forEachPiece(replay::take);
     replay.applyDeltasBefore(Long.MAX_VALUE);
     replay.sweepThrough(Long.MAX_VALUE);
@@ -94,11 +104,13 @@ public final class StoredChain implements RowSource, Closeable {
   private final class Replay {
     private final int partition;
     private final Rows rows;
+    private final Onlooker onlooker;
     private final List<Change> waiting = new ArrayList<>();
     private int next;
     private long swept;
 
-    Replay(int partition, Rows rows) {
+    Replay(int partition, Rows rows, Onlooker onlooker) {
+      this.onlooker = onlooker;
       this.partition = partition;
       this.rows = rows;
     }
@@ -115,7 +127,8 @@ public final class StoredChain implements RowSource, Closeable {
       while (next < deltas.size() && chain.deltas().get(next).position() < position) {
         applyWaiting();
         sweepThrough(chain.deltas().get(next).position());
-        deltas.get(next++).read(partition).forEach(chunk -> chunk.applyTo(partition, rows));
+        List<DeltaChunk> chunks = deltas.get(next).read(partition);
+        onlooker.at(next++, rows, () -> chunks.forEach(chunk -> chunk.applyTo(partition, rows)));
       }
     }
 

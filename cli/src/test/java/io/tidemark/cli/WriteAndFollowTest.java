@@ -75,6 +75,43 @@ class WriteAndFollowTest extends WriteStory {
   }
 
   @Test
+  void aFlagThatIsLeftInTheCommandLineAnswersNoLaterQuestion() throws Exception {
+    origin.run("write", "--follow", Files.writeString(feed, line + "bad\n"), "--again");
+    Files.move(Files.copy(feed, dir.resolve("edited")), feed, ATOMIC_MOVE);
+    assertThat(origin.run("write", "--follow", feed, "--again").err())
+        .contains("is ignored", "--resume");
+    assertThat(saved()).isEqualTo(1);
+
+    Files.writeString(feed, line + line + "bad\n");
+    origin.run("write", "--follow", feed, "--resume");
+    assertThat(saved()).isEqualTo(2);
+  }
+
+  @Test
+  void aFirstStartInARestoredClusterAsksIfThereAreRotatedFiles() throws Exception {
+    Path rows =
+        Files.writeString(dir.resolve("rows.jsonl"), "{\"key\":\"a\",\"tags\":{\"n\":\"1\"}}\n");
+    try (var former = new OneOrigin(dir.resolve("former"))) {
+      assertThat(former.run("publish", rows, "--at", 0).code()).isZero();
+      assertThat(former.run("backup", "--to", dir.resolve("backup")).code()).isZero();
+    }
+    try (var restored = OneOrigin.awaitingRestore(dir.resolve("restored"))) {
+      assertThat(restored.run("restore", "--from", dir.resolve("backup")).code()).isZero();
+      Path alone = Files.writeString(dir.resolve("alone"), line + "bad\n");
+      assertThat(restored.run("write", "--follow", alone).err()).contains("line 2");
+      append(dir.resolve("feed.jsonl.1"), 1);
+      Files.writeString(feed, line + "bad\n");
+      long head = restored.head();
+
+      assertThat(restored.run("write", "--follow", feed, "--again").err())
+          .contains("is ignored", "was restored");
+      assertThat(restored.run("write", "--follow", feed).err()).contains("was restored");
+      assertThat(restored.head()).isEqualTo(head);
+      assertThat(restored.run("write", "--follow", feed, "--again").err()).contains("line 2");
+    }
+  }
+
+  @Test
   void otherLinesAtAPathThatWasLoadedAreFollowedWithNoQuestion() throws Exception {
     load(append(feed, 2));
     Files.writeString(feed, line.replace("\"n\"", "\"m\"") + "bad\n");

@@ -54,6 +54,11 @@ public record Bookmarks(
     return open(Bookmark.OF_LOAD + id(Bookmark.OF_FILE.getBytes(UTF_8)));
   }
 
+  /** See {@link Answers}. */
+  BookmarkClient ofLastStart(Path path) {
+    return open(Bookmark.OF_LOAD + id(("start/" + path).getBytes(UTF_8)));
+  }
+
   /** The path must have its folder's real path. */
   public BookmarkClient ofFollower(Path path) {
     return open(Bookmark.OF_FILE + id(path));

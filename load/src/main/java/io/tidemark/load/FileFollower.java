@@ -1,14 +1,17 @@
 package io.tidemark.load;
 
 import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.LineMessage;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,20 +34,28 @@ public final class FileFollower {
   private final Bookmarks bookmarks;
   private final BookmarkClient bookmark;
   private final Followers followers;
+  private final Answers answers;
   private final FeedProof proof;
   private final Consumer<String> progress;
 
   /**
    * @param given the absolute path that the user gave
    * @param path its form by {@link LogFolder#inRealFolder}
+   * @param log the one that the bookmarks were last read from
    */
   public FileFollower(
-      Path given, Path path, Bookmarks bookmarks, FeedProof proof, Consumer<String> progress) {
+      Path given,
+      Path path,
+      Bookmarks bookmarks,
+      Supplier<LineMessage.Standing> log,
+      FeedProof proof,
+      Consumer<String> progress) {
     this.given = given;
     this.folder = new LogFolder(path);
     this.bookmarks = bookmarks;
     this.bookmark = bookmarks.ofFollower(path);
     this.followers = new Followers(given, folder, bookmarks);
+    this.answers = new Answers(path, bookmarks, log);
     this.proof = proof;
     this.progress = progress;
   }
@@ -52,9 +63,15 @@ public final class FileFollower {
   /**
    * Ends only by throwing.
    *
-   * @param answer holds for the files as they are now
+   * @param flag holds for the files as they are now, unless it is left from an earlier start
    */
-  public void run(Choice answer) throws IOException, InterruptedException {
+  public void run(Choice flag) throws IOException, InterruptedException {
+    Choice answer = answers.spend(flag);
+    if (answer != flag) {
+      progress.accept(
+          "--%s is ignored, as it may be left from an earlier start. Take it out of any service's command line. To use it again, first follow once without it"
+              .formatted(flag.name().toLowerCase(Locale.ROOT)));
+    }
     Choice unspent = takeOver(answer) ? Choice.ASK : answer;
     Bookmark now = bookmark.read();
     TailState beginning = null;
@@ -122,6 +139,14 @@ public final class FileFollower {
 
   private TailState begin(Choice choice) throws IOException {
     TailState state = LoadedFile.skipLoaded(TailState.start(folder), folder, bookmarks, choice);
+    if (state.horizonMillis() > 0
+        && state.complete()
+        && choice != Choice.AGAIN
+        && answers.mayBeForgotten()) {
+      throw new Failure(
+          "nothing was saved: this cluster was restored, and has no record of %s. If it was followed before, the lines of its rotated files may be lost: save those with `tidemark write`, oldest first, each under a --name of its own. Then, or if it was never followed, follow once with --again to read only the file at the path"
+              .formatted(folder.path));
+    }
     bookmark.move(state.toNote(), List.of());
     long line = state.current().line();
     progress.accept(
@@ -136,7 +161,7 @@ public final class FileFollower {
   private TailState restart(Bookmark unknown, @Nullable TailState beginning) {
     if (beginning == null || !bookmark.wentBack(unknown)) {
       throw new Failure(
-          "the origins no longer know how far %s is saved. If they were restored from before it was first followed, save its rotated files with `tidemark write`, oldest first, each under a --name of its own. Following it again starts at its first line"
+          "the origins no longer know how far %s is saved. If they were restored from before it was first followed, save its rotated files with `tidemark write`, oldest first, each under a --name of its own. Then follow it again, from its first line"
               .formatted(folder.path));
     }
     bookmark.move(beginning.toNote(), List.of());

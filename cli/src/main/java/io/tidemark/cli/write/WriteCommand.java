@@ -141,14 +141,15 @@ public final class WriteCommand extends TablesAction {
   private void followFile(Path given) throws IOException, InterruptedException {
     Path path = LogFolder.inRealFolder(given);
     try (Origins origins = cluster.connect()) {
-      Bookmarks bookmarks = bookmarks(origins, name);
+      WriteSender sender = sender(origins);
+      Bookmarks bookmarks = bookmarks(origins, sender, name);
       BookmarkClient own = bookmarks.ofFollower(path);
       if (!name.equals(givenName()) && own.read().note() == null) {
         throw usage(
             "TIDEMARK_NAME is set, and may be a node's. Say whose file this is: --name NAME if each machine has its own at this path, or --name '' if not");
       }
       try (var proof = new FeedProof(origins, path, own.name())) {
-        new FileFollower(given, path, bookmarks, proof, this::progress).run(choice());
+        new FileFollower(given, path, bookmarks, sender::log, proof, this::progress).run(choice());
       }
     }
   }
@@ -156,7 +157,8 @@ public final class WriteCommand extends TablesAction {
   private void followPipe(InputStream in) throws IOException {
     if (!givenName().isEmpty()) {
       try (Origins origins = cluster.connect()) {
-        report(PipeFollower.follow(in, bookmarks(origins, name), choice()), !resume);
+        report(
+            PipeFollower.follow(in, bookmarks(origins, sender(origins), name), choice()), !resume);
       }
     } else if (resume) {
       throw usage("a pipe cannot be resumed without --name");
@@ -193,7 +195,7 @@ public final class WriteCommand extends TablesAction {
   private Sender saveInPieces(Spool input, @Nullable Path path) throws IOException {
     Path regular = path != null && Files.isRegularFile(path) ? path : null;
     try (Origins origins = cluster.connect()) {
-      Bookmarks bookmarks = bookmarks(origins, givenName());
+      Bookmarks bookmarks = bookmarks(origins, sender(origins), givenName());
       return givenName().isEmpty()
           ? UnnamedLoad.save(input, bookmarks, choice(), this::progress)
           : new NamedLoad(input, regular, bookmarks, choice(), this::progress).save();
@@ -253,9 +255,12 @@ public final class WriteCommand extends TablesAction {
     return timeout == null ? WriteSender.DEFAULT_TIMEOUT : timeout;
   }
 
-  private Bookmarks bookmarks(Origins origins, String under) {
-    WriteSender sender =
-        WriteSender.loyal(origins, timeout == null ? WriteSender.DEFAULT_LOADING : Duration.ZERO);
+  private WriteSender sender(Origins origins) {
+    return WriteSender.loyal(
+        origins, timeout == null ? WriteSender.DEFAULT_LOADING : Duration.ZERO);
+  }
+
+  private Bookmarks bookmarks(Origins origins, WriteSender sender, String under) {
     Call earlier = Call.get(Bookmark.EARLIER_FOLLOWERS_PATH).retryFor(timeout());
     return new Bookmarks(
         under,

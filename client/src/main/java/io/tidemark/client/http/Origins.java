@@ -53,6 +53,7 @@ public final class Origins implements AutoCloseable {
   private volatile List<URI> learned = List.of();
   private volatile URI preferred;
   private volatile Map<String, String> logHeader = Map.of();
+  private volatile @Nullable UUID writtenLog;
   private volatile boolean choosesLog;
   private volatile TableName table = TableName.DEFAULT;
 
@@ -89,6 +90,11 @@ public final class Origins implements AutoCloseable {
     return parsed;
   }
 
+  /** In the form in which this client calls them. */
+  public List<URI> parse(List<String> named) {
+    return parse(named, credentials != null);
+  }
+
   /** Aims every call at this table. It is said before the first. */
   public Origins table(TableName name) {
     table = name;
@@ -101,8 +107,20 @@ public final class Origins implements AutoCloseable {
 
   /** Has every later call refused by an origin of another log, unless this is null. */
   public Origins onlyLog(@Nullable UUID logId) {
-    logHeader = logId == null ? Map.of() : Map.of(Submission.LOG_HEADER, logId.toString());
+    logHeader = headerFor(logId);
     return this;
+  }
+
+  /**
+   * Keeps later calls to the log that this client writes to, unless one is given. Calls to a chosen
+   * node are left free, as they are how a writer finds a restored log.
+   */
+  public void writingTo(UUID logId) {
+    writtenLog = logId;
+  }
+
+  private static Map<String, String> headerFor(@Nullable UUID logId) {
+    return logId == null ? Map.of() : Map.of(Submission.LOG_HEADER, logId.toString());
   }
 
   /**
@@ -132,8 +150,7 @@ public final class Origins implements AutoCloseable {
    * given.
    */
   public List<URI> learn(List<String> named) {
-    List<URI> others =
-        parse(named, credentials != null).stream().filter(url -> !urls.contains(url)).toList();
+    List<URI> others = parse(named).stream().filter(url -> !urls.contains(url)).toList();
     learned = others;
     return others;
   }
@@ -215,7 +232,9 @@ public final class Origins implements AutoCloseable {
               Exchange.send(
                   caller,
                   server,
-                  call.at(table).headers(logHeader),
+                  call.at(table)
+                      .headers(
+                          logHeader.isEmpty() && only == null ? headerFor(writtenLog) : logHeader),
                   only == null && urls.size() + learned.size() + caller.addressCount(server) > 2);
           if (reply.status() < 300) {
             preferred = only == null ? server : preferred;

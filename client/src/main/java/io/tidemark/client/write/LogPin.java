@@ -16,7 +16,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Which log a client writes to, since any of its addresses may have passed to another cluster. It
  * keeps to its first choice until every address names one other log. A loyal client also needs that
- * log to be an heir: restored from its own, or from the same one as its own.
+ * log to be an heir: restored from its own, or from the same one as its own. An heir is also taken
+ * once all of its own log's last origins name it, as an address may be that of one which was
+ * removed.
  */
 final class LogPin {
   private static final Logger LOG = LoggerFactory.getLogger(LogPin.class);
@@ -65,15 +67,42 @@ final class LogPin {
     }
   }
 
+  /**
+   * Takes in what the last known origins of its log say, once all of them answer.
+   *
+   * @param standings as for {@link #review}
+   */
+  void reviewMembers(List<LineMessage.Standing> members, List<LineMessage.Standing> standings) {
+    LineMessage.Former former = formerInFamily(members);
+    if (former != null
+        && members.stream().map(LineMessage.Standing::logId).distinct().count() == 1
+        && standings.stream().noneMatch(each -> each.logId().equals(log))) {
+      moveTo(members.getFirst().logId(), former);
+    }
+  }
+
+  private LineMessage.@Nullable Former formerInFamily(List<LineMessage.Standing> standings) {
+    return standings.stream()
+        .map(LineMessage.Standing::former)
+        .filter(Objects::nonNull)
+        .filter(each -> family.contains(each.logId()))
+        .findAny()
+        .orElse(null);
+  }
+
+  private void moveTo(UUID other, LineMessage.@Nullable Former former) {
+    if (log != null && !other.equals(log)) {
+      if (former != null) {
+        onHeir.accept(log, former);
+      }
+      LOG.warn("Log {} -> {}, as every origin now holds that one", log, other);
+      log = other;
+    }
+  }
+
   private void choose(List<LineMessage.Standing> standings, int failed, long nowNanos) {
     List<UUID> named = standings.stream().map(LineMessage.Standing::logId).toList();
-    LineMessage.Former former =
-        standings.stream()
-            .map(LineMessage.Standing::former)
-            .filter(Objects::nonNull)
-            .filter(each -> family.contains(each.logId()))
-            .findAny()
-            .orElse(null);
+    LineMessage.Former former = formerInFamily(standings);
     if (firstHeardNanos == null) {
       firstHeardNanos = nowNanos;
     }
@@ -84,15 +113,8 @@ final class LogPin {
       int votes = Collections.frequency(named, other);
       if (log == null && (2 * votes > addresses || (heardOut && votes == named.size()))) {
         log = other;
-      } else if (votes == addresses
-          && log != null
-          && !other.equals(log)
-          && (former != null || !loyal)) {
-        if (former != null) {
-          onHeir.accept(log, former);
-        }
-        LOG.warn("Log {} -> {}, as every origin now holds that one", log, other);
-        log = other;
+      } else if (votes == addresses && (former != null || !loyal)) {
+        moveTo(other, former);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.tidemark.client.write;
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.api.write.OriginUrls;
 import io.tidemark.client.RefusedException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,17 +35,25 @@ final class Route {
 
   private final List<OriginConnection> lines;
 
-  /** Those to the addresses given. Only they choose the log, as the others were named by one. */
+  /**
+   * Those to the addresses given. Only they choose the first log, as the others were named by one.
+   */
   private final List<OriginConnection> given;
 
   private final LogPin logPin;
   private final Map<OriginConnection, Failure> failures = new HashMap<>();
+  private List<OriginConnection> members = List.of();
   private @Nullable OriginConnection current;
 
   Route(List<OriginConnection> lines, LogPin logPin) {
     this.lines = lines;
     this.given = List.copyOf(lines);
     this.logPin = logPin;
+  }
+
+  /** Says which origins the log has now. */
+  void setMembers(List<URI> urls) {
+    members = lines.stream().filter(line -> urls.contains(line.url)).toList();
   }
 
   /** The latest choice. */
@@ -72,6 +81,12 @@ final class Route {
         logs.add(standing(line));
       } else if (line.problem() != null && given.contains(line)) {
         failed++;
+      }
+    }
+    if (!members.isEmpty() && members.stream().allMatch(this::isForeign)) {
+      logPin.reviewMembers(members.stream().map(Route::standing).toList(), logs);
+      if (!isForeign(members.getFirst())) {
+        return choose(nowNanos);
       }
     }
     logPin.review(logs, failed, nowNanos);

@@ -64,6 +64,7 @@ public final class WriteSender implements Carrier {
   private boolean looking;
   private long lookedNanos;
   private @Nullable Throwable shaken;
+  private volatile LineMessage.@Nullable Standing log;
   private volatile BiConsumer<UUID, LineMessage.Former> onNewLog = (_, _) -> {};
 
   /**
@@ -131,6 +132,11 @@ public final class WriteSender implements Carrier {
     onNewLog = listener;
   }
 
+  /** What the origin that was last written to says of its log. A call must have been answered. */
+  public LineMessage.Standing log() {
+    return Objects.requireNonNull(log);
+  }
+
   private void start(PendingCall errand) {
     errands.add(errand);
     if (looking && System.nanoTime() - lookedNanos < TIMER_LOST_NANOS) {
@@ -193,6 +199,7 @@ public final class WriteSender implements Carrier {
         extra.add(new OriginConnection(url, origins, events));
       }
     }
+    route.setMembers(origins.parse(newest.urls()));
     gone.forEach(line -> line.end(new IOException("it is no longer an origin")));
   }
 
@@ -208,6 +215,11 @@ public final class WriteSender implements Carrier {
   private void dispatchAll() {
     long now = System.nanoTime();
     OriginConnection chosen = route.choose(now);
+    LineMessage.Standing standing = chosen == null ? null : chosen.standing();
+    if (standing != null) {
+      log = standing;
+      origins.writingTo(standing.logId());
+    }
     for (OriginConnection line : lines) {
       if (line.standing() != null) {
         origins.setForeign(line.url, route.isForeign(line));

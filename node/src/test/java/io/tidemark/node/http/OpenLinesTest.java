@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.write.LineMessage;
+import io.tidemark.api.write.OriginUrls;
+import io.tidemark.api.write.Submission;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
@@ -144,6 +146,31 @@ class OpenLinesTest {
   }
 
   @Test
+  void otherCallsNameTheLogThatIsWrittenTo() throws Exception {
+    start(() -> completedFuture(200));
+    deliver("a", LONG);
+    assertThat(origins.call(Call.get("/meant"))).asString().isEqualTo(LOG.toString());
+  }
+
+  @Test
+  void aRestoredLogIsTakenWithoutTheVoteOfARemovedOrigin() throws Exception {
+    start(() -> completedFuture(200), () -> completedFuture(200));
+    var added = new Origin("2", () -> completedFuture(200));
+    fakes.set(1, added).server.close();
+    var members = new OriginUrls(2, fakes.stream().map(fake -> fake.server.url()).toList());
+    fakes.getFirst().announce(new LineMessage.Standing(LOG, 1, true, null, members));
+    await().until(() -> added.greeted);
+
+    UUID heir = UUID.randomUUID();
+    var former = new LineMessage.Former(LOG, 0);
+    fakes.forEach(fake ->
+        fake.announce(
+            new LineMessage.Standing(heir, 1, fake.equals(added), former, OriginUrls.NONE)));
+    await().atMost(LONG).until(() -> deliver("a", LONG).equals("2"));
+    assertThat(origins.call(Call.get("/meant"))).asString().isEqualTo(heir.toString());
+  }
+
+  @Test
   void aNodeWithoutLinesIsRefusedByName() throws Exception {
     try (var old = new HttpServer()) {
       old.start();
@@ -210,11 +237,22 @@ class OpenLinesTest {
       var limits = new HttpLimits(10, LONG, LONG, LONG, MEMORY_BYTES);
       server = new HttpServer(Address.ANY_LOOPBACK_PORT, null, 1, limits);
       lines = server.lines(Permission.WRITE, this);
+      server.get(
+          "/meant",
+          Permission.WRITE,
+          request ->
+              Response.of(
+                  Response.BINARY,
+                  String.valueOf(request.header(Submission.LOG_HEADER)).getBytes(UTF_8)));
       server.start();
     }
 
     void lead(long term) {
-      standing = new LineMessage.Standing(LOG, term, true);
+      announce(new LineMessage.Standing(LOG, term, true));
+    }
+
+    void announce(LineMessage.Standing now) {
+      standing = now;
       lines.announce();
     }
 

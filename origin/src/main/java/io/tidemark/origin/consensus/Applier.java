@@ -69,6 +69,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> awaited =
       new ConcurrentSkipListMap<>();
   private volatile @Nullable RestorePoint seed;
+  private volatile long setAsideBytes;
   private volatile Summary summary = new Summary(-1, null, 0, 0, 0, List.of(), List.of());
 
   /** The latest time on this member's clock as of which a followed cluster's log is copied. */
@@ -170,6 +171,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     T result = change.get();
     broken = false;
     seed = ledger.seed();
+    setAsideBytes = ledger.setAsideBytes();
     summary =
         new Summary(
             ledger.index(),
@@ -339,6 +341,11 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   synchronized List<Source> sources() {
     return ledger.sources();
+  }
+
+  @Override
+  public long setAsideBytes() {
+    return setAsideBytes;
   }
 
   synchronized Map<String, SourcePast> starts() {

@@ -18,8 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -43,7 +45,7 @@ final class TableSlot {
   private final Map<String, List<StateDigest>> lastDigests = new HashMap<>();
   private final @Nullable UUID logId;
   private @Nullable Opened opened;
-  private CompletableFuture<Rope> lastSnapshot = new CompletableFuture<>();
+  private final Set<CompletableFuture<Rope>> snapshotsUnderWay = ConcurrentHashMap.newKeySet();
 
   /** The last term that this member led with all earlier entries through the lane. */
   private volatile long levelTerm = -1;
@@ -124,13 +126,16 @@ final class TableSlot {
     }
     var taken = new CompletableFuture<CompletableFuture<Rope>>();
     inTurn(ApplyLane.HEAVY, Applier::snapshot, (_, state) -> taken.complete(state));
-    lastSnapshot = taken.thenCompose(durable -> durable);
-    return lastSnapshot;
+    CompletableFuture<Rope> snapshot = taken.thenCompose(durable -> durable);
+    snapshotsUnderWay.add(snapshot);
+    snapshot.whenComplete((_, _) -> snapshotsUnderWay.remove(snapshot));
+    return snapshot;
   }
 
   /** Its loops are about to end, with whatever was left for them to do. */
   void onDropped() {
-    lastSnapshot.completeExceptionally(new IOException("a table was dropped meanwhile"));
+    snapshotsUnderWay.forEach(
+        each -> each.completeExceptionally(new IOException("a table was dropped meanwhile")));
   }
 
   /** Behind the entries that are committed, whose callers can still be answered. */

@@ -602,6 +602,10 @@ public final class Ledger {
     return sources.list();
   }
 
+  public long setAsideBytes() {
+    return sources.setAsideBytes();
+  }
+
   /** Every source's past, which says whether a build has started it. */
   public Map<String, SourcePast> starts() {
     return sources.starts();

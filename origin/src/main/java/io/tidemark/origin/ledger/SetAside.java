@@ -46,6 +46,10 @@ public final class SetAside {
 
   SetAside() {}
 
+  long bytes() {
+    return bytes;
+  }
+
   long lastId() {
     return lastId;
   }

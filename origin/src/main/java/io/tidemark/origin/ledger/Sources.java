@@ -259,6 +259,10 @@ final class Sources {
     }
   }
 
+  long setAsideBytes() {
+    return setAside.bytes();
+  }
+
   void markAs(String name, String mark) {
     byName.computeIfPresent(name, (_, source) -> source.marked(mark));
   }

@@ -16,6 +16,8 @@ public final class WriteMemory {
 
   private static final long MAX_TABLE_BYTES = 192L << 20;
 
+  final SetAsideRoom setAside = new SetAsideRoom();
+
   private final long tableBytes;
   private final MemoryBudget queued;
   private final MemoryBudget recent;

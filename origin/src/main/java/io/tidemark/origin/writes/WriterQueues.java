@@ -115,6 +115,11 @@ public final class WriterQueues {
       return false;
     }
 
+    /** What its set-aside records weigh. It never waits. */
+    default long setAsideBytes() {
+      return 0;
+    }
+
     /** Names the members whose disks are nearly full, if they leave no majority with room. */
     @Nullable String shortOfDisk();
   }
@@ -180,6 +185,7 @@ public final class WriterQueues {
   private final ConcurrentLinkedQueue<Runnable> outcomes = new ConcurrentLinkedQueue<>();
 
   private final WriteMemory.Part memory;
+  private final SetAsideRoom.Part setAside;
 
   /** The shards that a write has had swept in the last second, as the table may not show yet. */
   private final BitSet sweptEarly = new BitSet(0);
@@ -219,6 +225,7 @@ public final class WriterQueues {
       Function<Proposal, CompletableFuture<Outcome>> proposer,
       WriteMemory shared) {
     this.memory = shared.newPart();
+    this.setAside = shared.setAside.newPart(applied::setAsideBytes);
     this.recent = new RecentWrites(memory.recent());
     this.clock = clock;
     this.loop = loop;
@@ -230,6 +237,10 @@ public final class WriterQueues {
 
   /** Safe on any thread. A failure leaves the outcome unknown. */
   public CompletableFuture<Outcome> submit(Proposal.Save save) {
+    return setAside.submit(save, this::enqueue);
+  }
+
+  private CompletableFuture<Outcome> enqueue(Proposal.Save save) {
     var next = new Waiting(save, clock.nanos());
     MemoryBudget.Share share = memory.queues().share();
     long objects = (long) RecentWrites.HEAP_BYTES_PER_CHANGE * Write.count(save.parts());
@@ -249,6 +260,7 @@ public final class WriterQueues {
   /** Gives its memory back to the other tables, as a dropped one's writes may never end. */
   public void close() {
     memory.close();
+    setAside.close();
   }
 
   /** Proposes a sweep in its place among the writes, so that no check waits for it. Any thread. */

@@ -5,4 +5,5 @@
 - **Cause:** Its table stopped before the fork, and only the table's history was compared.
 - **Fix:** The history of the log on its disk counts too. It keeps the files and is `cut_off` until `adopt`.
 - **Test:** `InnerGapStoriesTest.aGapThatEndsPastTheForkCannotBeFilledSoItKeepsItsLogUntilItAdopts`.
+- **First attempt:** It passed with a missing file, but not with damage found while reading: the host still took the origins' batches for its own.
 - **Cost:** Such a host serves the state before the gap until `adopt`. No command reads the log after the gap.

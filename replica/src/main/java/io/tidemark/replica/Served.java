@@ -451,6 +451,7 @@ final class Served {
   /** Has it await adoption though the table itself is of the origins' history. */
   void strand(EpochHistory ofDisk) {
     stranded = ofDisk;
+    unconfirmedThrough = -1; // What can be read from now on is the origins' log.
   }
 
   /** Whether a batch or a tick has contradicted what was applied. */

@@ -110,6 +110,22 @@ class InnerGapStoriesTest {
     assertLevelWithin(60);
   }
 
+  @Test
+  void norDoesItTakeTheOriginsLogInPlaceOfOneThatItFindsDamaged() {
+    DiskCopies copies = fleet.copyOrigins();
+    String first = writeWholeSegment().iterator().next();
+    host.host.kill();
+    fleet.goBackTo(copies);
+    sim.runFor(ofSeconds(10)); // Until then the relay could fill the gap.
+    host.host.disk().corrupt(first, 500);
+    host.start();
+    sim.runFor(ofSeconds(45));
+
+    write();
+
+    assertThat(host.health()).returns(CUT_OFF, Health::state).returns(0L, Health::position);
+  }
+
   private void assertRebuilds(Set<String> gap, DiskCopies copies, boolean wentOn, int awaySeconds) {
     Health lost = host.health();
     Digest digest = host.subscription().replica().table().digest();

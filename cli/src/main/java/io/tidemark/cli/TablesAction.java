@@ -42,9 +42,8 @@ public abstract class TablesAction extends Action {
   }
 
   protected final List<TableName> chosenTables() throws IOException {
-    if (allTables
-        && cluster.credentials() instanceof Credentials given
-        && given.isLimitedToTables()) {
+    Credentials given = allTables ? cluster.credentials() : null;
+    if (given != null && given.isLimitedToTables()) {
       throw new Failure(
           "nothing was done: these credentials reach only some tables, so --all-tables could miss"
               + " others. Use credentials for every table, or name each with --table");

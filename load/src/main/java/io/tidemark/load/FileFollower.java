@@ -199,7 +199,7 @@ public final class FileFollower {
       long lookedNanos = System.nanoTime();
       do {
         Thread.sleep(POLL);
-      } while (level.equals(proof.wanted())
+      } while (level.isDone() == proof.wanted().isDone()
           && signs.equals(tail.signs())
           && System.nanoTime() - lookedNanos < LOOK.toNanos());
     }

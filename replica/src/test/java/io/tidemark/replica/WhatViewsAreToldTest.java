@@ -37,7 +37,8 @@ class WhatViewsAreToldTest {
   void theFirstReviewHasTheLogsTime() {
     var times = new ArrayList<Long>();
     sim.afterEachEvent(() -> {
-      if (versions.feed.tick instanceof Tick it) {
+      Tick it = versions.feed.tick;
+      if (it != null) {
         versions.feed.tick =
             new Tick(
                 it.position(),

@@ -22,7 +22,7 @@ class ReleaseFourNightsTest extends ReleaseThreeSite {
       cluster.relay("relay").start().awaitReady();
       for (String name :
           BIDDERS.stream()
-              .sorted(Comparator.comparing(each -> -facts.at("/" + each + "/version").asLong()))
+              .sorted(Comparator.comparingLong(each -> -facts.at("/" + each + "/version").asLong()))
               .toList()) {
         NodeProcess bidder = cluster.subscriber(name, name).start();
         awaitCanary(cluster);

@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 
 import io.tidemark.origin.control.Terms;
@@ -46,6 +47,6 @@ class SeveralDeltasStoriesTest {
   }
 
   private void untilLive(long version) {
-    sim.runUntil(() -> fleet.isSettled() && fleet.catalog().live() == version, ofSeconds(120));
+    sim.runUntil(() -> fleet.isSettled() && fleet.catalog().live() == version, ofMinutes(2));
   }
 }

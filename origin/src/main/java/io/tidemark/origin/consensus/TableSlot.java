@@ -18,10 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -45,7 +44,7 @@ final class TableSlot {
   private final Map<String, List<StateDigest>> lastDigests = new HashMap<>();
   private final @Nullable UUID logId;
   private @Nullable Opened opened;
-  private final Set<CompletableFuture<Rope>> snapshotsUnderWay = ConcurrentHashMap.newKeySet();
+  private final Queue<CompletableFuture<Rope>> snapshotsUnderWay = new ConcurrentLinkedQueue<>();
 
   /** The last term that this member led with all earlier entries through the lane. */
   private volatile long levelTerm = -1;
@@ -128,7 +127,7 @@ final class TableSlot {
     inTurn(ApplyLane.HEAVY, Applier::snapshot, (_, state) -> taken.complete(state));
     CompletableFuture<Rope> snapshot = taken.thenCompose(durable -> durable);
     snapshotsUnderWay.add(snapshot);
-    snapshot.whenComplete((_, _) -> snapshotsUnderWay.remove(snapshot));
+    snapshot.whenComplete((_, _) -> snapshotsUnderWay.removeIf(CompletableFuture::isDone));
     return snapshot;
   }
 

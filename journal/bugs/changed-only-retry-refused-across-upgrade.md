@@ -3,6 +3,6 @@
 - **Found by** an independent test of the fixes to builds.
 - **How it showed:** It got `id_used`.
 - **Cause:** A version with no record of the flag counted as whole, and release 0.4.0 took the record for other rows.
-- **Fix:** The flag is recorded only once every node is upgraded, and compared only if it was recorded.
+- **Fix:** The flag is kept in a field that 0.4.0 does not compare, and counts only where it was recorded.
 - **Test:** `LineageTest.aRetryOfChangedRowsPassesAcrossAnUpgrade`.
-- **Cost:** Until then, a nightly build that hourly ones overtook is refused, not merged.
+- **Failed attempt:** Recording it only under `strict-rules` left the hourly builds of a young cluster unmarked, and the nightly one undid them.

@@ -129,7 +129,7 @@ final class Application {
         draft.commit(
             terms(basis), premises(draft.measures().position(), draft.findings().sawDeadline()));
     // Another publish may have taken the id meanwhile.
-    Provenance.checkRetry(version, request, basis.digest());
+    Provenance.checkRetry(version, request, basis.files());
     return version.number();
   }
 

@@ -116,7 +116,7 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds)
     return history.all().stream()
         .filter(version -> version.number() > input.version && !version.status().stopped())
         .map(version -> version.terms().basis())
-        .anyMatch(old -> old != null && hasOwnStamp(old) && old.digest().equals(basis.digest()));
+        .anyMatch(old -> old != null && hasOwnStamp(old) && old.files().equals(basis.files()));
   }
 
   private boolean hasOwnStamp(@Nullable Basis other) {

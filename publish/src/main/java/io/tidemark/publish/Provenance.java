@@ -89,9 +89,9 @@ public final class Provenance {
       throw used(earlier, "a rollback");
     } else if (basis != null && !basis.hasStamp(request.at(), request.offsets())) {
       throw used(earlier, "which has another stamp");
-    } else if (basis != null && (request.changedOnly() ? basis.isWhole() : basis.isChangedOnly())) {
+    } else if (basis != null && basis.isChangedOnly() && !request.changedOnly()) {
       throw used(earlier, "which differs in --changed-only");
-    } else if (basis != null && files != null && !basis.digest().equals(files)) {
+    } else if (basis != null && files != null && !basis.files().equals(files)) {
       throw used(earlier, "which has other rows");
     }
   }

@@ -6,7 +6,6 @@ import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.Digest;
-import io.tidemark.core.Features;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Basis;
@@ -213,10 +212,8 @@ public final class Publication implements Closeable {
         new Basis(
             request.at(),
             request.offsets(),
-            seam.first(),
-            site.versions().has(Features.STRICT_RULES)
-                ? Basis.files(files, request.changedOnly())
-                : files);
+            request.changedOnly() ? Basis.CHANGED_ONLY : seam.first(),
+            files);
     VersionHistory history = site.versions().history();
     Hold read = new Lineage(request, history, site.versions().holds()).kept();
     // A stamp is rightly behind those of the builds whose changes are kept.
@@ -300,7 +297,7 @@ public final class Publication implements Closeable {
       BuildTotals arrived = rows.totals();
       if (arrived.rows() != sentRows) {
         throw new IOException(sentRows + " rows were sent, but " + arrived.rows() + " arrived");
-      } else if (!arrived.digest().toString().equals(basis.digest())) {
+      } else if (!arrived.digest().toString().equals(basis.files())) {
         throw new IOException("the rows that arrived are not those that were read");
       }
       byte[] overfull = draft.findings().newlyOverfull();
@@ -330,7 +327,7 @@ public final class Publication implements Closeable {
         likeness.checkSize(draft.findings().lapsed());
       }
       if (request.dryRun()) {
-        application.trial(draft.measures().position(), basis.digest(), job);
+        application.trial(draft.measures().position(), basis.files(), job);
       }
       Long version = request.dryRun() ? null : application.commit(draft, basis);
       return draft.measures().result(version, base, verdict, uploadedBytes.get());

@@ -150,7 +150,7 @@ class ChainDraftTest {
     table.row("u1").put("long", "é\"".repeat(100));
     byte[] row = Model.encode("u1", table.row("u1"));
     assertThat(origin.table(2).digest()).isEqualTo(Digest.ofRow(row, 0, row.length));
-    assertThat(origin.history().live().orElseThrow().terms().basis().digest())
+    assertThat(origin.history().live().orElseThrow().terms().basis().files())
         .isEqualTo(Fingerprints.hash(row, 0, row.length).toString());
   }
 

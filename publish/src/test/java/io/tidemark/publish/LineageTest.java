@@ -187,9 +187,8 @@ class LineageTest {
 
   @Test
   void aRetryOfChangedRowsPassesAcrossAnUpgrade() throws IOException {
-    origin.upgraded = false;
-    long at = origin.log.head();
-    origin.publishChanges(Model.empty(), table, at);
+    publish(table, origin.log.head()); // Release 0.4.0 records every build so.
+
     var earlier = origin.history().live().orElseThrow();
     Provenance.checkRetry(earlier, changedOnly(null), earlier.terms().basis().files());
   }

@@ -84,7 +84,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   long lastLive = Long.MAX_VALUE;
 
   long nowMillis;
-  boolean upgraded = true;
+
   long spareBytes = Long.MAX_VALUE;
   Predicate<ChunkId> lost = _ -> false;
 
@@ -470,10 +470,5 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   public void close() {
     tables.forEach(Table::close);
     site.workers().close();
-  }
-
-  @Override
-  public boolean has(String feature) {
-    return upgraded;
   }
 }

@@ -15,34 +15,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param at its stamp, together with {@code offsets}
  * @param offsets incomplete once it is {@link #folded}
- * @param first the build reflected every change up to this position
- * @param files the digest of the rows as they were given, and whether they were only the changed
- *     ones
+ * @param first the build reflected every change up to this position; {@link #CHANGED_ONLY} for a
+ *     build of changed rows
+ * @param files the digest of the rows as they were given
  */
 public record Basis(long at, @Nullable Map<String, Long> offsets, long first, String files) {
+  /** As {@link #first}, where release 0.4.0 keeps it and takes no harm from it. */
+  public static final long CHANGED_ONLY = -1;
+
   /** No source has this name. Folded offsets keep under it the hash of all that they were. */
   private static final String HASH = "";
 
-  private static final String WHOLE = "+whole";
-
-  private static final String CHANGED_ONLY = "+changed-only";
-
-  /** {@link #files} for rows with this digest. Release 0.4.0 would take it for another digest. */
-  public static String files(String digest, boolean changedOnly) {
-    return digest + (changedOnly ? CHANGED_ONLY : WHOLE);
-  }
-
+  /** False also for one that release 0.4.0 took. */
   public boolean isChangedOnly() {
-    return files.endsWith(CHANGED_ONLY);
-  }
-
-  /** False if that was not recorded. */
-  public boolean isWhole() {
-    return files.endsWith(WHOLE);
-  }
-
-  public String digest() {
-    return files.replace(CHANGED_ONLY, "").replace(WHOLE, "");
+    return first == CHANGED_ONLY;
   }
 
   public boolean hasStamp(long otherAt, @Nullable Map<String, Long> otherOffsets) {

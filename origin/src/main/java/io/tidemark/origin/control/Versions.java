@@ -49,9 +49,6 @@ public interface Versions {
 
   Tenures tenures();
 
-  /** Whether the cluster has enabled this feature. */
-  boolean has(String feature);
-
   /** Whether no origin has this manifest whole, so that a read of it would never end. */
   boolean isLost(ChunkId manifest);
 

@@ -378,9 +378,4 @@ public record OriginVersions(
           }
         });
   }
-
-  @Override
-  public boolean has(String feature) {
-    return state.features().contains(feature);
-  }
 }

@@ -135,7 +135,7 @@ public record Rivals(
     return history.all().stream()
         .flatMap(version -> basis(version).stream())
         .anyMatch(
-            old -> old.digest().equals(files) && old.hasStamp(stamp().at(), stamp().offsets()));
+            old -> old.files().equals(files) && old.hasStamp(stamp().at(), stamp().offsets()));
   }
 
   private Rival ofCut(Hold cut) {
@@ -210,13 +210,13 @@ public record Rivals(
         basis.offsets() == null ? Map.of(Stamp.POSITIONS, last.at()) : Map.of();
     if (publishedBefore()) {
       return;
-    } else if (basis.digest().equals(files)) {
+    } else if (basis.files().equals(files)) {
       rivals.add(
           new Rival(
               Guess.SEAM,
               Prior.POSSIBLE,
               last::lacks,
-              basis.first(),
+              basis.isChangedOnly() ? basis.at() : basis.first(),
               fits,
               "these are the very rows of version %d, under another stamp"
                   .formatted(version.number())));

@@ -49,6 +49,18 @@ class WriterTakeoverTest {
     ok(to.run("follow", "--from", from.url(), "--until-end"));
   }
 
+  /** Only a writer whose numbers came through another standby may start again at 1. */
+  private void copyToStandby(boolean throughAnother) throws IOException {
+    if (!throughAnother) {
+      copy(primary, standby);
+      return;
+    }
+    try (var middle = new OneOrigin(dir.resolve("middle"))) {
+      copy(primary, middle);
+      copy(middle, standby);
+    }
+  }
+
   private static void takeOver(OneOrigin heir) {
 
     ok(heir.run("sources", "retire", "tidemark.followed"));
@@ -250,21 +262,23 @@ class WriterTakeoverTest {
     assertThat(add(standby, "small", 1, 1)).isEqualTo("writer_not_copied " + small);
   }
 
-  @Test
-  void writersAndLoadsThatHadBeenCopiedWholeDoNotStopALaterCopy() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writersAndLoadsThatHadBeenCopiedWholeDoNotStopALaterCopy(boolean restarts)
+      throws IOException {
     Path file = load(100);
     write(primary, "going-on", 1, 2);
     write(primary, "starting-again", 1, 2);
     ok(primary.run("write", file, "--name", "monday"));
-    copy(primary, standby);
+    copyToStandby(restarts);
     ok(primary.run("write", file, "--name", "tuesday"));
     takeOver(standby);
-    write(standby, "going-on", 3, 3);
-    assertThat(add(standby, "starting-again-2", 1, 10)).isEqualTo("ok");
+    assertThat(add(standby, "going-on", restarts ? 1 : 3, 3)).isEqualTo("ok");
+    assertThat(add(standby, restarts ? "starting-again" : "new-name", 1, 10)).isEqualTo("ok");
     ok(standby.run("write", file, "--name", "monday", "--again"));
     ok(standby.run("write", file, "--name", "wednesday"));
 
-    copy(primary, standby);
+    copyToStandby(restarts);
     assertThat(standby.rows()).containsExactly(total(6 + 13 + 400));
   }
 
@@ -313,17 +327,21 @@ class WriterTakeoverTest {
   }
 
   /** Its third write at the standby must not pass for the one after the primary's two. */
-  @Test
-  void aStandbysBackupAndItsOwnStandbyDoNotConfuseTwoCountings() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandbysBackupAndItsOwnStandbyDoNotConfuseTwoCountings(boolean restarts)
+      throws IOException {
     write(primary, "w", 1, 2);
-    copy(primary, standby);
+    copyToStandby(restarts);
     ok(standby.run("backup", "--to", dir.resolve("backup")));
     try (var third = new OneOrigin(dir.resolve("third"));
         var restored = new OneOrigin(dir.resolve("restored"))) {
       copy(standby, third);
       ok(restored.run("restore", "--from", dir.resolve("backup")));
       takeOver(standby);
-      write(standby, "w", 3, 4);
+      int first = restarts ? 1 : 3;
+      assertThat(add(standby, "w", first, 10)).isEqualTo("ok");
+      write(standby, "w", first + 1, first + 1);
       for (OneOrigin heir : List.of(third, restored)) {
         takeOver(heir);
         assertThat(add(heir, "w", 3, 3)).isEqualTo("writer_not_copied 2");
@@ -338,10 +356,7 @@ class WriterTakeoverTest {
   @Test
   void aStandbyOfAStandbyTakesTheNewCountingOnceItHasCopiedIt() throws IOException {
     write(primary, "w", 1, 5);
-    try (var middle = new OneOrigin(dir.resolve("middle"))) {
-      copy(primary, middle);
-      copy(middle, standby);
-    }
+    copyToStandby(/* throughAnother= */ true);
     try (var third = new OneOrigin(dir.resolve("third"))) {
       copy(standby, third);
       takeOver(standby);

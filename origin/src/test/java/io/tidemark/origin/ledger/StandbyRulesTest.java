@@ -6,9 +6,13 @@ import io.tidemark.api.write.Copy;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Features;
+import io.tidemark.core.RowEditor;
+import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StandbyRulesTest {
   private final TestLedger member =
@@ -64,5 +68,47 @@ class StandbyRulesTest {
     member.apply(save(new IdempotencyKey.Numbered("w", 2, 7), 0));
     assertThat(member.batches.stream().flatMap(batch -> batch.writes().stream()).map(Write::time))
         .containsExactly(990L, 995L, 995L, 996L, 1000L);
+  }
+
+  /** Three records whose windows end at 1010, 1100 and 1190, saved at these times. */
+  private static Tags counter(long... savedAtSeconds) {
+    var log = new TestLedger();
+    for (int i = 0; i < 3; i++) {
+      log.nowMillis = 1000 * savedAtSeconds[i];
+      Change count =
+          Change.increment("k", "n", 1).withDeadline(Instant.ofEpochSecond(1010 + 90L * i));
+      log.apply(
+          new Proposal.Save(
+              new IdempotencyKey.Offsets("t", i - 1, i, 0, ""),
+              List.of(new Write(List.of(count), "t", List.of((long) i))),
+              false,
+              List.of()));
+    }
+    var row = new RowEditor().loadAbsent(new byte[] {'k'});
+    log.batches.forEach(
+        batch -> batch.writes().forEach(write -> write.changes().forEach(row::apply)));
+    return row.tags();
+  }
+
+  @Test
+  @ExpectedToFail("an increment is dated by its save, and not by its record")
+  void recordsThatAreSentAgainAfterARestoreKeepTheirWindows() {
+    assertThat(counter(1030, 1030, 1030)).isEqualTo(counter(1000, 1005, 1020));
+  }
+
+  /** As a leader of release 0.4.0 lets it, until the strict rules are enabled. */
+  @Test
+  void aCopiedWriterThatStartedAgainAtOneConfusesNeitherALaterCopyNorAnHeir() {
+    var old = new TestLedger();
+    List<Cursors.Writer> there = List.of(Cursors.Writer.of("w", 2).withFirst(5));
+    old.apply(copy(0, 0, List.of(), there));
+    member.apply(new Proposal.StartRestore("seed", TestLedger.LOG, old.ledger.cursors(1)));
+    member.apply(new Proposal.FinishRestore("seed"));
+    assertThat(old.refusal(save(new IdempotencyKey.Numbered("w", 1, 7), 0))).isNull();
+    assertThat(old.refusal(save(new IdempotencyKey.Numbered("w", 2, 8), 0))).isNull();
+    assertThat(old.refusal(copy(1, 0, List.of(), there))).isNull();
+    assertThat(old.ledger.head()).isEqualTo(4);
+    assertThat(member.refusal(save(new IdempotencyKey.Numbered("w", 3, 9), 0)))
+        .isEqualTo(Outcome.Reason.WRITER_NOT_COPIED);
   }
 }

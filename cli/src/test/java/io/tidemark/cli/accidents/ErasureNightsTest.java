@@ -168,7 +168,7 @@ class ErasureNightsTest {
     assertThat(unpack.start().waitFor()).isZero();
     try (var cluster = new ProcessCluster(dir, 1)) {
       NodeProcess origin = cluster.origins.getFirst();
-      origin.args.addAll(List.of("--log-retention", "2s"));
+      origin.args.addAll(List.of("--log-retention", "2s", "--max-downtime", "36500d"));
       cluster.start();
       Files.writeString(origin.dir.resolve("journal/damaged-log-000000000000"), VALUE);
       assertThat(cluster.write("w", 1, KEY, VALUE)).isEqualTo(200);

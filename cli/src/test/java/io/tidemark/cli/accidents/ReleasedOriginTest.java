@@ -59,7 +59,7 @@ class ReleasedOriginTest {
   @Test
   void aFolderWithNoMarkIsKnownByItsTables() throws Exception {
     unpack("one-origin-killed-9d193e5a");
-    try (var cluster = new ProcessCluster(dir, 1)) {
+    try (var cluster = ReleasedSite.origins(dir, 1)) {
       NodeProcess origin = cluster.origins.getFirst();
       List<String> lost = List.of("journal", "log");
       for (String name : lost) {
@@ -86,7 +86,7 @@ class ReleasedOriginTest {
   @Test
   void aFolderThatRatisWroteKeepsItsLog() throws Exception {
     unpack("one-origin-a24d765");
-    try (var cluster = new ProcessCluster(dir, 1).start()) {
+    try (var cluster = ReleasedSite.origins(dir, 1).start()) {
       NodeProcess origin = cluster.origins.getFirst();
       assertThat(origin.dir.resolve("journal")).isNotEmptyDirectory();
       assertThat(origin.get("/v1/fleet").get("log_id").asString()).isEqualTo(LOG_ID);

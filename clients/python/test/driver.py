@@ -23,6 +23,8 @@ def show(row: tidemark.Row | None, names: list[bytes] | None = None) -> str:
             assert row.get(name.decode()) == row[name.decode()] == value
         index = f"{names.index(name)}#" if names else ""
         text += f"{index}{name.hex()}={value.hex()}@{row.deadlines.get(name, -1)},"
+    row.update({"added by the caller": b"1"})  # type: ignore[dict-item]
+    assert row["added by the caller"] == b"1"
     return text + ";"
 
 

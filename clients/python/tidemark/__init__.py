@@ -75,14 +75,17 @@ _V = TypeVar("_V")
 class _ByName(dict[bytes, _V]):
     """Its keys are bytes, and can be looked up as text too."""
 
-    def __getitem__(self, name: bytes | str) -> _V:
-        return super().__getitem__(_bytes(name))
+    def _key(self, name: Any) -> Any:
+        return name if super().__contains__(name) else _bytes(name)
 
-    def __contains__(self, name: Any) -> bool:
-        return super().__contains__(_bytes(name))
+    def __getitem__(self, name: bytes | str) -> _V:
+        return super().__getitem__(self._key(name))
+
+    def __contains__(self, name: object) -> bool:
+        return super().__contains__(self._key(name))
 
     def get(self, name: bytes | str, default: Any = None) -> Any:
-        return super().get(_bytes(name), default)
+        return super().get(self._key(name), default)
 
 
 class Row(_ByName[bytes]):

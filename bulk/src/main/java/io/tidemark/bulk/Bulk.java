@@ -141,9 +141,9 @@ public final class Bulk implements Chunks, AutoCloseable {
     return site.incomplete.containsKey(manifest);
   }
 
-  /** Reads back the file of a manifest that is held in memory, and mends it. Does not block. */
-  public void mendManifest(ChunkId manifest) {
-    onLoop(() -> swarms.mendManifest(manifest));
+  /** Opens by name the files of a manifest that is in use, and mends them. Does not block. */
+  public void mendFiles(ChunkId manifest) {
+    onLoop(() -> swarms.mendFiles(manifest));
   }
 
   /** What the disk is known to lack, by manifest. A disk that fails gives no word on that. */

@@ -38,6 +38,7 @@ final class ChunkFile {
   static final String INDEX = ".index";
   static final String MANIFEST = ".manifest";
   static final String DURABLE = ".durable";
+  static final String REPLACEMENT = ".new";
   static final List<String> SUFFIXES = List.of(CHUNKS, INDEX, MANIFEST);
   private static final int ENTRY_BYTES = 40;
   private static final int MARK_BYTES = 2 * Long.BYTES;
@@ -57,11 +58,16 @@ final class ChunkFile {
   private final Set<Manifest.Chunk> unreadable = ConcurrentHashMap.newKeySet();
   private final Object syncing = new Object();
   private @Nullable Handles handles;
+
+  /** The chunks' file as it was open before the last {@link #mend}. A read may still be using it. */
+  private Disk.@Nullable File formerChunks;
+
   private long chunksEnd;
   private long syncedEnd;
   private long indexEnd;
   private long durableEnd;
   private boolean hasManifest;
+  private boolean manifestUnreadable;
   private boolean handedOver;
   private boolean closed;
 
@@ -76,19 +82,19 @@ final class ChunkFile {
 
   /** The manifest's bytes; null if they are missing or damaged. */
   synchronized byte @Nullable [] manifest() throws IOException {
-    if (!disk.exists(name + MANIFEST)) {
-      return null;
-    }
-    try (Disk.File file = disk.open(name + MANIFEST)) {
-      byte[] bytes = file.read(0, (int) Math.min(file.size(), Limits.CHUNK_BYTES));
-      hasManifest = ChunkId.of(bytes).toString().equals(name);
-      return hasManifest ? bytes : null;
-    }
+    byte[] bytes = disk.readUnlessBad(name + MANIFEST, Limits.CHUNK_BYTES);
+    manifestUnreadable = bytes == null;
+    hasManifest = bytes != null && bytes.length > 0 && ChunkId.of(bytes).toString().equals(name);
+    return hasManifest ? bytes : null;
   }
 
   synchronized void putManifest(byte[] bytes) throws IOException {
     if (!hasManifest) {
       open();
+      if (manifestUnreadable) {
+        replace(MANIFEST, bytes);
+        manifestUnreadable = false;
+      }
       try (Disk.File file = disk.open(name + MANIFEST)) {
         file.write(0, bytes, 0, bytes.length);
         file.truncate(bytes.length);
@@ -97,16 +103,92 @@ final class ChunkFile {
     }
   }
 
-  /** Writes the manifest again if its file is missing or damaged, and tells whether it was. */
-  boolean mendManifest(byte[] bytes) throws IOException {
-    synchronized (this) {
-      if (manifest() != null) {
-        return false;
+  /**
+   * Opens the files by name, as a restart would, and writes again whatever they lack of what is
+   * open or in memory. Later reads see what the names lead to. Tells whether there was damage.
+   */
+  boolean mend(byte[] manifest) throws IOException {
+    synchronized (syncing) {
+      boolean damaged;
+      synchronized (this) {
+        damaged = mendChunks();
+        damaged |= mendIndex();
+        damaged |= manifest() == null;
       }
-      hasManifest = false;
+      if (damaged) {
+        sync(manifest);
+      }
+      return damaged;
     }
-    sync(bytes);
-    return true;
+  }
+
+  private boolean mendChunks() throws IOException {
+    Handles files = open();
+    long size = files.chunks.size();
+    Disk.File named = disk.open(name + CHUNKS);
+    boolean gone;
+    try {
+      gone = named.size() < size;
+      if (gone) {
+        copy(files.chunks, named, size);
+      }
+    } catch (IOException e) {
+      named.close();
+      throw e;
+    }
+    try (Disk.File _ = formerChunks) {
+      formerChunks = files.chunks;
+      handles = new Handles(named, files.index, files.checksum);
+    }
+    return gone;
+  }
+
+  /** What cannot be copied is left out. Reads then find it missing, and it is fetched again. */
+  private void copy(Disk.File from, Disk.File to, long size) throws IOException {
+    try {
+      for (long done = 0; done < size; done += STORED_BLOCK_BYTES) {
+        byte[] step = from.read(done, (int) Math.min(STORED_BLOCK_BYTES, size - done));
+        to.write(done, step, 0, step.length);
+      }
+      to.sync();
+    } catch (IOException e) {
+      LOG.warn("Could not put back the chunks of {}: {}", name, e.getMessage());
+      to.truncate(0);
+    }
+  }
+
+  private boolean mendIndex() throws IOException {
+    Handles files = open();
+    byte[] found = disk.readUnlessBad(name + INDEX, Limits.CHUNK_BYTES);
+    boolean sound =
+        found != null
+            && found.length >= indexEnd
+            && (indexEnd == 0 || found[0] == files.checksum.format)
+            && entries(found).entrySet().containsAll(offsets.entrySet());
+    long end = indexEnd;
+    if (!sound) {
+      var index = new Encoder().u8(files.checksum.format);
+      offsets.forEach((id, offset) -> {
+        id.encode(index);
+        index.i64(offset);
+      });
+      replace(INDEX, index.toBytes());
+      end = index.length();
+    }
+    handles = new Handles(files.chunks, disk.open(name + INDEX), files.checksum);
+    indexEnd = end;
+    files.index.close();
+    return !sound;
+  }
+
+  /** Takes a new file, since a write to part of a bad sector fails too. */
+  private void replace(String suffix, byte[] bytes) throws IOException {
+    try (Disk.File file = disk.open(name + REPLACEMENT)) {
+      file.truncate(0);
+      file.write(0, bytes, 0, bytes.length);
+      file.sync();
+    }
+    disk.rename(name + REPLACEMENT, name + suffix);
   }
 
   /** Which of the manifest's chunks seem to be here. */
@@ -253,9 +335,9 @@ final class ChunkFile {
     if (!disk.exists(name + DURABLE)) {
       return 0;
     }
-    try (Disk.File file = disk.open(name + DURABLE)) {
-      var in =
-          new Decoder(file.size() == MARK_BYTES ? file.read(0, MARK_BYTES) : new byte[MARK_BYTES]);
+    byte[] mark = disk.readUnlessBad(name + DURABLE, MARK_BYTES + 1);
+    if (mark != null && mark.length == MARK_BYTES) {
+      var in = new Decoder(mark);
       long end = in.i64();
       if (in.i64() == ~end && end <= size) {
         return end;
@@ -350,6 +432,7 @@ final class ChunkFile {
     handles = null;
     if (files != null) {
       try (Disk.File _ = files.chunks;
+          Disk.File _ = formerChunks;
           Disk.File _ = files.index) {
         offsets.clear();
       } catch (IOException e) {
@@ -368,9 +451,15 @@ final class ChunkFile {
       throw new IOException("the files of " + name + " are closed");
     }
     if (handles == null) {
+      byte[] bytes = disk.readUnlessBad(name + INDEX, Limits.CHUNK_BYTES);
+      if (bytes == null) {
+        LOG.warn("Fetching {} anew: its index cannot be read", name);
+        bytes = new byte[0];
+        disk.delete(name + INDEX);
+      }
       Disk.File index = disk.open(name + INDEX);
       try {
-        Checksum checksum = readIndex(index);
+        Checksum checksum = readIndex(index, bytes);
         handles = new Handles(disk.open(name + CHUNKS), index, checksum);
       } catch (IOException e) {
         index.close();
@@ -387,25 +476,28 @@ final class ChunkFile {
     return handles;
   }
 
-  private Checksum readIndex(Disk.File index) throws IOException {
-    byte[] bytes = index.read(0, (int) Math.min(index.size(), Limits.CHUNK_BYTES));
-    var in = new Decoder(bytes);
+  private Checksum readIndex(Disk.File index, byte[] bytes) throws IOException {
     var checksum = Checksum.CRCS;
     indexEnd = 0;
     try {
-      if (in.hasMore()) {
+      if (bytes.length > 0) {
         checksum = Checksum.namedBy(bytes);
-        in.skip(1);
-        indexEnd = 1;
+        offsets.putAll(entries(bytes));
+        indexEnd = bytes.length - (bytes.length - 1) % ENTRY_BYTES;
       }
     } catch (MalformedException e) {
       LOG.warn("Fetching {} anew: {}", name, e.getMessage());
       index.truncate(0);
     }
-    for (long left = (index.size() - 1) / ENTRY_BYTES; left > 0; left--) {
-      offsets.put(ChunkId.decode(in), in.i64());
-      indexEnd += ENTRY_BYTES;
-    }
     return checksum;
+  }
+
+  private static Map<ChunkId, Long> entries(byte[] index) {
+    var entries = new HashMap<ChunkId, Long>();
+    for (int at = 1; at + ENTRY_BYTES <= index.length; at += ENTRY_BYTES) {
+      var in = new Decoder(index, at, ENTRY_BYTES);
+      entries.put(ChunkId.decode(in), in.i64());
+    }
+    return entries;
   }
 }

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class ChunkStore {
   private static final String DRAFT = "draft-";
   private static final Pattern OWN = Pattern.compile("([0-9a-f]{64}|" + DRAFT + "\\d+)\\.\\w+");
-  private static final String PROBE = "probe";
   private static final int PROBE_BYTES = 2 * Blocks.BYTES;
 
   private static final class Use {
@@ -228,12 +227,7 @@ final class ChunkStore {
 
   /** Throws unless the disk takes writes. */
   void probe() throws IOException {
-    try (Disk.File file = disk.open(PROBE)) {
-      file.write(0, new byte[PROBE_BYTES], 0, PROBE_BYTES);
-      file.sync();
-    } finally {
-      disk.delete(PROBE);
-    }
+    disk.probe(PROBE_BYTES);
   }
 
   /** Closes every file, under whoever still uses it. */
@@ -260,6 +254,7 @@ final class ChunkStore {
 
   private synchronized Runnable unlink(String name) throws IOException {
     inherited.remove(name);
+    disk.delete(name + ChunkFile.REPLACEMENT);
     disk.delete(name + ChunkFile.DURABLE);
     disk.delete(name + ChunkFile.MANIFEST);
     disk.delete(name + ChunkFile.INDEX);

@@ -227,10 +227,10 @@ final class Holdings {
     shelf.secure(Objects.requireNonNull(manifest), manifestBytes, chunks, this::lose, then);
   }
 
-  void mendManifest() {
+  void mendFiles() {
     if (manifest != null) {
-      shelf.mendManifest(
-          manifestBytes, () -> LOG.warn("The manifest {} was damaged on disk, and is mended", id));
+      shelf.mendFiles(
+          manifestBytes, () -> LOG.warn("A file of {} was damaged on disk, and is mended", id));
     }
   }
 

@@ -72,9 +72,9 @@ final class Shelf {
         _ -> then.accept(null));
   }
 
-  void mendManifest(byte[] bytes, Runnable ifDamaged) {
+  void mendFiles(byte[] bytes, Runnable ifDamaged) {
     run(
-        _ -> file().mendManifest(bytes),
+        _ -> file().mend(bytes),
         damaged -> {
           if (damaged) {
             ifDamaged.run();

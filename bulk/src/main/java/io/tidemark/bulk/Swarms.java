@@ -114,10 +114,10 @@ final class Swarms {
     }
   }
 
-  void mendManifest(ChunkId manifest) {
+  void mendFiles(ChunkId manifest) {
     Swarm swarm = swarms.get(manifest);
     if (swarm != null) {
-      swarm.holdings.mendManifest();
+      swarm.holdings.mendFiles();
     }
   }
 

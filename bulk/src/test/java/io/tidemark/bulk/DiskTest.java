@@ -204,6 +204,47 @@ class DiskTest {
   }
 
   @Test
+  void aBadSectorInAnyFileIsMendedAfterARestart() {
+    await(subscriber.fetch(table).stored());
+    for (String suffix : List.of(".index", ".manifest", ".durable")) {
+      disk.spoil(table.id() + suffix, 0);
+      await(subscriber.restart().fetch(table).stored());
+      assertThat(subscriber.bulk.problem()).isNull();
+      assertHoldsTheTable(subscriber.restart());
+    }
+  }
+
+  @Test
+  void filesThatAreHeldOpenAreMendedByName() throws IOException {
+    for (String suffix : ChunkFile.SUFFIXES) {
+      await(subscriber.fetch(table).stored());
+      disk.delete(table.id() + suffix);
+      assertMendingOutlastsAPowerLoss();
+    }
+    for (String suffix : List.of(".index", ".manifest")) {
+      await(subscriber.fetch(table).stored());
+      disk.corrupt(table.id() + suffix, 5);
+      assertMendingOutlastsAPowerLoss();
+      await(subscriber.fetch(table).stored());
+      disk.spoil(table.id() + suffix, 5);
+      assertMendingOutlastsAPowerLoss();
+      await(subscriber.fetch(table).stored());
+      try (var file = disk.open(table.id() + suffix)) {
+        file.truncate(50);
+      }
+      assertMendingOutlastsAPowerLoss();
+    }
+  }
+
+  private void assertMendingOutlastsAPowerLoss() {
+    subscriber.bulk.mendFiles(table.id());
+    fleet.sim.runFor(Duration.ofSeconds(1));
+    assertHoldsTheTable(subscriber.restart());
+    subscriber.host.powerLoss();
+    assertHoldsTheTable(subscriber.restart());
+  }
+
+  @Test
   void aLocalFetchFailsOnAMissingOrDamagedChunk() {
     assertThatThrownBy(() -> await(local(subscriber).manifest()))
         .hasCauseInstanceOf(IOException.class);

@@ -144,6 +144,46 @@ public interface Disk {
 
   long freeBytes() throws IOException;
 
+  /** Throws unless the disk takes a write of this size. */
+  default void probe(int bytes) throws IOException {
+    String name = "probe";
+    try (File file = open(name)) {
+      file.write(0, new byte[bytes], 0, bytes);
+      file.sync();
+    } finally {
+      delete(name);
+    }
+  }
+
+  /**
+   * Reads from a file of this folder. Null means a bad sector, which is damage like a wrong
+   * checksum: the read failed both before and after a write that the disk took.
+   *
+   * @throws IOException if the whole disk fails, which says nothing about the file
+   */
+  default byte @Nullable [] readUnlessBad(File file, long position, int length) throws IOException {
+    try {
+      return file.read(position, length);
+    } catch (IOException _) {
+      probe(1);
+    }
+    try {
+      return file.read(position, length);
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  /** The same for the start of a file, which is empty if it is missing. */
+  default byte @Nullable [] readUnlessBad(String name, int mostBytes) throws IOException {
+    if (!exists(name)) {
+      return new byte[0];
+    }
+    try (File file = open(name)) {
+      return readUnlessBad(file, 0, (int) Math.min(file.size(), mostBytes));
+    }
+  }
+
   /** Replaces a small file durably and in one step, with a checksum behind its content. */
   default void save(String name, byte[] content) throws IOException {
     save(name, new byte[0], Rope.of(content));

@@ -21,6 +21,7 @@ final class CatchUp {
   private final Supplier<List<Node>> peers;
   private long gaps;
   private long gapsFilled;
+  private long droppedThrough;
   private boolean filling;
   private boolean caughtUp;
   private boolean heldBack;
@@ -65,6 +66,11 @@ final class CatchUp {
 
   /** Has the peers fill the gap, unless they are at it. */
   synchronized void fill(long logAfter, long head, long chain) {
+    // This makes room for the rest. It is safe in a replay, as the position never falls.
+    if (logAfter > droppedThrough) {
+      droppedThrough = logAfter;
+      feed.dropThrough(logAfter);
+    }
     if (!filling) {
       filling = true;
       long gapsBefore = gaps;

@@ -75,12 +75,8 @@ public final class HighWater {
   }
 
   private static @Nullable Mark read(Disk disk) throws IOException {
-    if (!disk.exists(FILE)) {
-      return null;
-    }
-    try (Disk.File file = disk.open(FILE)) {
-      return Mark.fromBytes(file.read(0, (int) Math.min(file.size(), 512)));
-    }
+    byte[] bytes = disk.readUnlessBad(FILE, 512);
+    return bytes == null ? null : Mark.fromBytes(bytes);
   }
 
   /** Why this folder must not be used for that log, or null. */

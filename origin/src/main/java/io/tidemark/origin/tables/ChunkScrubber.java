@@ -52,8 +52,8 @@ public record ChunkScrubber(
   private CompletableFuture<?> check(ChunkId id) {
     var done = new CompletableFuture<Void>();
     if (intact.get().contains(id)) {
-      // A fetch reads the manifest's file only if it is not in memory.
-      chunks.mendManifest(id);
+      // A fetch goes by what is open and in memory, which a restart would not have.
+      chunks.mendFiles(id);
       Download none = chunks.fetch(id, Chunks.Fetch.LOCAL, _ -> false);
       none.manifest()
           .whenComplete((manifest, failure) -> {

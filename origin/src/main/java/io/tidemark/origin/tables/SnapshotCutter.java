@@ -91,6 +91,8 @@ public final class SnapshotCutter {
     Published version =
         versions.history().inService().stream()
             .filter(each -> isDue(each, oldThrough))
+            // One that is lost and not in memory cannot be cut, and must not stand in the way.
+            .filter(each -> versions.isInMemory(each.number()) || !versions.hasLostChain(each.number()))
             .min(Comparator.comparingLong(OriginTables::snapshotAt))
             .orElse(null);
     if (version == null) {
@@ -134,16 +136,14 @@ public final class SnapshotCutter {
   private boolean isDue(Published version, long oldThrough) {
     VersionChain chain = Objects.requireNonNull(version.chain());
     Transfer snapshot = chain.snapshot();
-    boolean old = snapshot.position() < oldThrough || versions.holdsErased(snapshot);
+    boolean unfit = snapshot.position() < oldThrough || versions.holdsErased(snapshot) || versions.hasLostChain(version.number());
     if (version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING) {
-      return old
-          || snapshot.position() < shrunkAt()
-          || versions.hasLostChain(version.number())
+      return unfit || snapshot.position() < shrunkAt()
           || outgrown(chain);
     }
-    // No newcomer loads a queued or halted version, so only its age counts.
+    // No newcomer loads a queued or halted version, so the length of its replay does not count.
     return versions.tables().hasLoaded(version.number())
-        && (old
+        && (unfit
             || OriginTables.awaitingSnapshot(versions.state().control())
                 .equals(Optional.of(version)));
   }

@@ -169,6 +169,20 @@ class LostTableStoriesTest {
   }
 
   @Test
+  void aQueuedVersionsLostSnapshotIsCutAgain() {
+    startARolloutThatWaits();
+    fleet.command(new Command.Steer(2, true));
+    fleet.refresh(0.05, true);
+    sim.runUntil(() -> fleet.control().history().get(3).isPresent(), ofSeconds(30));
+    sim.runFor(ofSeconds(5));
+    assertThat(version(3).status()).isEqualTo(Published.Status.QUEUED);
+    Transfer damaged = snapshot(3);
+    damage(damaged, ".chunks", fleet.origins());
+
+    sim.runUntil(() -> !snapshot(3).equals(damaged), ofSeconds(300));
+  }
+
+  @Test
   void aRolloutGoesOnWithOneOriginDead() {
     startARolloutThatWaits();
     fleet.origins().getLast().host.kill();

@@ -46,6 +46,9 @@ final class Segment {
   /** An earlier process left it growing, so it may hold what a failed sync never wrote. */
   private boolean doubted;
 
+  /** Where the blocks end that were read and found sound. A bad sector may follow. */
+  private long soundBytes;
+
   private long bytes;
   private long hour;
   private Disk.@Nullable File growing;
@@ -183,7 +186,7 @@ final class Segment {
     }
     if (doubted && through > after) {
       try (Disk.File left = disk.open(name)) {
-        left.rewrite(0, bytes);
+        left.rewrite(0, soundBytes);
         left.sync();
       }
     }
@@ -228,9 +231,10 @@ final class Segment {
     try (Disk.File file = disk.open(name)) {
       long fileBytes = file.size();
       for (SegmentBlock block;
-          position < through && (block = SegmentBlock.read(file, offset, fileBytes)) != null;
+          position < through && (block = SegmentBlock.read(disk, file, offset, fileBytes)) != null;
           offset = block.end()) {
         note(position, offset);
+        soundBytes = Math.max(soundBytes, block.end());
         for (Batch batch : block.batches()) {
           if (batch.after() != position || batch.through() > through) {
             return position;

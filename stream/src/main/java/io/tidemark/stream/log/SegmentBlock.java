@@ -29,20 +29,24 @@ record SegmentBlock(List<Batch> batches, long end) {
     return out.length(0).i64(end - HEADER_BYTES).i64(checksum).length(end);
   }
 
-  /** Reads the block at this offset; null if it is torn, damaged or past the end. */
-  static @Nullable SegmentBlock read(Disk.File file, long offset, long fileBytes)
+  /** Reads the block at this offset; null if it is torn, damaged, unreadable or past the end. */
+  static @Nullable SegmentBlock read(Disk disk, Disk.File file, long offset, long fileBytes)
       throws IOException {
     if (fileBytes - offset < HEADER_BYTES) {
       return null;
     }
-    var header = new Decoder(file.read(offset, HEADER_BYTES));
+    byte[] head = disk.readUnlessBad(file, offset, HEADER_BYTES);
+    if (head == null) {
+      return null;
+    }
+    var header = new Decoder(head);
     long length = header.i64();
     if (length <= 0
         || length > Math.min(fileBytes - offset - HEADER_BYTES, 2L * Limits.BATCH_BYTES)) {
       return null;
     }
-    byte[] body = file.read(offset + HEADER_BYTES, (int) length);
-    if (header.i64() != Shards.hash(body, 0, body.length)) {
+    byte[] body = disk.readUnlessBad(file, offset + HEADER_BYTES, (int) length);
+    if (body == null || header.i64() != Shards.hash(body, 0, body.length)) {
       return null;
     }
     try {

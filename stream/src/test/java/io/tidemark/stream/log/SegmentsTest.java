@@ -202,6 +202,32 @@ class SegmentsTest {
   }
 
   @Test
+  void aBadSectorBecomesAGapAtTheStartAndInTheScrub() throws IOException {
+    var large = new Segments(host.disk(), "test", 1 << 30, true);
+    large.write(log.subList(0, 5));
+    long second = large.bytes();
+    large.write(log.subList(5, 10));
+    long third = large.bytes();
+    large.write(log.subList(10, 15));
+    host.disk().spoil(host.disk().list().getLast(), third + 20);
+
+    Segments reopened = open(true);
+    reopened.sync();
+    assertThat(reopened.held().through()).isEqualTo(log.get(9).through());
+
+    host.disk().broken(true);
+    assertThatThrownBy(reopened::last).isInstanceOf(IOException.class);
+    host.disk().broken(false);
+    assertThat(reopened.held().through()).isEqualTo(log.get(9).through());
+
+    host.disk().spoil(host.disk().list().getLast(), second);
+    reopened.scrubNext();
+    assertThat(reopened.held().through()).isEqualTo(log.get(4).through());
+    reopened.write(log.subList(5, 15));
+    assertThat(assertReadsRightly(reopened, 12)).isPositive();
+  }
+
+  @Test
   void aFileThatCouldNotBeDeletedGoesWithTheNext() throws IOException {
     Segments segments = open(false);
     for (Batch batch : log) {

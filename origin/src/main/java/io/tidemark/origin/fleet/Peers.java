@@ -43,13 +43,18 @@ public final class Peers {
   /** Who must share a digest. */
   public enum Quorum {
     MAJORITY,
+    /**
+     * For a version that cannot be loaded from disk. If no other digest is heard in the whole wait,
+     * origins that have reached the position without the table count towards the majority.
+     */
+    UNOPPOSED,
     LEADER
   }
 
   private record Heard(OriginStanding standing, long atNanos) {}
 
   private record Question(
-      StateDigest digest, Quorum quorum, Set<String> agreeing, CompletableFuture<Boolean> done) {}
+      StateDigest digest, Quorum quorum, Set<String> agreeing, Set<String> opposing, CompletableFuture<Boolean> done) {}
 
   private final Env env;
   private final String self;
@@ -151,7 +156,7 @@ public final class Peers {
 
   /** Whether, within about this time, the quorum turns out to share this origin's digest. */
   public CompletableFuture<Boolean> confirm(StateDigest digest, Quorum quorum, Duration wait) {
-    var question = new Question(digest, quorum, new TreeSet<>(), new CompletableFuture<>());
+    var question = new Question(digest, quorum, new TreeSet<>(), new TreeSet<>(), new CompletableFuture<>());
     env.loop()
         .execute(() -> {
           questions.add(question);
@@ -164,7 +169,7 @@ public final class Peers {
   /** Asks again and again, as a peer may not have reached the position yet. */
   private void ask(Question question, long asksLeft) {
     if (asksLeft == 0) {
-      settle(question, false);
+      settle(question, question.quorum() == Quorum.UNOPPOSED && isUnopposed(question));
     } else if (!question.done().isDone()) {
       links.broadcast(
           new Gossip.AskDigest(question.digest().version(), question.digest().position()));
@@ -172,11 +177,30 @@ public final class Peers {
     }
   }
 
+  private boolean isUnopposed(Question question) {
+    long position = question.digest().position();
+    return question.opposing().isEmpty()
+        && members.get().isMajority(origin -> heardOf(origin).filter(standing -> standing.head() >= position).isPresent());
+  }
+
+  private void compare(String origin, StateDigest theirs) {
+    List<Question> open =
+        questions.stream().filter(each -> each.digest().version() == theirs.version()).toList();
+    for (Question question : open) {
+      if (question.digest().equals(theirs)) {
+        agree(question, origin);
+      } else if (question.digest().position() == theirs.position()) {
+        // It may have no digest at the other positions, and would differ there too.
+        open.forEach(each -> each.opposing().add(origin));
+      }
+    }
+  }
+
   private void agree(Question question, String origin) {
     question.agreeing().add(origin);
     boolean enough =
         switch (question.quorum()) {
-          case MAJORITY -> members.get().isMajority(question.agreeing()::contains);
+          case MAJORITY, UNOPPOSED -> members.get().isMajority(question.agreeing()::contains);
           case LEADER -> {
             OriginStanding standing = recent(heardOf.get(origin));
             yield standing != null && standing.leader();
@@ -233,10 +257,7 @@ public final class Peers {
           local.digestsAt(m.position()).stream()
               .filter(digest -> digest.version() == m.version())
               .forEach(digest -> links.broadcast(new Gossip.Digested(digest)));
-      case Gossip.Digested m ->
-          List.copyOf(questions).stream()
-              .filter(question -> question.digest().equals(m.digest()))
-              .forEach(question -> agree(question, from));
+      case Gossip.Digested m -> compare(from, m.digest());
       case Gossip.Hears _, Gossip.PassedOn _ -> {}
     }
   }

@@ -21,7 +21,7 @@ final class Confirmation<T> {
   private static final Duration OPEN_FOR = Duration.ofSeconds(3);
 
   private final Peers peers;
-  private final Peers.Quorum quorum;
+  private final Supplier<Peers.Quorum> quorum;
   private final Env env;
   private final Consumer<T> discard;
   private long nextNanos;
@@ -29,7 +29,7 @@ final class Confirmation<T> {
   private boolean closed;
 
   /** {@code discard} gets each state that is not handed out. */
-  Confirmation(Peers peers, Peers.Quorum quorum, Env env, Consumer<T> discard) {
+  Confirmation(Peers peers, Supplier<Peers.Quorum> quorum, Env env, Consumer<T> discard) {
     this.peers = peers;
     this.quorum = quorum;
     this.env = env;
@@ -62,7 +62,7 @@ final class Confirmation<T> {
 
   private synchronized void ask(T state, StateDigest digest) {
     nextNanos = env.clock().nanos() + BETWEEN_QUESTIONS.toNanos();
-    peers.confirm(digest, quorum, OPEN_FOR).thenAccept(shared -> answered(state, shared));
+    peers.confirm(digest, quorum.get(), OPEN_FOR).thenAccept(shared -> answered(state, shared));
   }
 
   private synchronized void answered(T state, boolean shared) {

@@ -165,7 +165,7 @@ public record OriginVersions(
   CompletableFuture<ExactState> exactState(long version, long atLeast) {
     var confirmation =
         new Confirmation<ExactState>(
-            peers, Peers.Quorum.MAJORITY, env, exact -> exact.scan().close());
+            peers, () -> hasLostChain(version) ? Peers.Quorum.UNOPPOSED : Peers.Quorum.MAJORITY, env, exact -> exact.scan().close());
     long keptDeadline = nanos() + KEPT_PATIENCE.toNanos();
     return poll(
             "version " + version + " to load and be confirmed by a majority",
@@ -212,7 +212,7 @@ public record OriginVersions(
 
   @Override
   public CompletableFuture<Staged> staged(long number, Transfer delta) {
-    var confirmation = new Confirmation<Staged>(peers, Peers.Quorum.MAJORITY, env, _ -> {});
+    var confirmation = new Confirmation<Staged>(peers, () -> Peers.Quorum.MAJORITY, env, _ -> {});
     long start = nanos();
     var renewAt = new AtomicLong(start + FIRST_TURN.toNanos());
     CompletableFuture<Staged> result =
@@ -328,7 +328,7 @@ public record OriginVersions(
     long deadline = nanos() + FIRST_LOAD.toNanos();
     var confirmation =
         new Confirmation<ExactState>(
-            peers, Peers.Quorum.LEADER, env, exact -> exact.scan().close());
+            peers, () -> Peers.Quorum.LEADER, env, exact -> exact.scan().close());
     return sync()
         .thenCompose(head ->
             poll(

@@ -130,6 +130,24 @@ class PeersTest {
   }
 
   @Test
+  void theLastCopyCountsOnlyIfAMajorityIsHeardAndNoneDiffers() {
+    sim.runFor(Duration.ofSeconds(2));
+    assertThat(isUnopposed()).isTrue();
+    b.digests = List.of(WRONG);
+    assertThat(isUnopposed()).isFalse();
+    c.digests = List.of(RIGHT);
+    assertThat(isUnopposed()).isTrue();
+    b.host.pause();
+    c.host.pause();
+    sim.runFor(SOON);
+    assertThat(isUnopposed()).isFalse();
+  }
+
+  private boolean isUnopposed() {
+    return sim.await(a.peers.confirm(RIGHT, Peers.Quorum.UNOPPOSED, Duration.ofSeconds(3)), SOON);
+  }
+
+  @Test
   void aDigestThatOnlyOneOriginHasIsNotConfirmed() {
     a.digests = List.of(WRONG);
     b.digests = List.of(RIGHT);

@@ -159,6 +159,15 @@ class LostTableStoriesTest {
         ofSeconds(10));
   }
 
+  @Test
+  void theLastCopyInMemoryIsCutAgain() {
+    start();
+    damage(snapshot(1), ".chunks", fleet.origins());
+    fleet.origins().subList(1, 3).forEach(LostTableStoriesTest::restart);
+
+    sim.runUntil(this::allServe, ofSeconds(120));
+  }
+
   private void startARolloutThatWaits() {
     start();
     sim.runUntil(() -> !fleet.control().roster().nodes(Role.SUBSCRIBER).isEmpty(), ofSeconds(20));

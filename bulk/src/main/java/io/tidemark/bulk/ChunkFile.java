@@ -59,7 +59,9 @@ final class ChunkFile {
   private final Object syncing = new Object();
   private @Nullable Handles handles;
 
-  /** The chunks' file as it was open before the last {@link #mend}. A read may still be using it. */
+  /**
+   * The chunks' file as it was open before the last {@link #mend}. A read may still be using it.
+   */
   private Disk.@Nullable File formerChunks;
 
   private long chunksEnd;

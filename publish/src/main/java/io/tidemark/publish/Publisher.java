@@ -17,6 +17,7 @@ import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.Rollback;
+import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.publish.build.SourceLedger;
 import io.tidemark.publish.build.ViewedRows;
 import io.tidemark.publish.build.Workers;
@@ -49,7 +50,8 @@ public final class Publisher implements Rebuilder, AutoCloseable {
       SourceLedger sources,
       ErasureLedger erasures,
       Supplier<Map<String, Long>> lastChanges,
-      Path scratch)
+      Path scratch,
+      RoomClaims room)
       throws IOException {
     this(
         new BuildSite(
@@ -61,7 +63,8 @@ public final class Publisher implements Rebuilder, AutoCloseable {
             erasures,
             lastChanges,
             scratch,
-            Workers.forThisMachine()));
+            Workers.forThisMachine(),
+            room));
   }
 
   Publisher(BuildSite site) throws IOException {

@@ -35,6 +35,7 @@ import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.ErasureLedger;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
+import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.build.ViewedRows;
 import io.tidemark.publish.build.Workers;
@@ -116,7 +117,8 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
             this,
             log::lastChanges,
             scratch,
-            new Workers(2));
+            new Workers(2),
+            new RoomClaims(System::nanoTime));
   }
 
   void write(List<Write> writes) {

@@ -54,7 +54,11 @@ public final class Peers {
   private record Heard(OriginStanding standing, long atNanos) {}
 
   private record Question(
-      StateDigest digest, Quorum quorum, Set<String> agreeing, Set<String> opposing, CompletableFuture<Boolean> done) {}
+      StateDigest digest,
+      Quorum quorum,
+      Set<String> agreeing,
+      Set<String> opposing,
+      CompletableFuture<Boolean> done) {}
 
   private final Env env;
   private final String self;
@@ -156,7 +160,8 @@ public final class Peers {
 
   /** Whether, within about this time, the quorum turns out to share this origin's digest. */
   public CompletableFuture<Boolean> confirm(StateDigest digest, Quorum quorum, Duration wait) {
-    var question = new Question(digest, quorum, new TreeSet<>(), new TreeSet<>(), new CompletableFuture<>());
+    var question =
+        new Question(digest, quorum, new TreeSet<>(), new TreeSet<>(), new CompletableFuture<>());
     env.loop()
         .execute(() -> {
           questions.add(question);
@@ -180,7 +185,10 @@ public final class Peers {
   private boolean isUnopposed(Question question) {
     long position = question.digest().position();
     return question.opposing().isEmpty()
-        && members.get().isMajority(origin -> heardOf(origin).filter(standing -> standing.head() >= position).isPresent());
+        && members
+            .get()
+            .isMajority(origin ->
+                heardOf(origin).filter(standing -> standing.head() >= position).isPresent());
   }
 
   private void compare(String origin, StateDigest theirs) {

@@ -165,7 +165,10 @@ public record OriginVersions(
   CompletableFuture<ExactState> exactState(long version, long atLeast) {
     var confirmation =
         new Confirmation<ExactState>(
-            peers, () -> hasLostChain(version) ? Peers.Quorum.UNOPPOSED : Peers.Quorum.MAJORITY, env, exact -> exact.scan().close());
+            peers,
+            () -> hasLostChain(version) ? Peers.Quorum.UNOPPOSED : Peers.Quorum.MAJORITY,
+            env,
+            exact -> exact.scan().close());
     long keptDeadline = nanos() + KEPT_PATIENCE.toNanos();
     return poll(
             "version " + version + " to load and be confirmed by a majority",

@@ -92,7 +92,8 @@ public final class SnapshotCutter {
         versions.history().inService().stream()
             .filter(each -> isDue(each, oldThrough))
             // One that is lost and not in memory cannot be cut, and must not stand in the way.
-            .filter(each -> versions.isInMemory(each.number()) || !versions.hasLostChain(each.number()))
+            .filter(
+                each -> versions.isInMemory(each.number()) || !versions.hasLostChain(each.number()))
             .min(Comparator.comparingLong(OriginTables::snapshotAt))
             .orElse(null);
     if (version == null) {
@@ -136,10 +137,12 @@ public final class SnapshotCutter {
   private boolean isDue(Published version, long oldThrough) {
     VersionChain chain = Objects.requireNonNull(version.chain());
     Transfer snapshot = chain.snapshot();
-    boolean unfit = snapshot.position() < oldThrough || versions.holdsErased(snapshot) || versions.hasLostChain(version.number());
+    boolean unfit =
+        snapshot.position() < oldThrough
+            || versions.holdsErased(snapshot)
+            || versions.hasLostChain(version.number());
     if (version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING) {
-      return unfit || snapshot.position() < shrunkAt()
-          || outgrown(chain);
+      return unfit || snapshot.position() < shrunkAt() || outgrown(chain);
     }
     // No newcomer loads a queued or halted version, so the length of its replay does not count.
     return versions.tables().hasLoaded(version.number())

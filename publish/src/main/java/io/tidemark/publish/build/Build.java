@@ -87,6 +87,9 @@ final class Build implements AutoCloseable {
         partition -> () -> write(partition, log),
         part -> {
           add(part);
+          if (part.partition() >= Partitions.COUNT / 16) {
+            room.forecast(output(0).bytes() * Partitions.COUNT / (part.partition() + 1));
+          }
           room.check(expectedBytes(part.partition() + 1));
           if (part.partition() % (Partitions.COUNT / MAX_INSTALMENTS) == 0) {
             output(0).offer().ifPresent(chunks -> instalments.accept(chunks, isRewrite()));

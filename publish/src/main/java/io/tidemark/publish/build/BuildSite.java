@@ -13,6 +13,7 @@ import java.util.function.Supplier;
  *
  * @param lastChanges on each axis of a {@link Stamp} with offsets, the place of the latest change
  * @param scratch a folder for spills
+ * @param room shared by all of the origin's tables
  */
 public record BuildSite(
     Versions versions,
@@ -23,7 +24,8 @@ public record BuildSite(
     ErasureLedger erasures,
     Supplier<Map<String, Long>> lastChanges,
     Path scratch,
-    Workers workers) {
+    Workers workers,
+    RoomClaims room) {
 
   public Catalog catalog() {
     return Objects.requireNonNull(versions.catalog(), "the cluster has not formed yet");

@@ -62,7 +62,7 @@ final class DeltaBuild implements Closeable {
     this.plan = plan;
     this.base = base;
     this.job = job;
-    room = DiskBudget.now(site);
+    room = new DiskBudget(site, plan.store());
     output = new ChunkOutput(plan.store() ? site.chunks().write() : null);
   }
 
@@ -213,11 +213,13 @@ final class DeltaBuild implements Closeable {
 
   /** Makes it durable here. */
   Transfer finish(Cursors cursors) throws IOException {
+    room.keep();
     return output.finish(Objects.requireNonNull(manifest), cursors);
   }
 
   @Override
   public void close() {
+    room.close();
     output.close();
   }
 }

@@ -7,21 +7,51 @@ import java.io.UncheckedIOException;
 /**
  * What a new version may take on disk. Every origin copies it, and keeps the one before for the
  * retention, so one that takes a majority below their reserve would stop writes for that long.
- *
- * @param sharedBytes what a majority of the origins has above its reserve
- * @param ownBytes what is free here
  */
-record DiskBudget(long sharedBytes, long ownBytes) {
+final class DiskBudget implements AutoCloseable {
   /** Left for the journal, so that a build never fills a disk to the brim. */
   private static final long LAST_BYTES = 2 << 20;
 
-  static DiskBudget now(BuildSite site) {
-    return new DiskBudget(
-        site.versions().spareBytes(), site.scratch().toFile().getUsableSpace() - LAST_BYTES);
+  /** What a majority of the origins has above its reserve. */
+  private final long sharedBytes;
+
+  /** What is free here. */
+  private final long ownBytes;
+
+  private final RoomClaims.Claim claim;
+  private final boolean stores;
+  private long forecastBytes;
+  private boolean stored;
+
+  /** A build that stores nothing takes no room from others. */
+  DiskBudget(BuildSite site, boolean stores) {
+    this.stores = stores;
+    sharedBytes = site.versions().spareBytes();
+    ownBytes = site.scratch().toFile().getUsableSpace() - LAST_BYTES;
+    claim = site.room().open(sharedBytes);
+  }
+
+  /** A rough size, so that of two builds one gives way before either has written much. */
+  void forecast(long bytes) {
+    forecastBytes = bytes;
+  }
+
+  private boolean claims(long bytes) {
+    return !stores || claim.resize(Math.max(bytes, Math.min(forecastBytes, sharedBytes)));
+  }
+
+  /** Its bytes will stay on the disks. */
+  void keep() {
+    stored = true;
+  }
+
+  @Override
+  public void close() {
+    claim.end(stored);
   }
 
   boolean allows(long bytes) {
-    return bytes <= ownBytes && (sharedBytes <= 0 || bytes <= sharedBytes);
+    return bytes <= ownBytes && (sharedBytes <= 0 || (bytes <= sharedBytes && claims(bytes)));
   }
 
   /** Where writes have stopped already, only this origin's own disk sets a limit. */
@@ -36,6 +66,10 @@ record DiskBudget(long sharedBytes, long ownBytes) {
       // No refusal, so that the command tries another origin.
       throw new UncheckedIOException(
           new IOException("this origin's disk has too little room for the build"));
+    } else if (writable && !claims(bytes)) {
+      throw new RefusedException(
+          "no_room",
+          "nothing was published: other builds need the room that the origins' disks have above their reserve. Make room there");
     }
   }
 }

@@ -23,6 +23,7 @@ final class SnapshotDraft implements Draft {
   private final Findings findings;
   private final Build build;
   private final Committer committer;
+  private final DiskBudget room;
 
   /** The snapshot's, and then that of the delta from each base. */
   private final List<Manifest> manifests = new ArrayList<>();
@@ -66,10 +67,10 @@ final class SnapshotDraft implements Draft {
         new Findings(site, plan, erased, bases.isEmpty() ? 0 : bases.getFirst(), position, job);
     build = new Build(inputs, findings, plan.store() ? site.chunks() : null);
     committer = new Committer(site, job);
+    room = new DiskBudget(site, plan.store());
     try (findings;
         var fresh = new RollForward(site, after)) {
       RollForward log = plan.log(fresh, position, job);
-      DiskBudget room = DiskBudget.now(site);
       build.run(log, site.workers(), room, job, committer::sendAhead);
       for (int i = 0; i < inputs.size(); i++) {
         long base = i == 0 ? 0 : bases.get(i - 1);
@@ -122,6 +123,7 @@ final class SnapshotDraft implements Draft {
     BuildTotals totals = build.totals(0);
     var version =
         new NewVersion(number, transfers.getFirst(), deltas, totals.rows(), totals.bytes(), terms);
+    room.keep();
     committer.replicate(version);
     job.report("loading it at the leader", 0);
     job.await(site.versions().preload(number, position));
@@ -130,6 +132,7 @@ final class SnapshotDraft implements Draft {
 
   @Override
   public void close() {
+    room.close();
     committer.close();
     build.close();
   }

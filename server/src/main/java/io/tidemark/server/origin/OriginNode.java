@@ -31,6 +31,7 @@ import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.upgrade.RatisImport;
 import io.tidemark.origin.writes.WarmUp;
 import io.tidemark.publish.build.HeapTarget;
+import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.server.routes.OriginRoutes;
 import io.tidemark.server.routes.TableRoutes;
 import io.tidemark.server.status.Dashboard;
@@ -62,6 +63,7 @@ public final class OriginNode implements RunningNode {
 
   private static final long CLOSE_SECONDS = 5;
 
+  private final RoomClaims room = new RoomClaims(System::nanoTime);
   private final Deque<AutoCloseable> opened;
   private final NodeHost host;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -138,7 +140,8 @@ public final class OriginNode implements RunningNode {
     RemovalNote.read(node.dir()).ifPresent(why -> NodeHost.exit(0, why));
     HttpServer http = host.http().server();
     Consensus consensus = origin.consensus();
-    var first = new ServedTable(host, node, options, null, origin, threads, http, tables.values());
+    var first =
+        new ServedTable(host, node, options, null, origin, threads, http, tables.values(), room);
     opened.push(first::close);
     var named = new NamedTables(origin, host.disk(), new TableHost(node, options));
     opened.push(() -> named.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
@@ -289,7 +292,7 @@ public final class OriginNode implements RunningNode {
     public NamedTables.Service serve(TableDefinition table, Origin of) throws IOException {
       HttpServer routes = host.http().server().newView();
       var served =
-          new ServedTable(host, node, options, table, of, threads, routes, tables.values());
+          new ServedTable(host, node, options, table, of, threads, routes, tables.values(), room);
       show(table.name(), served);
       routes.serveAs(table.name());
       tableCount.incrementAndGet();

@@ -30,6 +30,7 @@ import io.tidemark.origin.tables.OriginVersions;
 import io.tidemark.publish.Publisher;
 import io.tidemark.publish.build.EmptyVersion;
 import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.publish.erasure.Withholder;
 import io.tidemark.server.routes.AdminRoutes;
 import io.tidemark.server.routes.CutRoutes;
@@ -91,7 +92,8 @@ final class ServedTable {
       Origin origin,
       Executor threads,
       HttpServer http,
-      Collection<ServedTable> all)
+      Collection<ServedTable> all,
+      RoomClaims room)
       throws IOException {
     this.origin = origin;
     Path dir =
@@ -116,7 +118,8 @@ final class ServedTable {
             new ConsensusSources(origin, awaitsRestore),
             new ControlErasures(state, proposer),
             consensus::lastChanges,
-            dir.resolve("scratch"));
+            dir.resolve("scratch"),
+            room);
 
     publishes = new PublishRoutes(publisher.site());
 

@@ -1,0 +1,67 @@
+package io.tidemark.publish.build;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Shares the room above the origins' reserve among the builds of all of one origin's tables, so
+ * that no two are promised the same bytes. Safe on any thread.
+ */
+public final class RoomClaims {
+  /** By then the origins' reports of their room include a build that has ended. */
+  private static final long REPORTED_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final LongSupplier nanos;
+  private final List<Claim> claims = new ArrayList<>();
+
+  /** What would be spare if none of the claims had been written. */
+  private long roomBytes;
+
+  public RoomClaims(LongSupplier nanos) {
+    this.nanos = nanos;
+  }
+
+  /** An empty claim. What is reported as spare may or may not include what the others wrote. */
+  synchronized Claim open(long spareBytes) {
+    long before = claimedBytes();
+    claims.removeIf(each -> each.ended && nanos.getAsLong() - each.endedNanos > REPORTED_NANOS);
+    long claimed = claimedBytes();
+    long most = spareBytes + Math.min(claimed, Long.MAX_VALUE - spareBytes);
+    roomBytes = Math.clamp(roomBytes - (before - claimed), spareBytes, most);
+    claims.add(new Claim());
+    return claims.getLast();
+  }
+
+  private long claimedBytes() {
+    return claims.stream().mapToLong(each -> each.bytes).sum();
+  }
+
+  /** One build's part. */
+  final class Claim {
+    private long bytes;
+    private boolean ended;
+    private long endedNanos;
+
+    /** False if other builds need that room. The claim is then given up, so that they go on. */
+    boolean resize(long wanted) {
+      synchronized (RoomClaims.this) {
+        long others = claimedBytes() - bytes;
+        boolean fits = others == 0 || wanted <= roomBytes - others;
+        bytes = fits ? wanted : 0;
+        return fits;
+      }
+    }
+
+    void end(boolean stored) {
+      synchronized (RoomClaims.this) {
+        ended = true;
+        endedNanos = nanos.getAsLong();
+        if (!stored) {
+          claims.remove(this);
+        }
+      }
+    }
+  }
+}

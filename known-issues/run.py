@@ -24,7 +24,7 @@ SHOWN, HELD, NOT_RUN, BROKEN = "failed as expected", "held", "COULD NOT RUN", "B
 
 def play(script: Path, bases: "queue.Queue[int]") -> str:
     base, began = bases.get(), time.monotonic()
-    env = os.environ | {"PORT_BASE": str(base), "PYTHONDONTWRITEBYTECODE": "1"}
+    env = os.environ | {"PORT_BASE": str(base), "PYTHONDONTWRITEBYTECODE": "1", "AWS_EC2_METADATA_DISABLED": "true"}
     with (LOGS / f"{script.stem}.log").open("wb") as log:
         child = subprocess.Popen(
             [sys.executable, script], stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env, start_new_session=True
@@ -43,9 +43,13 @@ def play(script: Path, bases: "queue.Queue[int]") -> str:
     return verdict
 
 
+def chooses(word: str, script: Path) -> bool:
+    return word in str(script) or word == ("--fixed" if script.stem in FIXED else "--open")
+
+
 def main(words: list[str]) -> int:
     # The files that the scripts import have no dash in their names.
-    scripts = [s for s in sorted(SCRIPTS.glob("*/*-*.py")) if not words or any(word in str(s) for word in words)]
+    scripts = [s for s in sorted(SCRIPTS.glob("*/*-*.py")) if not words or any(chooses(word, s) for word in words)]
     lanes = max(1, len(os.sched_getaffinity(0)) // 2)
     bases: "queue.Queue[int]" = queue.Queue()
     for lane in range(lanes):

@@ -157,6 +157,17 @@ class AttachTest extends AgentStory {
     }
   }
 
+  @Test
+  void anUnfinishedLoadGoesWithATableThatIsNoLongerListed() throws Exception {
+    create("spend");
+    run("publish", build("monday"), "--at", 0);
+    ready(agent("default", "spend")).close();
+    Path draft = Files.move(shared.resolve("spend.table"), shared.resolve("spend.table.new"));
+    try (Subscriber _ = ready(agent("default"))) {
+      await().atMost(LIMIT).until(() -> Files.notExists(draft));
+    }
+  }
+
   private static Map<String, String> values(Scan scan) {
     var values = new TreeMap<String, String>();
     for (RowChunk chunk; (chunk = scan.next()) != null; ) {

@@ -9,6 +9,7 @@ import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
@@ -183,6 +184,17 @@ class TableGrantsTest {
     assertThatThrownBy(() -> sidecar.subscriber().table("ids"))
         .hasMessageContaining("ids")
         .hasMessageNotContaining("spend");
+  }
+
+  @Test
+  void aRenewalThatLacksAHeldTableIsPassedOver() throws IOException {
+    issue("renewed=subscriber:users");
+    Credentials held = Credentials.load(pki("renewed"));
+    held.requireTable(Role.SUBSCRIBER, new TableName("users"));
+    issue("renewed=subscriber:spend");
+    assertThat(held.reread()).isZero();
+    issue("renewed=subscriber:spend,users");
+    assertThat(held.reread()).isOne();
   }
 
   @Test

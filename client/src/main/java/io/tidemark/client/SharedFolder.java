@@ -64,11 +64,15 @@ record SharedFolder(Path path) {
 
   /** Those that can be read. */
   List<String> tables() {
+    return named(SUFFIX);
+  }
+
+  private List<String> named(String suffix) {
     try (Stream<Path> files = Files.list(path)) {
       return files
           .map(file -> file.getFileName().toString())
-          .filter(name -> name.endsWith(SUFFIX))
-          .map(name -> name.substring(0, name.length() - SUFFIX.length()))
+          .filter(name -> name.endsWith(suffix))
+          .map(name -> name.substring(0, name.length() - suffix.length()))
           .sorted()
           .toList();
     } catch (NoSuchFileException e) {
@@ -94,7 +98,9 @@ record SharedFolder(Path path) {
   }
 
   void deleteAllBut(List<String> held) throws IOException {
-    for (String table : tables()) {
+    for (String table :
+        Stream.concat(tables().stream(), named(SUFFIX + SharedTables.DRAFT_SUFFIX).stream())
+            .toList()) {
       if (!held.contains(table)) {
         SharedTables.delete(path.resolve(table + SUFFIX));
       }

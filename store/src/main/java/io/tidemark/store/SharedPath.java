@@ -46,7 +46,7 @@ final class SharedPath implements AutoCloseable {
 
   SharedPath(Path path) throws IOException {
     this.path = path;
-    draft = path.resolveSibling(path.getFileName() + ".new");
+    draft = path.resolveSibling(path.getFileName() + SharedTables.DRAFT_SUFFIX);
     Path lockFile = lockOf(path);
     try {
       // Whoever can open it can lock it, so readers must not.

@@ -16,6 +16,9 @@ import java.util.function.Predicate;
  * Opens tables that live in a file, which outlives them and which an {@link AttachedTable} reads.
  */
 public final class SharedTables {
+  /** Follows the name of a file that readers are yet to be shown. */
+  public static final String DRAFT_SUFFIX = ".new";
+
   private SharedTables() {}
 
   /**

@@ -46,7 +46,8 @@ abstract class ReleasedSite {
   /** The files only grow older, and their log must still be there. */
   static ProcessCluster origins(Path folder, int members) throws IOException {
     var cluster = new ProcessCluster(folder, members);
-    cluster.origins.forEach(origin -> origin.args.addAll(List.of("--log-retention", "36500d", "--max-downtime", "36500d")));
+    cluster.origins.forEach(origin ->
+        origin.args.addAll(List.of("--log-retention", "36500d", "--max-downtime", "36500d")));
     return cluster;
   }
 

@@ -61,6 +61,7 @@ public final class Credentials {
   private final Set<Role> requiredRoles = EnumSet.noneOf(Role.class);
   private final Set<String> requiredNames = new HashSet<>();
   private final Set<X509Certificate> replacedAuthorities = new HashSet<>();
+  private final Set<Map.Entry<Role, TableName>> requiredTables = new HashSet<>();
   private final Map<Object, SslContext> contexts = new ConcurrentHashMap<>();
   private final AtomicLong readAtNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong edition = new AtomicLong();
@@ -134,9 +135,14 @@ public final class Credentials {
     return current().access().everywhere().isEmpty();
   }
 
-  /** Refuses a table of which others would give this node nothing. */
-  public void requireTable(Role role, TableName table) throws IOException {
-    if (!mayUse(table, Set.of(Grant.of(role)))) {
+  /** Refuses, now and at each reload, what would get this node nothing of a table. */
+  public synchronized void requireTable(Role role, TableName table) throws IOException {
+    checkTable(current(), role, table);
+    requiredTables.add(Map.entry(role, table));
+  }
+
+  private void checkTable(Identity offered, Role role, TableName table) throws IOException {
+    if (!offered.access().covers(table, Set.of(Grant.of(role)))) {
       throw new IOException(
           "the credentials in %s do not make this node a %s of the table %s"
               .formatted(folder, role.word(), table));
@@ -258,6 +264,9 @@ public final class Credentials {
         }
         for (String name : requiredNames) {
           checkName(offered, name);
+        }
+        for (var table : requiredTables) {
+          checkTable(offered, table.getKey(), table.getValue());
         }
         changeAuthoritiesTo(offered);
         identity = offered;

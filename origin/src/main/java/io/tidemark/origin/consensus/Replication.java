@@ -214,6 +214,8 @@ final class Replication implements Machine {
         lastChange = id.index();
       }
       slot.apply(id, whole, this::answer);
+    } else {
+      reassembly.forget(piece.table());
     }
   }
 
@@ -241,6 +243,10 @@ final class Replication implements Machine {
       dropped.remove(table.number());
     }
     dropped.forEach(number -> Objects.requireNonNull(slots.remove(number)).onDropped());
+    reassembly.held().stream()
+        .map(EntryPiece::table)
+        .filter(table -> table > TableDefinition.DIRECTORY && !slots.containsKey(table))
+        .forEach(reassembly::forget);
     directory = next;
     levelIfLeading();
     listener.onDirectory(next);

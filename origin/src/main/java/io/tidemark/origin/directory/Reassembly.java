@@ -33,6 +33,11 @@ public final class Reassembly {
     return List.of();
   }
 
+  /** Forgets what a table that is gone had under way. */
+  public void forget(long table) {
+    unfinished.remove(table);
+  }
+
   public boolean isEmpty() {
     return unfinished.isEmpty();
   }

@@ -292,4 +292,15 @@ class KafkaFirstStartTest extends WithKafka {
       assertThat(beside.head()).isZero();
     }
   }
+
+  @Test
+  void aFirstStartSearchesBehindAnOpenTransaction() throws Exception {
+    try (var producer = producer("open", 1, Map.of("transactional.id", "open"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("open", increment("ann", "n", 1))).get();
+
+      assertThat(ingestToEnd("open").err()).contains("a row of the table");
+    }
+  }
 }

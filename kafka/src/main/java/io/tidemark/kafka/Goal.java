@@ -36,7 +36,7 @@ public final class Goal {
                 leader.thenApplyAsync(found -> found.sure().end(), Thread::startVirtualThread)));
   }
 
-  boolean isSaved() {
+  public boolean isSaved() {
     for (var end : ends.values()) {
       if (end.state() == CompletableFuture.State.FAILED && !told) {
         LOG.warn("Waiting for the topic's end: {}", end.exceptionNow().getMessage());
@@ -52,6 +52,14 @@ public final class Goal {
       return false;
     }
     Map<String, SourceStanding> standings = feed.standings();
+    // Whoever holds a partition may not yet know that Kafka has reused its source's offsets.
+    return reachesEnds(standings)
+        && feed.topic().allLeaders().stream()
+            .allMatch(leader ->
+                new Partition(feed, leader, standings.get(feed.source(leader.id()))).isInKafka());
+  }
+
+  private boolean reachesEnds(Map<String, SourceStanding> standings) {
     return ends.entrySet().stream()
         .allMatch(end -> {
           SourceStanding standing = standings.get(feed.source(end.getKey()));

@@ -3,6 +3,7 @@ package io.tidemark.kafka;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
+import io.tidemark.core.Failures;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,49 +43,73 @@ public record Overlap(TopicFeed feed, Properties properties) {
 
   /** Why a table that can be served may hold some of the records that these partitions have now. */
   Optional<String> in(List<TopicPartition> partitions) {
-    var own = new Properties();
-    own.putAll(properties);
-    own.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-    try (var consumer = BoundedConsumer.open(own)) {
-      consumer.assign(partitions);
-      consumer.seekToBeginning(partitions);
-      var ends = consumer.endOffsets(partitions, PATIENCE);
-      var unsearched = new LinkedHashSet<ByteBuffer>();
-      var credit = new Credit(0);
-      long unsearchedBytes = 0;
-      long leastLeft = Long.MAX_VALUE;
-      long movedNanos = System.nanoTime();
-      while (true) {
-        long left = 0;
-        for (var end : ends.entrySet()) {
-          left += Math.max(0, end.getValue() - consumer.position(end.getKey(), PATIENCE));
-        }
-        if (left == 0) {
-          return inAnyVersion(unsearched);
-        } else if (left < leastLeft) {
-          leastLeft = left;
-          movedNanos = System.nanoTime();
-        } else if (System.nanoTime() - movedNanos > PATIENCE.plus(consumer.throttle()).toNanos()) {
-          throw new TimeoutException("a first start must read every partition, and one is silent");
-        }
-        List<byte[]> keys = keysOf(consumer.poll(POLL), credit);
-        if (anyInTable(keys)) {
-          return Optional.of("its records change a row of the table");
-        }
-        for (byte[] key : keys) {
-          unsearchedBytes += unsearched.add(ByteBuffer.wrap(key)) ? key.length : 0;
-          if (unsearched.size() == KEYS_A_SEARCH || unsearchedBytes >= KEY_BYTES_A_SEARCH) {
-            Optional<String> doubt = inAnyVersion(unsearched);
-            if (doubt.isPresent()) {
-              return doubt;
-            }
-            unsearched.clear();
-            unsearchedBytes = 0;
-          }
-        }
+    // Asked first, so that only an open transaction puts an end past the committed one.
+    Map<Integer, Long> ends =
+        Leader.ends(
+            feed.topic().leadersOf(partitions).values().stream().map(Failures::join).toList());
+    try (var committed = open("read_committed", partitions)) {
+      committed.seekToBeginning(partitions);
+      Map<TopicPartition, Long> settled = committed.endOffsets(partitions, PATIENCE);
+      var unsettled = new HashMap<TopicPartition, Long>();
+      settled.forEach(
+          (id, from) -> unsettled.put(id, Math.max(from, ends.getOrDefault(id.partition(), from))));
+      Optional<String> doubt = search(committed, settled);
+      if (doubt.isPresent() || unsettled.equals(settled)) {
+        return doubt;
+      }
+      try (var rest = open("read_uncommitted", partitions)) {
+        settled.forEach(rest::seek);
+        return search(rest, unsettled);
       }
     } catch (RefusedException e) {
       return Optional.of("the table could not be searched for them (" + e.getMessage() + ")");
+    }
+  }
+
+  private BoundedConsumer open(String isolation, List<TopicPartition> partitions) {
+    var own = new Properties();
+    own.putAll(properties);
+    own.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+    own.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation);
+    var consumer = BoundedConsumer.open(own);
+    consumer.assign(partitions);
+    return consumer;
+  }
+
+  private Optional<String> search(BoundedConsumer consumer, Map<TopicPartition, Long> ends) {
+    var unsearched = new LinkedHashSet<ByteBuffer>();
+    var credit = new Credit(0);
+    long unsearchedBytes = 0;
+    long leastLeft = Long.MAX_VALUE;
+    long movedNanos = System.nanoTime();
+    while (true) {
+      long left = 0;
+      for (var end : ends.entrySet()) {
+        left += Math.max(0, end.getValue() - consumer.position(end.getKey(), PATIENCE));
+      }
+      if (left == 0) {
+        return inAnyVersion(unsearched);
+      } else if (left < leastLeft) {
+        leastLeft = left;
+        movedNanos = System.nanoTime();
+      } else if (System.nanoTime() - movedNanos > PATIENCE.plus(consumer.throttle()).toNanos()) {
+        throw new TimeoutException("a first start must read every partition, and one is silent");
+      }
+      List<byte[]> keys = keysOf(consumer.poll(POLL), credit);
+      if (anyInTable(keys)) {
+        return Optional.of("its records change a row of the table");
+      }
+      for (byte[] key : keys) {
+        unsearchedBytes += unsearched.add(ByteBuffer.wrap(key)) ? key.length : 0;
+        if (unsearched.size() == KEYS_A_SEARCH || unsearchedBytes >= KEY_BYTES_A_SEARCH) {
+          Optional<String> doubt = inAnyVersion(unsearched);
+          if (doubt.isPresent()) {
+            return doubt;
+          }
+          unsearched.clear();
+          unsearchedBytes = 0;
+        }
+      }
     }
   }
 

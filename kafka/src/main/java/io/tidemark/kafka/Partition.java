@@ -44,6 +44,7 @@ final class Partition {
   private final TopicFeed feed;
   private final Leader leader;
   private final TopicPartition id;
+  private final boolean adrift;
 
   /** The offsets of the unusable records that the tally has, and the origins do not yet. */
   private final Set<Long> noted = new HashSet<>();
@@ -69,6 +70,7 @@ final class Partition {
     this.leader = leader;
     this.id = leader.id();
     exists = standing != null;
+    adrift = standing != null && standing.adrift();
     offset = standing == null ? -1 : standing.offset();
     generation = standing == null ? 0 : standing.generation();
     // A mark that a follower has copied may reach past the offset.
@@ -89,6 +91,23 @@ final class Partition {
     return leader;
   }
 
+  /** Whether the leader has all that was saved, as far as epochs tell. It changes nothing. */
+  boolean isInKafka() {
+    EpochEndOffset end =
+        epochs.latest().filter(_ -> !isInLeadersEpoch()).map(leader::endOf).orElse(null);
+    return !adrift && (end == null || reachesSource(end));
+  }
+
+  /** Whether the present leader wrote the last saved record. */
+  boolean isInLeadersEpoch() {
+    return epochs.latest().orElse(-1) == leader.epoch();
+  }
+
+  private boolean reachesSource(EpochEndOffset end) {
+    return end.endOffset() >= 0
+        && epochs.lastInCommon(end.leaderEpoch(), end.endOffset()) >= offset;
+  }
+
   /**
    * Goes back to the last record that Kafka still has, if it has truncated some that were saved.
    *
@@ -100,13 +119,12 @@ final class Partition {
       if (end == null) {
         break;
       }
-      boolean known = end.endOffset() >= 0;
-      if (known && epochs.lastInCommon(end.leaderEpoch(), end.endOffset()) >= offset) {
+      if (reachesSource(end)) {
         behind = end.endOffset() > offset + 1;
         return true;
       }
       leader.sure();
-      if (!known) {
+      if (end.endOffset() < 0) {
         return false;
       }
       feed.topic().confirm();

@@ -5,7 +5,6 @@ import io.tidemark.client.write.WriteSender;
 import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.transfer.Failure;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,14 +45,6 @@ public record TopicFeed(
       }
     });
     return all;
-  }
-
-  /** The last offset of every partition, asked afresh. Throws unless all are known. */
-  public Map<String, Long> ends() {
-    var ends = new HashMap<String, Long>();
-    Leader.ends(topic.allLeaders())
-        .forEach((partition, end) -> ends.put(name + "-" + partition, end - 1));
-    return ends;
   }
 
   /** Fails unless the operator has agreed to go on without these records. */

@@ -69,7 +69,8 @@ public record UnusableRecord(
   /** Under an error which says that it may be about any row, so that any erasure takes its copy. */
   private UnusableRecord opaque(String code, RecordReader reader) {
     if (value != null) {
-      return new UnusableRecord(offset, last, code, message, key, value);
+      byte[] copy = reader.isMapped() ? reader.withUnknownKeys(value) : value;
+      return new UnusableRecord(offset, last, code, message, key, copy);
     }
     return key == null
         ? this

@@ -20,6 +20,7 @@ import io.tidemark.kafka.Sample;
 import io.tidemark.kafka.SchemaWait;
 import io.tidemark.kafka.Tally;
 import io.tidemark.kafka.Topic;
+import io.tidemark.kafka.TopicEnds;
 import io.tidemark.kafka.TopicFeed;
 import io.tidemark.kafka.Usability;
 import io.tidemark.kafka.records.RecordReader;
@@ -206,7 +207,7 @@ public final class KafkaCommand extends Action {
     // Once it has joined the group, its partitions wait for whatever it has left to do.
     feed.writeSender().connect();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(finished)));
-    try (var _ = untilEnd ? null : Prover.start(feed.origins(), feed.name(), feed::ends)) {
+    try (var _ = untilEnd ? null : Prover.start(feed.origins(), feed.name(), new TopicEnds(feed))) {
       var bootstrap = new Bootstrap(properties, feed.topic().leaders());
       Connector.End end;
       do {

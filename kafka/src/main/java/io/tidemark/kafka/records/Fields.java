@@ -100,6 +100,18 @@ record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
 
   /** A missing node if there is no such field. Whatever is inside a null is null. */
   JsonNode find(Name name) {
+    JsonNode node = at(name);
+    Unreadable.refuse(name.text, node);
+    return node;
+  }
+
+  /** As {@link #require}, but a list's items are judged only as a rule reads them. */
+  JsonNode requireItems(Name name) {
+    JsonNode node = at(name);
+    return node.isArray() ? node : require(name);
+  }
+
+  private JsonNode at(Name name) {
     JsonNode node =
         switch (name.steps.getFirst()) {
           case "@value" -> value;
@@ -112,7 +124,6 @@ record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
         node = node.isArray() ? node.at("/" + step) : node.path(step);
       }
     }
-    Unreadable.refuse(name.text, node);
     return node;
   }
 

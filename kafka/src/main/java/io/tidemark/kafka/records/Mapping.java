@@ -76,7 +76,7 @@ public final class Mapping {
       if (each == null) {
         return List.of(Fields.NODES.missingNode());
       }
-      JsonNode list = fields.require(each);
+      JsonNode list = fields.requireItems(each);
       if (!list.isArray() && !list.isNull()) {
         throw new FormatException(each.text() + " is not a list");
       }

@@ -25,7 +25,7 @@ public final class RecordReader {
 
   private static final byte[] KEYS = "{\"tidemark_keys\":".getBytes(UTF_8);
 
-  /** The lines before a tombstone whose row is unknown, with a mapping and without. */
+  /** The lines before a record whose row is unknown, with a mapping and without. */
   private static final byte[] UNKEYED = "{\"tidemark_keys\":null}\n".getBytes(UTF_8);
 
   private static final byte[] UNMAPPED = "{\"tidemark_keys\":[]}\n".getBytes(UTF_8);
@@ -99,12 +99,11 @@ public final class RecordReader {
 
   /** The same for a record that was set aside, with or without {@link #copy} and its keys. */
   public Parsed readCopy(byte @Nullable [] key, byte @Nullable [] kept) {
-    if (kept == null
-        && tombstones == Tombstones.DELETE
-        && mapping == null
-        && key != null
-        && hasKeys(key)
-        && Arrays.mismatch(key, UNMAPPED) != UNMAPPED.length) {
+    byte[] marked = kept == null && tombstones == Tombstones.DELETE ? key : kept;
+    if (mapping == null
+        && marked != null
+        && hasKeys(marked)
+        && Arrays.mismatch(marked, UNMAPPED) != UNMAPPED.length) {
       throw new FormatException("a mapping makes the key of this record's row: give --mapping");
     }
     byte[] copy = kept == null ? null : withoutKeys(kept);
@@ -137,7 +136,7 @@ public final class RecordReader {
         : new Encoder().raw(KEYS).raw(keys).raw("}\n".getBytes(UTF_8)).raw(copy).toBytes();
   }
 
-  /** The same for the key of a tombstone whose row is unknown. */
+  /** The same for a record whose row is unknown. */
   public byte[] withUnknownKeys(byte[] copy) {
     return new Encoder().raw(mapping == null ? UNMAPPED : UNKEYED).raw(copy).toBytes();
   }

@@ -163,4 +163,24 @@ class MappingTest {
     assertThatThrownBy(() -> reader(mapping).read(null, json("{'t': {'a': 1e999999999}}")))
         .hasMessageContaining("too long");
   }
+
+  @Test
+  void anItemMayHaveAnUnreadableFieldThatNoRuleReads() {
+    gives(
+        "{'each': 'ads', 'op': 'delete', 'key': '${@item.id}'}",
+        "{'ads': [{'id': 'a', 'n': 1e9999}]}",
+        "{'op': 'delete', 'key': 'a'}");
+  }
+
+  @Test
+  void aMappedRecordThatLooksLikeAChangeIsNotReplayedWithoutAMapping() {
+    byte[] value = json("{'op': 'delete', 'key': 'c1'}");
+    RecordReader mapped = reader("{'op': 'delete', 'key': 'eu:${key}'}");
+    for (byte[] copy :
+        List.of(mapped.withKeys(value, null, value), mapped.withUnknownKeys(value))) {
+      assertThatThrownBy(() -> new RecordReader(null, null, null, null).readCopy(null, copy))
+          .hasMessageContaining("--mapping");
+      assertThat(mapped.readCopy(null, copy).changes()).containsExactly(Change.delete("eu:c1"));
+    }
+  }
 }

@@ -4,9 +4,11 @@ import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -138,19 +140,22 @@ final class AdmissionQueue {
     return line.contains(child);
   }
 
-  /** One of those that are fed, at random, and of the child's zone if that is soon found. */
+  /**
+   * Of a few random ones that are fed, the last heard from in the child's zone, as a silent one may
+   * be frozen.
+   */
   @Nullable Node standInFor(Child child) {
     if (standIns.isEmpty()) {
       standIns = List.copyOf(fed);
     }
-    Node found = null;
-    for (int draws = Math.min(MAX_DRAWS, standIns.size()); draws > 0; draws--) {
-      found = standIns.get(env.random().nextInt(standIns.size())).node;
-      if (found != null && child.node != null && found.sameZone(child.node)) {
-        break;
-      }
-    }
-    return found;
+    return Stream.generate(() -> standIns.get(env.random().nextInt(standIns.size())))
+        .limit(Math.min(MAX_DRAWS, standIns.size()))
+        .max(
+            Comparator.comparing((Child it) ->
+                    it.node != null && child.node != null && it.node.sameZone(child.node))
+                .thenComparingLong(it -> it.heardNanos))
+        .map(it -> it.node)
+        .orElse(null);
   }
 
   /** How many are in line. Safe on any thread. */

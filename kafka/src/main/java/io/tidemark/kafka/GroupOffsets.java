@@ -46,7 +46,11 @@ final class GroupOffsets {
     try {
       consumer
           .committed(fresh, LAST_LIMIT)
-          .forEach((id, last) -> usability.resume(id, last == null ? "" : last.metadata()));
+          .forEach((id, last) -> {
+            if (last != null) {
+              usability.resume(id, last.offset(), last.metadata());
+            }
+          });
     } catch (TimeoutException e) {
       LOG.warn("Earlier records of {} excuse no unusable ones: {}", fresh, e.getMessage());
     }

@@ -74,16 +74,16 @@ public final class Usability {
     return "credit " + of(id).balance() + " " + format;
   }
 
-  /** Takes over such a note. Records that other flags could use excuse nothing. */
-  synchronized void resume(TopicPartition id, String note) {
+  /**
+   * Takes over such a note. Records that other flags could use excuse nothing. Earlier releases
+   * left none, so all the records that they passed count.
+   */
+  synchronized void resume(TopicPartition id, long passed, String note) {
     Matcher parts = NOTE.matcher(note);
-    if (parts.matches() && parts.group(2).equals(format)) {
-      long balance = Long.parseLong(parts.group(1));
-      partitions.put(id, new Credit(balance));
-      if (balance > Math.max(0, topic.balance())) {
-        topic = new Credit(balance);
-      }
-    }
+    boolean same = parts.matches() && parts.group(2).equals(format);
+    var credit = new Credit(note.isEmpty() ? passed : same ? Long.parseLong(parts.group(1)) : 0);
+    partitions.put(id, credit);
+    topic.earn(credit.balance());
   }
 
   private Credit of(TopicPartition id) {

@@ -83,7 +83,7 @@ public final class RecordReader {
   public Parsed readJson(byte @Nullable [] key, byte[] json) {
     Limits.check("a record", json.length, Limits.WRITE_BYTES);
     if (mapping == null) {
-      return Parsed.of(json);
+      return unmapped(json);
     }
     byte[] changes = mapping.apply(fields(key, Fields.parse(json)));
     if (changes == null) {
@@ -93,6 +93,21 @@ public final class RecordReader {
     if (!parsed.passedOver().isEmpty()) {
       throw new FormatException(
           "the mapping has a field that no change has: " + parsed.passedOver().getFirst());
+    }
+    return parsed;
+  }
+
+  /** With no mapping, every field is read that is not passed over. */
+  private Parsed unmapped(byte[] json) {
+    Parsed parsed = Parsed.of(json);
+    if (decoder != null && Unreadable.isIn(json)) {
+      JsonNode tree = Fields.parse(json);
+      for (JsonNode change : tree.isArray() ? tree : List.of(tree)) {
+        change
+            .propertyStream()
+            .filter(field -> !parsed.passedOver().contains(field.getKey()))
+            .forEach(field -> Unreadable.refuse(field.getKey(), field.getValue()));
+      }
     }
     return parsed;
   }

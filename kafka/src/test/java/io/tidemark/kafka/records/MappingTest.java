@@ -183,4 +183,14 @@ class MappingTest {
       assertThat(mapped.readCopy(null, copy).changes()).containsExactly(Change.delete("eu:c1"));
     }
   }
+
+  @Test
+  void withNoMappingAnUnreadableFieldCountsUnlessItIsPassedOver() {
+    var reader = new RecordReader(bytes -> bytes, null, null, null);
+    String change = "{'op': 'put', 'key': 'k', 'tags': %s, 'more': %s}";
+    var unreadable = Unreadable.node("no type");
+    assertThatThrownBy(() -> reader.read(null, json(change.formatted(unreadable, 1))))
+        .hasMessageContaining("tags cannot be read");
+    assertThat(reader.read(null, json(change.formatted("{}", unreadable))).changes()).hasSize(1);
+  }
 }

@@ -485,7 +485,7 @@ final class ChunkFile {
       if (bytes.length > 0) {
         checksum = Checksum.namedBy(bytes);
         offsets.putAll(entries(bytes));
-        indexEnd = bytes.length - (bytes.length - 1) % ENTRY_BYTES;
+        indexEnd = bytes.length - (bytes.length - 1L) % ENTRY_BYTES;
       }
     } catch (MalformedException e) {
       LOG.warn("Fetching {} anew: {}", name, e.getMessage());

@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -165,7 +166,7 @@ class LostTableStoriesTest {
     damage(snapshot(1), ".chunks", fleet.origins());
     fleet.origins().subList(1, 3).forEach(LostTableStoriesTest::restart);
 
-    sim.runUntil(this::allServe, ofSeconds(120));
+    sim.runUntil(this::allServe, ofMinutes(2));
   }
 
   private void startARolloutThatWaits() {
@@ -188,7 +189,7 @@ class LostTableStoriesTest {
     Transfer damaged = snapshot(3);
     damage(damaged, ".chunks", fleet.origins());
 
-    sim.runUntil(() -> !snapshot(3).equals(damaged), ofSeconds(300));
+    sim.runUntil(() -> !snapshot(3).equals(damaged), ofMinutes(5));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import io.tidemark.client.http.Call;
+import org.awaitility.Awaitility;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -27,4 +29,10 @@ class BackupSetTest extends SharedTableStory {
     run("backup", "--all-tables", "--to", dir.resolve("newer"));
     run("restore", "--from", dir.resolve("older"), "--erasures", dir.resolve("newer"), "--dry-run");
   }
+
+@Test
+void aClusterThatAwaitsARestoreHoldsItsFeaturesBackForTheFormerFleet() throws IOException {
+try (var empty = OneOrigin.awaitingRestore(dir.resolve("empty"))) {
+Awaitility.await().atMost(LIMIT).untilAsserted(() -> assertThat(empty.call(Call.get("/v1/fleet")).path("features").toString()).contains("or a restore"));
+}}
 }

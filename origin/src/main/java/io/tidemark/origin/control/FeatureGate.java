@@ -62,7 +62,7 @@ public final class FeatureGate {
     others = gates;
   }
 
-  /** Says how to tell whether the table is a standby, to which a primary's nodes may come. */
+  /** Says how to tell whether the table is a standby or is being restored, so that another cluster's nodes may come. */
   public void standsByWhile(BooleanSupplier test) {
     follows = test;
   }
@@ -210,7 +210,7 @@ public final class FeatureGate {
     if (isEnabledInAny(feature)) {
       return "another table has it, so it will be within seconds";
     } else if (awaitsPrimary(feature)) {
-      return "it waits until `follow` finds it enabled in the followed cluster, or until ten minutes after a takeover";
+      return "it waits until `follow` finds it enabled in the followed cluster, or until ten minutes after a takeover or a restore";
     }
     List<String> lacking = lacking(feature);
     if (lacking.isEmpty()) {

@@ -187,7 +187,8 @@ final class ServedTable {
             withholder.load();
           }
         });
-    standBy(http);
+    // A restore of named tables alone leaves the default one waiting for good.
+standBy(http, () -> seeds.awaited() != null && (table != null || all.size() <= 1 || consensus.seed() != null));
     chores.every(OFTEN, "drop the prints of an ended cut", publishes::tidy);
     chores.every(
         Duration.ofSeconds(1), "announce the table's settings", () -> announce(takesBuilds));
@@ -229,10 +230,10 @@ final class ServedTable {
     }
   }
 
-  /** Keeps a standby's features behind its primary's. */
-  private void standBy(HttpServer http) {
+  /** Holds features back while the nodes of a primary, or of a lost cluster, may yet come. */
+private void standBy(HttpServer http, BooleanSupplier restoring) {
     FeatureGate gate = origin.features();
-    gate.standsByWhile(() -> origin.consensus().proofs().feed(Copy.SOURCE).isPresent());
+    gate.standsByWhile(() -> restoring.getAsBoolean() || origin.consensus().proofs().feed(Copy.SOURCE).isPresent());
     http.post(
         "/v1/copies/features",
         Permission.WRITE,

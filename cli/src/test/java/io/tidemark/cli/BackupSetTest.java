@@ -1,12 +1,12 @@
 package io.tidemark.cli;
 
-import io.tidemark.client.http.Call;
-import org.awaitility.Awaitility;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.http.Call;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 class BackupSetTest extends SharedTableStory {
@@ -30,9 +30,14 @@ class BackupSetTest extends SharedTableStory {
     run("restore", "--from", dir.resolve("older"), "--erasures", dir.resolve("newer"), "--dry-run");
   }
 
-@Test
-void aClusterThatAwaitsARestoreHoldsItsFeaturesBackForTheFormerFleet() throws IOException {
-try (var empty = OneOrigin.awaitingRestore(dir.resolve("empty"))) {
-Awaitility.await().atMost(LIMIT).untilAsserted(() -> assertThat(empty.call(Call.get("/v1/fleet")).path("features").toString()).contains("or a restore"));
-}}
+  @Test
+  void aClusterThatAwaitsARestoreHoldsItsFeaturesBackForTheFormerFleet() throws IOException {
+    try (var empty = OneOrigin.awaitingRestore(dir.resolve("empty"))) {
+      Awaitility.await()
+          .atMost(LIMIT)
+          .untilAsserted(() ->
+              assertThat(empty.call(Call.get("/v1/fleet")).path("features").toString())
+                  .contains("or a restore"));
+    }
+  }
 }

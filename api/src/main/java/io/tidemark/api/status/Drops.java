@@ -1,6 +1,7 @@
 package io.tidemark.api.status;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -8,13 +9,16 @@ import java.util.UUID;
  *
  * @param logs which nodes may delete
  * @param names not used again since, and for which no host waits
+ * @param features those that the cluster had enabled, and that its heir may therefore enable to
+ *     take these
  */
-public record Drops(List<UUID> logs, List<String> names) {
+public record Drops(List<UUID> logs, List<String> names, List<String> features) {
   public static final String PATH = "/v1/drops";
-  public static final Drops NONE = new Drops(List.of(), List.of());
+  public static final Drops NONE = new Drops(List.of(), List.of(), List.of());
 
   public Drops {
     logs = List.copyOf(logs);
     names = List.copyOf(names);
+    features = List.copyOf(Objects.requireNonNullElse(features, List.of()));
   }
 }

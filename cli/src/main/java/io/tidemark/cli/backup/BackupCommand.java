@@ -113,7 +113,7 @@ public final class BackupCommand extends TablesAction {
 
   private Drops drops() throws IOException {
     if (subscriber != null) {
-      return new Drops(List.of(), droppedNames);
+      return new Drops(List.of(), droppedNames, List.of());
     }
     try (Origins origins = cluster.connectToCluster()) {
       return DropTransfer.read(origins).orElse(Drops.NONE);

@@ -62,7 +62,10 @@ public final class FeatureGate {
     others = gates;
   }
 
-  /** Says how to tell whether the table is a standby or is being restored, so that another cluster's nodes may come. */
+  /**
+   * Says how to tell whether the table is a standby or is being restored, so that another cluster's
+   * nodes may come.
+   */
   public void standsByWhile(BooleanSupplier test) {
     follows = test;
   }

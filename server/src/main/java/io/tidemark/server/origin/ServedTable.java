@@ -188,7 +188,11 @@ final class ServedTable {
           }
         });
     // A restore of named tables alone leaves the default one waiting for good.
-standBy(http, () -> seeds.awaited() != null && (table != null || all.size() <= 1 || consensus.seed() != null));
+    standBy(
+        http,
+        () ->
+            seeds.awaited() != null
+                && (table != null || all.size() <= 1 || consensus.seed() != null));
     chores.every(OFTEN, "drop the prints of an ended cut", publishes::tidy);
     chores.every(
         Duration.ofSeconds(1), "announce the table's settings", () -> announce(takesBuilds));
@@ -231,9 +235,10 @@ standBy(http, () -> seeds.awaited() != null && (table != null || all.size() <= 1
   }
 
   /** Holds features back while the nodes of a primary, or of a lost cluster, may yet come. */
-private void standBy(HttpServer http, BooleanSupplier restoring) {
+  private void standBy(HttpServer http, BooleanSupplier restoring) {
     FeatureGate gate = origin.features();
-    gate.standsByWhile(() -> restoring.getAsBoolean() || origin.consensus().proofs().feed(Copy.SOURCE).isPresent());
+    gate.standsByWhile(() ->
+        restoring.getAsBoolean() || origin.consensus().proofs().feed(Copy.SOURCE).isPresent());
     http.post(
         "/v1/copies/features",
         Permission.WRITE,

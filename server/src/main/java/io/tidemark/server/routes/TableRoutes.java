@@ -22,6 +22,7 @@ import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
@@ -213,7 +214,8 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     return Response.json(
         new Drops(
             now.dropped(),
-            now.droppedNames().stream().filter(request::mayUse).map(TableName::value).toList()));
+            now.droppedNames().stream().filter(request::mayUse).map(TableName::value).toList(),
+            now.dropped().isEmpty() ? List.of() : defaultTable.state().features()));
   }
 
   private Response restoreDrops(Request request) throws IOException {
@@ -226,6 +228,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     if (earlier == null) {
       throw ApiException.badRequest("the body must have the lists `logs` and `names`");
     }
+    defaultTable.features().hearOfPrimary(earlier.features());
     change(
         request,
         new TableCommand.RestoreDrops(

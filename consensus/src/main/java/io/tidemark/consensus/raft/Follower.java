@@ -57,6 +57,7 @@ final class Follower implements Role {
   private long statedSynced = -1;
   private boolean answerDue;
   private long advancedAt = Time.LONG_AGO;
+  private long rejectedAt = Time.LONG_AGO;
   private Snapshot.Header arriving = Snapshot.NONE.header();
   private Rope.Builder pieces = new Rope.Builder();
   private long heardAt;
@@ -149,7 +150,7 @@ final class Follower implements Role {
     round = Math.max(round, append.round());
     leaderCommit = Math.max(leaderCommit, append.commit());
     EntryId previous = append.previous();
-    if (self.isCrowded()) {
+    if (self.isCrowded() && !isDueRejection(append)) {
       self.note(Event.IGNORED_AN_APPEND_WHEN_CROWDED);
     } else if (!log.has(previous)) {
       if (!log.holds(previous)) {
@@ -159,10 +160,19 @@ final class Follower implements Role {
       self.note(early ? Event.REJECTED_BEFORE_BASE : Event.REJECTED_AN_APPEND);
       EntryId hint = log.id(Math.max(log.lastNotAfter(previous), log.base().index()));
       self.send(leader, new Reject(self.term(), append.attempt(), hint));
+      rejectedAt = time.now();
     } else {
       matched = Math.max(matched, self.take(previous, append.entries()));
       answerDue |= append.entries().isEmpty();
     }
+  }
+
+  /**
+   * A crowded member must say what it lacks, or the leader would never send the snapshot that lets
+   * it go on. It does so seldom, as a leader that still has the entries sends those again instead.
+   */
+  private boolean isDueRejection(Append append) {
+    return !log.has(append.previous()) && time.since(rejectedAt) > Time.SECOND;
   }
 
   /** A snapshot that misses a piece is sent again, when the append that follows it is rejected. */

@@ -213,6 +213,21 @@ class ReplicationScriptsTest {
   }
 
   @Test
+  void aFollowerThatCanTakeNoSnapshotGoesOnFromTheLeaders() {
+    var s = new Script(3, 8 << 10);
+    s.sizes = s.sizes.fittedToHeap(256 << 10);
+    s.restart(s.c);
+    s.saveEverywhere();
+    s.c.refusesSnapshots = true;
+    for (int i = 0; i < 100; i++) {
+      s.save();
+    }
+    s.saveEverywhere();
+    assertThat(s.c.events)
+        .containsSubsequence(Event.IGNORED_AN_APPEND_WHEN_CROWDED, Event.INSTALLED_SNAPSHOT);
+  }
+
+  @Test
   void aSnapshotThatLosesAPieceIsSentAgain() {
     var s = new Script(3, 8 << 10);
     s.c.kill();

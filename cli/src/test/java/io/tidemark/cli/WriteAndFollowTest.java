@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,6 +73,37 @@ class WriteAndFollowTest extends WriteStory {
     assertThat(follower.get().err()).contains("now leads to", "sources retire");
     assertThat(origin.run("write", "--follow", feed).err()).contains("up to line 2", "--resume");
     assertThat(saved()).isEqualTo(2);
+  }
+
+  /** Points the link "current" at this folder, and returns the feed's path through it. */
+  private Path release(String folder) throws IOException {
+    Path link = dir.resolve("current");
+    Files.deleteIfExists(link);
+    return Files.createSymbolicLink(link, Files.createDirectory(dir.resolve(folder)))
+        .resolve("feed");
+  }
+
+  @Test
+  void aCopyBehindAMovedLinkIgnoresALeftFlagAndNeedsOneAnswer() throws Exception {
+    line += line.replace("\"n\"", "\"m\"");
+    for (String folder : new String[] {"first", "second"}) {
+      feed = Files.writeString(release(folder), line + "bad\n");
+      origin.run("write", "--follow", feed, "--again");
+      assertThat(saved()).isEqualTo(2);
+    }
+    origin.run("write", "--follow", Files.writeString(feed, line + line + "bad\n"), "--resume");
+    assertThat(saved()).isEqualTo(4);
+  }
+
+  @Test
+  void aLinkThatMovedDuringAnOutageAsksAboutTheOldFilesRest() throws Exception {
+    origin.run("write", "--follow", Files.writeString(release("first one"), line + "bad\n"));
+    feed = Files.writeString(release("second"), line.replace("\"n\"", "\"m\"") + "bad\n");
+    assertThat(origin.run("write", "--follow", feed).err()).contains("first one", "has more");
+    assertThat(saved()).isEqualTo(1);
+    origin.run("write", "--follow", feed, "--resume");
+    assertThat(saved()).isEqualTo(2);
+    assertThat(origin.run("write", "--follow", feed).err()).doesNotContain("has more");
   }
 
   @Test

@@ -59,6 +59,11 @@ public record Bookmarks(
     return open(Bookmark.OF_LOAD + id(("start/" + path).getBytes(UTF_8)));
   }
 
+  /** See {@link LastTarget}. */
+  BookmarkClient ofLastTarget(Path given) {
+    return open(Bookmark.OF_LOAD + id(("target/" + given).getBytes(UTF_8)));
+  }
+
   /** The path must have its folder's real path. */
   public BookmarkClient ofFollower(Path path) {
     return open(Bookmark.OF_FILE + id(path));

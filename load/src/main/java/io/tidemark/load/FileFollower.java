@@ -35,6 +35,7 @@ public final class FileFollower {
   private final BookmarkClient bookmark;
   private final Followers followers;
   private final Answers answers;
+  private final LastTarget lastTarget;
   private final FeedProof proof;
   private final Consumer<String> progress;
 
@@ -55,7 +56,8 @@ public final class FileFollower {
     this.bookmarks = bookmarks;
     this.bookmark = bookmarks.ofFollower(path);
     this.followers = new Followers(given, folder, bookmarks);
-    this.answers = new Answers(path, bookmarks, log);
+    this.answers = new Answers(given.normalize(), path, bookmarks, log);
+    this.lastTarget = new LastTarget(given.normalize(), path, bookmarks);
     this.proof = proof;
     this.progress = progress;
   }
@@ -72,7 +74,12 @@ public final class FileFollower {
           "--%s is ignored, as it may be left from an earlier start. Take it out of any service's command line. To use it again, first follow once without it"
               .formatted(flag.name().toLowerCase(Locale.ROOT)));
     }
-    Choice unspent = takeOver(answer) ? Choice.ASK : answer;
+    if (answer == Choice.ASK) {
+      lastTarget.requireSaved();
+    }
+    TailState taken = takeOver(answer);
+    lastTarget.record();
+    Choice unspent = taken == null || followers.isOnlyFileOf(taken) ? answer : Choice.ASK;
     Bookmark now = bookmark.read();
     TailState beginning = null;
     for (Choice choice = unspent; ; choice = Choice.ASK) {
@@ -100,8 +107,8 @@ public final class FileFollower {
     }
   }
 
-  /** Returns whether it has taken the place of a follower with another name or path. */
-  private boolean takeOver(Choice choice) throws IOException {
+  /** Returns the place that it has taken from a follower with another name or path, if any. */
+  private @Nullable TailState takeOver(Choice choice) throws IOException {
     String note = bookmark.read().place();
     TailState ahead = followers.ahead(note == null ? null : TailState.lastSure(note), choice);
     if (ahead != null) {
@@ -113,7 +120,7 @@ public final class FileFollower {
         return takeOver(choice);
       }
     }
-    return ahead != null;
+    return ahead;
   }
 
   private TailState start(Bookmark now, @Nullable TailState beginning, Choice choice)

@@ -52,6 +52,17 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
     return choice == Choice.RESUME ? furthest : null;
   }
 
+  /** Whether the file at the path has all that is saved, so that no other is left to ask about. */
+  boolean isOnlyFileOf(TailState state) throws IOException {
+    LogFolder.Listing listing = folder.list();
+    LogFile live = listing.live();
+    return state.files().size() == 1
+        && listing.rotated().stream()
+            .allMatch(file -> file.modifiedMillis() <= state.horizonMillis())
+        && live != null
+        && holds(live, state.current(), true);
+  }
+
   /** Throws if a follower has recorded the file at the path, or will come to it. */
   void requireNone() throws IOException {
     LogFile live = folder.live();

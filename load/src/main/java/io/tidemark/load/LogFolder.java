@@ -114,6 +114,11 @@ public final class LogFolder {
     return new FileId(number(about, "ino"), born);
   }
 
+  /** Whether it has been neither written nor renamed since then. */
+  static boolean restsSince(LogFile file, long millis) throws IOException {
+    return time(Files.readAttributes(file.path(), "unix:ctime"), "ctime").toMillis() < millis;
+  }
+
   /** Changes when a file is made, renamed or removed. */
   List<FileTime> modified() throws IOException {
     var times = new ArrayList<>(List.of(Files.getLastModifiedTime(folder)));

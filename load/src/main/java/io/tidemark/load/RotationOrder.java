@@ -47,12 +47,19 @@ final class RotationOrder {
     } else if (earlier < 0 || files.stream().allMatch(file -> number(file) < earlier)) {
       // Hours, days and months are padded with zeros, and start over.
       return files.stream().anyMatch(file -> file.rank().matches("0.+"))
+              || startOver(files, earlier)
           ? null
           : byTime(files).stream().sorted(RISING.reversed()).toList();
     }
     return files.stream().allMatch(file -> number(file) > earlier)
         ? byTime(files).stream().sorted(RISING).toList()
         : null;
+  }
+
+  /** Whether the numbers rise with the times, and would leave a gap if they fell: 7, then 1, 2. */
+  private static boolean startOver(List<LogFile> files, int earlier) {
+    return files.stream().allMatch(file -> number(file) < earlier - 1)
+        && byTime(files).equals(files.stream().sorted(RISING).toList());
   }
 
   /** Whether they were made, or last changed, in this order. */

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,6 +37,9 @@ final class Tail implements Closeable {
 
   /** A folder that was looked at this recently has had at most one truncation. */
   private static final Duration RECENT = Duration.ofSeconds(2);
+
+  /** A file's times can be this far behind the clock. */
+  private static final Duration FILE_CLOCK_TICK = Duration.ofMillis(20);
 
   /** How many rotated files that are saved to their ends stay recorded, for their late lines. */
   private static final int FINISHED_KEPT = 4;
@@ -70,6 +74,9 @@ final class Tail implements Closeable {
    * The files that have been seen at the path with no whole line, since the current one left it.
    */
   private final Map<FileId, OpenFile> blanks = new HashMap<>();
+
+  /** Where the path led at the last look. Empty unless the current file had it, and none waited. */
+  private List<Path> settledPaths = List.of();
 
   private TailState stored;
   private List<TrackedFile> files;
@@ -171,13 +178,37 @@ final class Tail implements Closeable {
 
   private Look look() throws IOException, Ambiguity {
     long startNanos = nanos.getAsLong();
-    var scan = new FolderScan(files, horizonMillis, folder.list(), listing, open);
+    LogFolder.Listing now = folder.list();
+    long horizon = horizonFor(now);
+    var scan = new FolderScan(files, horizon, now, listing, open);
     boolean recent = listing != null && nanos.getAsLong() - listedNanos < RECENT.toNanos();
     PathWatch.Counts events = watch.count(folder.paths(), !scan.isLive(scan.tracked.getLast()));
     var interval =
         new Rotation.Interval(recent, unexplained(events, scan.listing.live()), pending.hasBegun());
     var rotation = new Rotation(folder, open, scan, files.getLast().saved(), interval, choice);
-    return new Look(startNanos, events, scan, rotation.plan(horizonMillis, accepted, emptyIsNew));
+    return new Look(startNanos, events, scan, rotation.plan(horizon, accepted, emptyIsNew));
+  }
+
+  /** Covers the files beside a link's new target that were rotated before it led there. */
+  private long horizonFor(LogFolder.Listing now) throws IOException {
+    Duration unseen = Duration.ofNanos(nanos.getAsLong() - listedNanos);
+    if (listing == null
+        || settledPaths.isEmpty()
+        || settledPaths.equals(folder.paths())
+        || unseen.compareTo(RECENT) >= 0) {
+      return horizonMillis;
+    }
+    long listedMillis = System.currentTimeMillis() - unseen.plus(FILE_CLOCK_TICK).toMillis();
+    long horizon = horizonMillis;
+    for (LogFile file : now.rotated()) {
+      if (!listing.has(file.id())) {
+        if (!LogFolder.restsSince(file, listedMillis)) {
+          return horizonMillis;
+        }
+        horizon = TailState.raise(horizon, file.modifiedMillis());
+      }
+    }
+    return horizon;
   }
 
   /** A file that has come and gone is harmless if it is held open, and is still empty. */
@@ -302,6 +333,8 @@ final class Tail implements Closeable {
     choice = Choice.ASK;
     listing = look.scan.listing;
     listedNanos = look.nanos;
+    boolean settled = look.scan.isLive(files.getLast()) && look.plan.waiting().isEmpty();
+    settledPaths = settled ? folder.paths() : List.of();
     LogFile live = listing.live();
     if (live == null || look.scan.isLive(files.getLast())) {
       blank.end();

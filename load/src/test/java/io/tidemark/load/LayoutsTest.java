@@ -25,6 +25,43 @@ class LayoutsTest extends FeedStory {
     assertAllSavedOnce();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFileBesideALinksNewTargetIsOldOnlyIfItWasRotatedBefore(boolean before) throws Exception {
+    Path next = Files.createDirectory(dir.resolve("next")).resolve("out");
+    Path older = stamp(Files.write(before ? dir.resolve("next/out.1") : next, line("old")));
+    Thread.sleep(50); // The time of a rename cannot be set.
+    Files.createSymbolicLink(feed, Files.move(feed, dir.resolve("out")));
+    append(feed, "a");
+    follow();
+    Files.move(older, dir.resolve("next/out.1"));
+    append(next, "b");
+    Files.delete(feed);
+    Files.createSymbolicLink(feed, next);
+    if (before) {
+      assertAllSavedOnce();
+      stop();
+      assertAllSavedOnce();
+    } else {
+      assertAsks("out.1");
+    }
+  }
+
+  @Test
+  void weekdaysThatStartOverAreReadAfterOneAnswer() throws IOException {
+    append(feed, "a");
+    follow();
+    stop();
+    for (int day : new int[] {7, 1, 2}) {
+      Path old = rename(rotated(day));
+      if (day == 1) {
+        pack(old); // Times of birth could tie.
+      }
+      append(feed, "after" + day);
+    }
+    assertAllSavedOnceAfterOneAnswer();
+  }
+
   private Path rotateIntoSubfolder(int number) throws IOException {
     append(feed, "a" + number, "b" + number);
     follow();

@@ -30,6 +30,7 @@ import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -193,7 +194,7 @@ public final class WriteCommand extends TablesAction {
   }
 
   private Sender saveInPieces(Spool input, @Nullable Path path) throws IOException {
-    Path regular = path != null && Files.isRegularFile(path) ? path : null;
+    Path regular = path != null && isNamedFile(path) ? path : null;
     try (Origins origins = cluster.connect()) {
       Bookmarks bookmarks = bookmarks(origins, sender(origins), givenName());
       return givenName().isEmpty()
@@ -201,6 +202,15 @@ public final class WriteCommand extends TablesAction {
           : new NamedLoad(input, regular, bookmarks, choice(), this::progress).save();
     } catch (UnavailableException e) {
       throw new Failure("no origin answered, and nothing more was saved: " + e.getCause(), e);
+    }
+  }
+
+  /** {@code /dev/stdin} can lead to a file that was removed, which no follower can reach. */
+  private static boolean isNamedFile(Path path) throws IOException {
+    try {
+      return Files.isRegularFile(path) && Files.exists(path.toRealPath());
+    } catch (NoSuchFileException removed) {
+      return false;
     }
   }
 

@@ -84,8 +84,20 @@ public record CutRoutes(BuildSite site) {
         mark = null;
       }
       if (mark == null) {
-        ControlAnswers.await(
-            site.versions().hold(cut.readMark(), Hold.Kind.READ, position, kept, LONGEST_LIFETIME));
+        mark(cut, kept);
+      }
+    }
+  }
+
+  /** A cut that has ended meanwhile takes its mark with it, and needs none. */
+  private void mark(Hold cut, long version) {
+    try {
+      ControlAnswers.await(
+          site.versions()
+              .hold(cut.readMark(), Hold.Kind.READ, cut.position(), version, LONGEST_LIFETIME));
+    } catch (RuntimeException e) {
+      if (cuts().stream().anyMatch(held -> held.name().equals(cut.name()))) {
+        throw e;
       }
     }
   }

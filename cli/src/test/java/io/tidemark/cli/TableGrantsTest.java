@@ -284,4 +284,42 @@ class TableGrantsTest {
       first.complete(reason);
     }
   }
+
+  @Test
+  void anErasureMustNameItsTables() throws IOException {
+    String erase =
+        Files.writeString(dir.resolve("bare"), "{\"op\": \"erase\", \"key\": \"x\"}\n").toString();
+    assertThat(as("admin", "write", erase).err()).contains("nothing was saved", "--all-tables");
+    TableStory.done(as("admin", "write", erase, "--table", "default"));
+  }
+
+  @Test
+  void theFirstCertificateToExpireMayBeAClients() {
+    issue("--valid-for", "90d", "nightly=read");
+    TableStory.done(as("nightly", "get", "k"));
+    await()
+        .untilAsserted(
+            () -> assertThat(as("admin", "status", "--json").out()).contains("the client nightly"));
+  }
+
+  @Test
+  void readinessNamesNoTableToOneWhoMayNotUseIt() throws Exception {
+    var options =
+        NodeOptions.loopback(dir.resolve("waiting"), "waiting", List.of(origin.node().http()))
+            .withCredentials(Credentials.load(pki("subscriber")));
+    TableStory.done(as("admin", "table", "create", "secret"));
+    try (var waiting = SidecarNode.start(options, Subscriber.builder().tables("secret"), null)) {
+      assertThatThrownBy(() -> readiness(waiting, "admin")).hasMessageContaining("secret");
+      assertThatThrownBy(() -> readiness(waiting, "bidder")).hasMessageNotContaining("secret");
+    } finally {
+      TableStory.done(as("admin", "table", "drop", "secret", "--yes"));
+    }
+  }
+
+  private static void readiness(RunningNode node, String holder) throws IOException {
+    try (var caller =
+        new Origins(List.of(node.node().http()), Credentials.load(pki(holder)), Grant.NODES)) {
+      caller.call(Call.get("/readyz").retryFor(Duration.ZERO));
+    }
+  }
 }

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.bulk.Bulk;
+import io.tidemark.core.Health;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.TableScope;
 import io.tidemark.net.FileDisk;
@@ -63,7 +64,8 @@ final class Farewell {
             table.directory(),
             bulk,
             settings.stream());
-    follower.report(last::health);
+    Health health = last.health().with(table.leftBehind());
+    follower.report(() -> health);
     return follower;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Health;
+import io.tidemark.core.Problem;
 import io.tidemark.core.io.Disk;
 import io.tidemark.net.FileDisk;
 import io.tidemark.replica.Observer;
@@ -13,6 +14,7 @@ import io.tidemark.replica.Succession;
 import io.tidemark.store.SharedTables;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -340,7 +342,7 @@ final class Supervisor {
     halted = null;
     deleted = null;
     if (leaving) {
-      var _ = shown.subscription.announceLeaving();
+      var _ = leavingOf(shown).announceLeaving();
     }
   }
 
@@ -421,7 +423,7 @@ final class Supervisor {
       life.table.shareCap(formerBytes, makeRoom);
       life.subscription.report(() -> status().health());
       if (leaving) {
-        var _ = life.subscription.announceLeaving();
+        var _ = leavingOf(life).announceLeaving();
       }
     } finally {
       if (running == null) {
@@ -480,7 +482,24 @@ final class Supervisor {
   synchronized CompletableFuture<Void> announceLeaving() {
     leaving = true;
     Incarnation life = working();
-    return life == null ? completedFuture(null) : life.subscription.announceLeaving();
+    return life == null ? completedFuture(null) : leavingOf(life).announceLeaving();
+  }
+
+  private Subscription leavingOf(Incarnation life) {
+    List<Problem> left = leftBehind();
+    if (!left.isEmpty()) {
+      life.subscription.report(() -> status().health().with(left));
+    }
+    return life.subscription;
+  }
+
+  /** What its last reports add. An agent's file outlives it, so the origins keep it listed. */
+  List<Problem> leftBehind() {
+    SharedFolder share = host.share();
+    return share == null || !Files.exists(share.fileOf(options.name()))
+        ? List.of()
+        : Problem.Kind.STILL_READ.of(
+            "the agent was stopped, and its readers have a frozen table: start it, or run `tidemark forget` if the host is gone");
   }
 
   private @Nullable Incarnation working() {
@@ -505,7 +524,7 @@ final class Supervisor {
   /** The second: it leaves the fleet if it can. */
   synchronized CompletableFuture<Void> leave() {
     Incarnation life = working();
-    return life == null ? completedFuture(null) : life.subscription.leave();
+    return life == null ? completedFuture(null) : leavingOf(life).leave();
   }
 
   /** The last, once the transport is closed: frees the tables that could not free themselves. */

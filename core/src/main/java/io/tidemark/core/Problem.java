@@ -13,7 +13,9 @@ public record Problem(Kind kind, String text) {
     CREDENTIALS,
     NAME,
     /** A failure in one of its threads. */
-    FAILURE;
+    FAILURE,
+    /** It is leaving, and attached readers keep its table. */
+    STILL_READ;
 
     /** The problem with this text, or none if the text is null or empty. */
     public List<Problem> of(@Nullable String text) {

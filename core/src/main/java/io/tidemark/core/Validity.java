@@ -20,11 +20,11 @@ public record Validity(long fromSeconds, long untilSeconds) {
     return wallMillis / 1000 >= untilSeconds - notice;
   }
 
-  void write(FieldWriter out) {
+  public void write(FieldWriter out) {
     out.uint(1, fromSeconds).uint(2, untilSeconds);
   }
 
-  static Validity read(FieldReader in) {
+  public static Validity read(FieldReader in) {
     var validity = new Validity(in.uint(1), in.uint(2));
     Decoder.require(
         validity.untilSeconds >= 0 && validity.untilSeconds <= Instant.MAX.getEpochSecond(),

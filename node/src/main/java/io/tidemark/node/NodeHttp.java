@@ -86,6 +86,22 @@ public final class NodeHttp implements AutoCloseable {
     return url;
   }
 
+  /** A reason may name any table, and a stranger cannot tell an unready one from an unknown one. */
+  private static @Nullable String whyNotReady(
+      Request request, Function<Request, @Nullable String> readiness) {
+    if (request.query("table") == null
+        ? request.seesAllTables()
+        : request.mayUse(request.table())) {
+      return readiness.apply(request);
+    }
+    String untold = "it is not ready: with credentials, /v1/status says why";
+    try {
+      return readiness.apply(request) == null ? null : untold;
+    } catch (ApiException noSuchTable) {
+      return untold;
+    }
+  }
+
   /**
    * Adds {@code /healthz}, {@code /readyz}, {@code /metrics} and {@code /v1/status}, and begins to
    * answer. The arguments are called on requests' threads.
@@ -111,7 +127,7 @@ public final class NodeHttp implements AutoCloseable {
         "/readyz",
         Permission.OPEN,
         request -> {
-          String reason = readiness.apply(request);
+          String reason = whyNotReady(request, readiness);
           if (reason != null) {
             throw new ApiException(503, "not_ready", reason);
           }

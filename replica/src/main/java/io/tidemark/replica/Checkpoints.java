@@ -124,6 +124,9 @@ final class Checkpoints implements Keeper {
   private long seenLogAfter;
   private boolean obsolete;
 
+  /** A table at this position is written only as the way back from a try at a snapshot. */
+  private long strandedAt = Health.NONE;
+
   /** Whether a shared table was taken over that does not descend from the checkpoint. */
   private boolean ofAnotherHistory;
 
@@ -269,6 +272,7 @@ final class Checkpoints implements Keeper {
   @Override
   public boolean checkpointSoon() {
     if (!busy && problem.isEmpty()) {
+      strandedAt = Health.NONE;
       obsolete = true;
       notBeforeNanos = parts.env().clock().nanos();
     }
@@ -285,6 +289,7 @@ final class Checkpoints implements Keeper {
 
   @Override
   public void switched(Step step, Staging.Switched end) {
+    strandedAt = Health.NONE;
     long loadedAt = end.loadedAt();
     long bytesAt = parts.served().appliedBytes() - end.logBytes();
     if (step.kind() != Step.Kind.DELTA) {
@@ -502,7 +507,9 @@ final class Checkpoints implements Keeper {
     // had.
     boolean foreign = parts.served().foreign();
     long fromNanos = foreign ? settledAtNanos : notBeforeNanos;
-    if (parts.integrity().diverged() || parts.env().clock().nanos() < fromNanos) {
+    if (parts.integrity().diverged()
+        || table.position() == strandedAt
+        || parts.env().clock().nanos() < fromNanos) {
       return false;
     }
     // It may be the last copy of its history, or the last from which a backup can be made.
@@ -547,6 +554,19 @@ final class Checkpoints implements Keeper {
   @Override
   public void stuck() {
     parts.feed().shedLogAfter(table.position(), (long) (worthwhileBytes() * MAX_STAGGER));
+  }
+
+  /** No log leads on from such a table, and it holds the rows that were erased since. */
+  @Override
+  public void stranded(Catalog catalog) {
+    if (!busy
+        && !parts.served().foreign()
+        && catalog.logId().equals(parts.served().logId())
+        && table.position() < catalog.logAfter()) {
+      strandedAt = table.position();
+      former = null;
+      giveUp(catalog);
+    }
   }
 
   private boolean isBeingReplaced() {

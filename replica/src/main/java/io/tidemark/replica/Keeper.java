@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Problem;
 import io.tidemark.core.VersionChain;
 import java.util.List;
@@ -64,6 +65,9 @@ interface Keeper {
 
   /** Called as often while the table has no room for the log that keeps coming. */
   default void stuck() {}
+
+  /** Called as often while neither the log nor a snapshot fits. */
+  default void stranded(Catalog catalog) {}
 
   /** What is wrong with the disk; empty if nothing is. */
   default List<Problem> problems() {

@@ -332,6 +332,28 @@ final class Planner {
     return staging;
   }
 
+  /**
+   * Where the origins should keep its log from. A step that only waits for its turn asks for none.
+   */
+  long loadingAt() {
+    Staging current = staging;
+    if (current == null || !current.step().needsOriginsLog()) {
+      return Health.NONE;
+    }
+    boolean done = current.begun() ? current.level() != null : current.download().progress() == 1;
+    return done && !current.released() ? Health.NONE : current.step().transfer().position();
+  }
+
+  /** Whether lack of memory keeps the table where it is, and nothing is being tried about that. */
+  boolean isStranded(Catalog catalog, Target target) {
+    Served served = parts.served();
+    return (staging == null || !staging.begun())
+        && !wayBack.isDue()
+        && (served.block() == Served.Block.MEMORY_FULL
+            || (outcomes.failedToFit(target.wanted(catalog))
+                && (served.logIsGone(catalog) || parts.integrity().emptied())));
+  }
+
   /** What is being loaded, in words; empty if nothing is. */
   String activity() {
     return staging == null || !staging.released() ? "" : "loading " + staging.step().describe();

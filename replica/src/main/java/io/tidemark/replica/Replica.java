@@ -340,6 +340,10 @@ public final class Replica {
           && (staging == null || !staging.begun())) {
         keeper.stuck();
       }
+      Catalog catalog = parts.feed().catalog();
+      if (catalog != null && table.loaded() && planner.isStranded(catalog, target)) {
+        keeper.stranded(catalog);
+      }
       tidy();
       planner.reconsider();
       reviewDue = true;
@@ -389,7 +393,6 @@ public final class Replica {
   private void post() {
     Catalog catalog = parts.feed().catalog();
     Served served = parts.served();
-    Staging staging = planner.staging();
     Outcomes outcomes = planner.outcomes();
     boolean wasReady = ready();
     standing.post(
@@ -404,9 +407,7 @@ public final class Replica {
             parts.integrity().verifiedPosition(),
             planner.downloaded(),
             catalog == null ? ReplicaHealth.NO_VERSION : lastRejected(catalog),
-            staging == null || !staging.step().needsOriginsLog()
-                ? Health.NONE
-                : staging.step().transfer().position(),
+            planner.loadingAt(),
             broken.isEmpty() ? Reasons.activity(parts, planner) : "",
             broken.isEmpty()
                 ? Reasons.problems(parts, planner, keeper)

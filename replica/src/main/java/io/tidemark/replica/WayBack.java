@@ -62,6 +62,10 @@ final class WayBack {
     return taken;
   }
 
+  boolean isDue() {
+    return due;
+  }
+
   /** Whether this step restores the table. No other node need have its chunks. */
   boolean is(Step step) {
     return due && step.equals(taken);

@@ -58,6 +58,9 @@ final class Shard {
   /** Whether it is of the version before the served one. */
   boolean kept;
 
+  /** Whether it and its twin are known to be level, with nothing left to replay or merge. */
+  boolean level;
+
   /** The {@link State#directory} that it keeps current, while it is served. */
   private @Nullable AtomicLongArray directory;
 
@@ -135,7 +138,7 @@ final class Shard {
 
   /** Whether its tombstones may mark the keys that a delta has staged. */
   boolean needsTombstones() {
-    return twin != null && !kept && !twin.kept;
+    return twin != null && !kept && !twin.kept && !level;
   }
 
   boolean refusesReads() {

@@ -487,6 +487,7 @@ final class ShardWriter {
     var twin = new Shard(shard.number);
     twin.twin = shard;
     shard.twin = twin;
+    shard.level = false;
     return twin;
   }
 

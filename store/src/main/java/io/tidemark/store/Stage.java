@@ -406,6 +406,10 @@ public final class Stage {
 
   /** As {@link Table#scrub}, of a staged shard. */
   public boolean scrub(int number) {
+    if (followsTable() && whole()) {
+      shards[number].level = true;
+      served[number].level = true;
+    }
     return (kept && !forked(number)) || table.scrub(shards[number]);
   }
 

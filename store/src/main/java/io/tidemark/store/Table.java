@@ -558,6 +558,7 @@ public final class Table implements AutoCloseable {
       shard.markDamaged();
     }
     engine.shards.repackIfLoose(shard);
+    engine.upkeep.dropTombstonesLater(shard);
     if (engine.sharing != null) {
       engine.sharing.scrub(shard, Shards.COUNT);
     }

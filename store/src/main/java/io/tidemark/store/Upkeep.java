@@ -4,6 +4,8 @@ import io.tidemark.core.Shards;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ final class Upkeep {
   private final Reclaimer reclaimer;
   private final ShardWriter writer;
   private final Deque<Shard> unwanted = new ArrayDeque<>();
+  private final SequencedSet<Shard> scrubbed = new LinkedHashSet<>();
   private @Nullable Slab draining;
   private long drainedTo;
 
@@ -32,6 +35,21 @@ final class Upkeep {
   /** Takes a shard that a switch replaced, or that an abandoned stage made. */
   void discardLater(Shard shard) {
     unwanted.add(shard);
+  }
+
+  /** However few they are, as a tombstone holds its key, which may have been erased. */
+  void dropTombstonesLater(Shard shard) {
+    if (hasSpareTombstones(shard)) {
+      scrubbed.add(shard);
+    }
+  }
+
+  private static boolean hasSpareTombstones(Shard shard) {
+    return shard.buckets() == Buckets.NONE
+        && shard.slots > shard.rows
+        && !shard.needsTombstones()
+        && !shard.discarded
+        && !shard.damaged();
   }
 
   boolean folding() {
@@ -83,6 +101,13 @@ final class Upkeep {
 
   private int dropTombstones(Shard[] served, int budget) {
     int left = budget;
+    while (left > 0 && !scrubbed.isEmpty()) {
+      Shard shard = scrubbed.removeFirst();
+      if (hasSpareTombstones(shard)) {
+        left -= cost(shard);
+        writer.rebuild(shard, 0);
+      }
+    }
     BitSet untidy = writer.untidy;
     for (int i = untidy.nextSetBit(0); i >= 0 && left > 0; i = untidy.nextSetBit(i + 1)) {
       Shard shard = served[i];

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Groups;
+import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.simkit.Seed;
@@ -24,10 +25,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A table in a file, and a reader that has mapped the file at another address. */
 class SharedTableTest {
@@ -307,5 +311,30 @@ class SharedTableTest {
     attached = new AttachedTable(path, clock);
     assertThatThrownBy(() -> view.get(bytes("any"))).isInstanceOf(ViewExpiredException.class);
     Timeline.checkAll(attached.open(null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10,false", "10,true", "300,false", "300,true"})
+  void anErasedKeyLeavesAShardThatHasManyOtherRows(int rowBytes, boolean staged)
+      throws IOException {
+    int shard = Model.shard("secret-key");
+    IntStream.range(0, Integer.MAX_VALUE)
+        .mapToObj(i -> "other" + i)
+        .filter(key -> Model.shard(key) == shard)
+        .limit(60)
+        .forEach(key -> apply(table, Fixtures.put(key, rowBytes)));
+    apply(table, Fixtures.put("secret-key", rowBytes));
+    passALifetime();
+    Stage stage = staged ? table.stage(table.version() + 1, table.position()) : null;
+    if (staged) {
+      stage.replace(new RowChunk(shard, shard + 1, new byte[0], 0));
+      stage.seal();
+    }
+    apply(table, Change.erase("secret-key"));
+    for (int i = 0; i < 3; i++) {
+      assertThat(table.scrub(shard) && (!staged || stage.scrub(shard))).isTrue();
+      passALifetime();
+    }
+    assertThat(Files.readString(path, ISO_8859_1).contains("secret")).isFalse();
   }
 }

@@ -33,7 +33,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -184,12 +186,27 @@ public final class WriteCommand extends TablesAction {
       } else if (!named && resume && input.fitsOneWrite()) {
         throw UnnamedLoad.nothingToResume();
       }
+      requireTableForErasures(input);
       var backlogs = new Backlogs();
       boolean oneWrite = input.isEmpty() || (!named && input.fitsOneWrite());
       Backlogs.Erasure<Sender> work =
           () -> oneWrite ? saveInOneWrite(input, cluster.table()) : saveInPieces(input, path);
       report(after(backlogs, input, cluster.table(), work), oneWrite);
       backlogs.requireNone();
+    }
+  }
+
+  /** An erasure is meant for a key wherever it is, unless it comes among one table's changes. */
+  private void requireTableForErasures(Spool input) throws IOException {
+    if (!input.hasErasures() || !cluster.tables().isEmpty()) {
+      return;
+    }
+    var ops = EnumSet.noneOf(Change.Op.class);
+    input.replay((_, change) -> ops.add(change.op()));
+    if (Set.of(Change.Op.ERASE, Change.Op.UNERASE).containsAll(ops)
+        && cluster.tableSpecs().size() > 1) {
+      throw new Failure(
+          "nothing was saved: this cluster has several tables. Add --all-tables to erase in all of them, or name each with --table");
     }
   }
 

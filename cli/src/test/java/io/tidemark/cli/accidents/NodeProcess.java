@@ -11,6 +11,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -140,5 +141,23 @@ final class NodeProcess implements AutoCloseable {
     if (process != null) {
       process.destroyForcibly().onExit().join();
     }
+  }
+
+  /** Links to the files that it has open, though they are deleted. Its heap is no such file. */
+  List<Path> deletedFiles() throws IOException {
+    var deleted = new ArrayList<Path>();
+    try (var links = Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/fd"))) {
+      for (Path link : links) {
+        try {
+          String file = Files.readSymbolicLink(link).toString();
+          if (file.endsWith(" (deleted)") && !file.startsWith("/memfd:java_heap")) {
+            deleted.add(link);
+          }
+        } catch (NoSuchFileException _) {
+          // It was closed meanwhile.
+        }
+      }
+    }
+    return deleted;
   }
 }

@@ -110,7 +110,12 @@ public final class TableScope {
 
   /** The table's folder in the node's. A named table's open files are closed with the scope. */
   public Disk folderIn(Disk node) {
-    return name.isDefault() ? node : new TrackedDisk(name.folderIn(node), files);
+    return name.isDefault() ? node : own(name.folderIn(node));
+  }
+
+  /** The same folder, whose open files are closed with the scope. */
+  public Disk own(Disk folder) {
+    return new TrackedDisk(folder, files);
   }
 
   private Network guard(Env node) {

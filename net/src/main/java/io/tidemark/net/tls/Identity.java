@@ -75,7 +75,7 @@ record Identity(
   }
 
   /** The JDK trusts an authority past its end, but stock clients do not. */
-  private static Validity firstToEnd(List<X509Certificate> chain, List<X509Certificate> trusted) {
+  static Validity firstToEnd(List<X509Certificate> chain, List<X509Certificate> trusted) {
     var path = new ArrayList<>(chain);
     while (true) {
       // An authority that was renewed with its key may be listed twice.

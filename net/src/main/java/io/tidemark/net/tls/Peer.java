@@ -1,11 +1,13 @@
 package io.tidemark.net.tls;
 
 import io.tidemark.core.TableName;
+import io.tidemark.core.Validity;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -63,6 +65,19 @@ public final class Peer {
         .filter(end -> end >= now)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** The common name in its certificate, which it must have. */
+  public String name() {
+    return chain[0]
+        .getSubjectX500Principal()
+        .getName()
+        .replaceFirst("(?s).*?\\bCN=([^,]*).*", "$1");
+  }
+
+  /** That of the first to end among the certificates that it has shown. */
+  public Validity validity() {
+    return Identity.firstToEnd(List.of(chain), List.of());
   }
 
   /** Whether its certificate counts, and is tied to this node's name or to none. */

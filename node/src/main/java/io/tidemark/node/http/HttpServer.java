@@ -8,6 +8,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.core.TableName;
+import io.tidemark.core.Validity;
 import io.tidemark.net.Address;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.Sockets;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,7 @@ public final class HttpServer implements AutoCloseable {
   private volatile Consumer<Request> adminPrecondition = _ -> {};
   private volatile UnaryOperator<Response> decoration = UnaryOperator.identity();
   private volatile Consumer<TableName> onUnknownTable = _ -> {};
+  private volatile @Nullable BiConsumer<String, Validity> onClient;
   private final Map<TableName, HttpServer> tables = new ConcurrentHashMap<>();
   private final List<OpenLines> openLines = new CopyOnWriteArrayList<>();
   private final HttpServer port;
@@ -117,6 +120,11 @@ public final class HttpServer implements AutoCloseable {
   /** Runs for a table that has no view. It may throw its own refusal, or wait for the view. */
   public void onUnknownTable(Consumer<TableName> handler) {
     port.onUnknownTable = handler;
+  }
+
+  /** Hears the name and the certificate of each client that is at work. Nodes report their own. */
+  public void onClient(BiConsumer<String, Validity> listener) {
+    port.onClient = listener;
   }
 
   private HttpServer existing(TableName name) {
@@ -196,6 +204,7 @@ public final class HttpServer implements AutoCloseable {
   private final class Gate implements Handler {
     private final @Nullable SslHandler tls;
     private @Nullable Peer peer;
+    private @Nullable CertificateUse use;
 
     Gate(@Nullable SslHandler tls) {
       this.tls = tls;
@@ -233,17 +242,25 @@ public final class HttpServer implements AutoCloseable {
       if (route.permission() == Permission.READ && response.stream() == null) {
         request.requireAdmitted();
       }
+      if (use != null && use.shouldReconnect()) {
+        response = response.withHeader("Connection", "close");
+      }
       return route.permission() == Permission.OPEN ? response : decoration.apply(response);
     }
 
     private void admit(Request request, Permission permission, @Nullable TableName table) {
-      if (credentials == null || tls == null || permission == Permission.OPEN) {
+      if (credentials == null || tls == null) {
         return;
       }
       if (peer == null) {
         peer = new Peer(credentials, tls.engine().getSession());
       }
       Peer caller = peer;
+      if (permission == Permission.OPEN) {
+        request.grantedTables(each -> caller.mayUse(each, Permission.OBSERVE.holders()));
+        request.seesAllTables(caller.holdsEverywhere(Permission.OBSERVE.holders()));
+        return;
+      }
       if (caller.lapsed()) {
         throw Request.lapsed();
       }
@@ -257,7 +274,24 @@ public final class HttpServer implements AutoCloseable {
             403, "forbidden", "these credentials are limited to some tables, and this needs all");
       }
       request.grantedTables(each -> caller.mayUse(each, roles));
-      request.admittedWhile(() -> caller.holdsAny(roles));
+      BiConsumer<String, Validity> listener = onClient;
+      boolean asNode = permission == Permission.OBSERVE && caller.holdsAny(Grant.NODES);
+      if (use == null && listener != null && !asNode) {
+        use = new CertificateUse(caller.name(), caller.validity(), listener);
+      }
+      noteUse();
+      // A line has no answer that could ask for a new connection, and its writer loses nothing.
+      boolean line = request.rawPath().equals(LineMessage.PATH);
+      request.admittedWhile(() -> {
+        noteUse();
+        return caller.holdsAny(roles) && !(line && use != null && use.shouldReconnect());
+      });
+    }
+
+    private void noteUse() {
+      if (use != null) {
+        use.note();
+      }
     }
   }
 

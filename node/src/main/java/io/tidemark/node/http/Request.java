@@ -28,6 +28,7 @@ public final class Request {
   private Map<String, String> pathParameters = Map.of();
   private BooleanSupplier admitted = () -> true;
   private Predicate<TableName> granted = _ -> true;
+  private boolean seesAllTables = true;
 
   Request(HttpRequest head, RequestBody body, BooleanSupplier connected) {
     this.head = head;
@@ -67,6 +68,15 @@ public final class Request {
 
   void pathParameters(Map<String, String> values) {
     pathParameters = values;
+  }
+
+  void seesAllTables(boolean sees) {
+    seesAllTables = sees;
+  }
+
+  /** On a route that is open to anyone: whether the caller may learn of every table. */
+  public boolean seesAllTables() {
+    return seesAllTables;
   }
 
   void admittedWhile(BooleanSupplier test) {

@@ -52,11 +52,29 @@ final class Housekeeper implements Decider {
         return due;
       }
     }
+    Optional<Command> drop = dropOverdueDelta(control, now);
+    if (drop.isPresent()) {
+      return drop;
+    }
     long retention = settings.logRetention().toMillis();
     var sweep = new Command.Sweep(oldThrough(now, retention, loading), retention);
     return Retention.sweep(control, sweep, now).equals(control)
         ? Optional.empty()
         : Optional.of(sweep);
+  }
+
+  /**
+   * A rollout's deltas keep the log, and it may be stuck for ever. They give way to an erasure as
+   * snapshots do, and hosts then take the version's snapshot.
+   */
+  private Optional<Command> dropOverdueDelta(Control control, long now) {
+    Duration retention = settings.logRetention();
+    long overdue = now - retention.plus(new ErasureTimes(retention).snapshot()).toMillis();
+    return control.releases().rolling().stream()
+        .flatMap(version -> version.deltas().stream())
+        .filter(delta -> control.erasures().firstAfter(delta.position()).orElse(now) < overdue)
+        .<Command>map(delta -> new Command.DropDelta(delta.manifest()))
+        .findFirst();
   }
 
   /**

@@ -60,7 +60,7 @@ final class RolloutPilot implements Decider {
         return halt;
       }
     }
-    List<Node> counted = control.roster().nodes(Role.SUBSCRIBER);
+    List<Node> counted = counted(control, survey);
     if (!survey.settled(counted)) {
       return Optional.empty();
     }
@@ -97,6 +97,13 @@ final class RolloutPilot implements Decider {
         : Optional.empty();
   }
 
+  /** A stopped agent is listed for its readers' sake, and no rollout waits for it. */
+  private static List<Node> counted(Control control, Survey survey) {
+    return control.roster().nodes(Role.SUBSCRIBER).stream()
+        .filter(node -> !survey.hasLeft(node.name()))
+        .toList();
+  }
+
   /** Subscribers can switch by a delta, but origins and newcomers need its whole chain. */
   private boolean canBeLoaded(Control control) {
     return control
@@ -130,7 +137,7 @@ final class RolloutPilot implements Decider {
     long live = control.history().live().map(Published::number).orElse(0L);
     return survey.heard(Role.SUBSCRIBER).stream()
             .anyMatch(report -> report.health().rejected() == live)
-        && control.roster().nodes(Role.SUBSCRIBER).stream()
+        && counted(control, survey).stream()
             .map(node -> survey.sightings().get(node.name()))
             .allMatch(
                 last -> last != null && Audience.awaitsAdoption(last.report().health(), logId));

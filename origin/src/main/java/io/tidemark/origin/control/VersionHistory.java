@@ -38,9 +38,26 @@ public record VersionHistory(List<Published> all) {
     var builds = new ArrayList<Published>();
     for (var at = get(buildBehind(version)); at.isPresent(); ) {
       builds.add(at.get());
-      at = before(at.get().number()).flatMap(base -> get(buildBehind(base.number())));
+      at = buildBefore(at.get());
     }
     return builds;
+  }
+
+  /** The last build of the whole table on the way to a version, or else the first that is known. */
+  public Published wholeBuildBehind(Published version) {
+    Published build = get(buildBehind(version.number())).orElse(version);
+    while (build.isChangedOnly()) {
+      Optional<Published> earlier = buildBefore(build);
+      if (earlier.isEmpty()) {
+        break;
+      }
+      build = earlier.get();
+    }
+    return build;
+  }
+
+  private Optional<Published> buildBefore(Published build) {
+    return before(build.number()).flatMap(base -> get(buildBehind(base.number())));
   }
 
   /** Those that lead from a version's table to {@link #latest}; empty if it was rolled back. */

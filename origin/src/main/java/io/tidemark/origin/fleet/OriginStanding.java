@@ -35,7 +35,8 @@ public record OriginStanding(
     long spareBytes,
     long cutBytes,
     Map<String, String> unopened,
-    String defect) {
+    String defect,
+    Callers callers) {
   /** Of an origin that has opened every table, and has no defect. */
   public OriginStanding(
       NodeInfo nodeInfo,
@@ -62,7 +63,8 @@ public record OriginStanding(
         spareBytes,
         cutBytes,
         Map.of(),
-        "");
+        "",
+        Callers.NONE);
   }
 
   void write(FieldWriter out) {
@@ -76,6 +78,7 @@ public record OriginStanding(
             to.value(1, each.getKey(), ChunkId::encode).value(2, each.getValue(), Lack::encode));
     out.uint(10, spareBytes).uint(11, cutBytes);
     out.map(20, unopened, (why, to) -> to.string(2, why)).string(21, defect);
+    out.message(25, callers::write);
   }
 
   static OriginStanding read(FieldReader in) {
@@ -96,6 +99,7 @@ public record OriginStanding(
         in.uint(10),
         in.uint(11),
         in.map(20, each -> each.string(2)),
-        in.string(21));
+        in.string(21),
+        in.message(25, Callers::read));
   }
 }

@@ -66,6 +66,12 @@ public record Survey(
         .toList();
   }
 
+  /** Whether its last word was that it is stopping. It may still be listed. */
+  public boolean hasLeft(String name) {
+    Sighting sighting = sightings.get(name);
+    return sighting != null && sighting.report().leaving();
+  }
+
   /** Whether the node is neither silent nor gone. */
   public boolean present(Sighting sighting) {
     return !sighting.silent(nowNanos) && !sighting.report().leaving();

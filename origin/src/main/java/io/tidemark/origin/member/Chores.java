@@ -3,9 +3,12 @@ package io.tidemark.origin.member;
 import io.tidemark.core.Failures;
 import io.tidemark.core.io.Env;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +19,9 @@ public final class Chores implements AutoCloseable {
   private static final long BEAT_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration RETRY = Duration.ofMillis(1500);
 
+  /** Longer than an election or a restart, in which any chore may fail. */
+  private static final Duration LASTING = Duration.ofMinutes(1);
+
   /** One that is done when its call returns. */
   public interface Chore {
     void run() throws Exception;
@@ -24,6 +30,7 @@ public final class Chores implements AutoCloseable {
   private final Env env;
   private final Executor threads;
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
+  private final Map<String, String> problems = new ConcurrentSkipListMap<>();
   private volatile boolean closed;
 
   Chores(Env env, Executor threads) {
@@ -52,6 +59,11 @@ public final class Chores implements AutoCloseable {
     env.loop().schedule(pause, job::run);
   }
 
+  /** A chore that keeps failing, in words; null if none does. */
+  @Nullable String problem() {
+    return problems.values().stream().findFirst().orElse(null);
+  }
+
   /** Fails once a chore has thrown an {@link Error}. */
   CompletableFuture<Void> failed() {
     return failed;
@@ -75,6 +87,7 @@ public final class Chores implements AutoCloseable {
     private final String what;
     private final Supplier<CompletableFuture<?>> chore;
     private String lastFailure = "";
+    private long failingSinceNanos;
 
     Job(Duration pause, String what, Supplier<CompletableFuture<?>> chore) {
       this.pause = pause;
@@ -91,6 +104,7 @@ public final class Chores implements AutoCloseable {
                 (_, failure) -> {
                   if (failure == null) {
                     lastFailure = "";
+                    problems.remove(what);
                     env.loop().routinely(toBeat(pause), WHEN_IDLE, this::run);
                   } else {
                     onFailure(Failures.cause(failure));
@@ -107,6 +121,11 @@ public final class Chores implements AutoCloseable {
       }
       if (!lastFailure.equals(failure.toString()) && !closed) {
         LOG.warn("could not {}, and will try again: {}", what, Failures.describe(failure));
+      }
+      if (lastFailure.isEmpty()) {
+        failingSinceNanos = env.clock().nanos();
+      } else if (env.clock().nanos() - failingSinceNanos > LASTING.toNanos()) {
+        problems.put(what, "it cannot %s: %s".formatted(what, Failures.describe(failure)));
       }
       lastFailure = failure.toString();
       env.loop().schedule(pause.plus(env.jitter(RETRY)), this::run);

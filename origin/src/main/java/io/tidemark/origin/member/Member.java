@@ -11,6 +11,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.fleet.CallerWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.tables.ChunkKeeper;
@@ -42,7 +43,8 @@ public final class Member implements Peers.Local {
   private final OriginFeed feed;
   private final Bulk bulk;
   private final OriginTables tables;
-  private final TableChores chores;
+  private final Supplier<@Nullable String> failingChore;
+  private final CallerWatch callers;
   private final Supplier<Map<String, String>> unopened;
   private final ChunkKeeper keeper;
   private final LostTables lost = new LostTables();
@@ -57,7 +59,8 @@ public final class Member implements Peers.Local {
       OriginFeed feed,
       Bulk bulk,
       OriginTables tables,
-      TableChores chores,
+      Supplier<@Nullable String> failingChore,
+      CallerWatch callers,
       Supplier<Map<String, String>> unopened) {
     this.unopened = unopened;
     this.env = env;
@@ -66,7 +69,8 @@ public final class Member implements Peers.Local {
     this.feed = feed;
     this.bulk = bulk;
     this.tables = tables;
-    this.chores = chores;
+    this.failingChore = failingChore;
+    this.callers = callers;
     this.keeper = new ChunkKeeper(env, bulk, this::onProgress);
   }
 
@@ -154,7 +158,7 @@ public final class Member implements Peers.Local {
             bulk.problem(),
             tables.problem(),
             lost.problem(state.control()),
-            chores.problem(),
+            failingChore.get(),
             unopened.get().entrySet().stream()
                 .findFirst()
                 .map(table ->
@@ -187,7 +191,8 @@ public final class Member implements Peers.Local {
         consensus.spareBytes(),
         consensus.cutBytes(),
         unopened.get(),
-        defect());
+        defect(),
+        callers.callers());
   }
 
   private String defect() {

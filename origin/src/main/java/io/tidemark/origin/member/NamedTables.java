@@ -1,5 +1,6 @@
 package io.tidemark.origin.member;
 
+import io.tidemark.consensus.journal.Journal;
 import io.tidemark.core.Failures;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
@@ -66,12 +67,16 @@ public final class NamedTables implements RaftGroup.Keeper {
   private final Env env;
   private final Executor threads;
   private final Disk disk;
+  private final Disk journal;
   private final Host host;
   private final boolean foundFolders;
   private final Map<TableName, Running> running = new ConcurrentSkipListMap<>();
   private final Map<TableDefinition, String> problems = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> failed = new CompletableFuture<>();
   private volatile boolean wasReady;
+
+  /** Those whose tasks may still use their folders. */
+  private final Set<TableDefinition> inUse = ConcurrentHashMap.newKeySet();
 
   // For one chore alone.
   private List<UUID> droppedSeen = List.of();
@@ -85,6 +90,7 @@ public final class NamedTables implements RaftGroup.Keeper {
   public NamedTables(Origin defaultTable, Disk disk, Host host) {
     this.first = defaultTable;
     this.disk = disk.folder(TableName.FOLDER);
+    journal = Origin.journalIn(disk);
     this.host = host;
     foundFolders = holdsTables(this.disk);
     env = first.loops().control();
@@ -273,7 +279,7 @@ public final class NamedTables implements RaftGroup.Keeper {
       var origin =
           new Origin(
               loops,
-              disk.folder(folderOf(table)),
+              scope.own(disk.folder(folderOf(table))),
               first.settings(),
               new ArrayDeque<>(),
               first.consensus().group(),
@@ -281,6 +287,7 @@ public final class NamedTables implements RaftGroup.Keeper {
       Service service = host.serve(table, origin);
       origin.chores().failed().whenComplete((_, failure) -> failed.completeExceptionally(failure));
       origin.start(service.rollbacks, this::mayLead);
+      inUse.add(table);
       running.put(table.name(), new Running(table, scope, origin, service));
       problems.remove(table);
       LOG.info("table {}: closed -> open, with log {}", table.name(), table.logId());
@@ -302,14 +309,14 @@ public final class NamedTables implements RaftGroup.Keeper {
             // Bulk has been told to close, and does so on its loop.
             .whenCompleteAsync((_, _) -> {}, open.origin.loops().bulk().loop());
     return CompletableFuture.anyOf(parts, env.after(STOP_WITHIN))
-        .whenComplete((_, _) -> open.scope.close());
+        .whenComplete((_, _) -> open.scope.close().thenRun(() -> inUse.remove(open.table)));
   }
 
   /** A member that is behind does not know of every table, and deletes none. */
   private void sweep() throws IOException {
     List<String> found = first.consensus().caughtUp() ? disk.folders() : List.of();
     Set<String> kept =
-        Stream.concat(directory().tables().stream(), running.values().stream().map(Running::table))
+        Stream.concat(directory().tables().stream(), inUse.stream())
             .map(NamedTables::folderOf)
             .collect(Collectors.toSet());
     for (String folder : found) {
@@ -319,12 +326,13 @@ public final class NamedTables implements RaftGroup.Keeper {
     }
   }
 
-  private void renewJournal() {
+  private void renewJournal() throws IOException {
     if (!droppedSeen.equals(directory().dropped())) {
       droppedSeen = directory().dropped();
       renewalsLeft = Consensus.RENEWALS_TO_FORGET;
     }
     if (renewalsLeft > 0 && first.consensus().caughtUp()) {
+      Journal.discardDamaged(journal);
       renewalsLeft--;
       first.consensus().renewJournal();
     }

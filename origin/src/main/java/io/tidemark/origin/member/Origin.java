@@ -26,6 +26,7 @@ import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.control.Roster;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.fleet.CallerWatch;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
@@ -107,6 +108,7 @@ public final class Origin {
   private final Sweeper sweeper;
   private final Member member;
   private final FleetWatch watch;
+  private final CallerWatch callers;
   private final Peers peers;
   private final MemberChanges memberChanges;
   private final CommandSender proposer;
@@ -170,9 +172,21 @@ public final class Origin {
     tableChores =
         new TableChores(loops.control.clock(), self.name(), this::spareBytes, consensus::handOver);
     sweeper = new Sweeper(loops.tables.loop(), tables, consensus, loops.control.clock().nanos());
+    callers =
+        new CallerWatch(
+            loops.control.clock()::nanos,
+            table -> table.isDefault() || consensus.group().directory().get(table).isPresent());
     member =
         new Member(
-            loops.control, consensus, state, feed, bulk, tables, tableChores, () -> unopened.get());
+            loops.control,
+            consensus,
+            state,
+            feed,
+            bulk,
+            tables,
+            this::failingChore,
+            callers,
+            () -> unopened.get());
     watch =
         new FleetWatch(
             loops.control.clock(),
@@ -201,6 +215,11 @@ public final class Origin {
         new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::cutBytes);
     cutter =
         new SnapshotCutter(versions, feed, tableChunks(), room, loops.control, settings.control);
+  }
+
+  private @Nullable String failingChore() {
+    String rollback = tableChores.problem();
+    return rollback != null ? rollback : chores.problem();
   }
 
   static Disk logIn(Disk disk) {
@@ -446,6 +465,10 @@ public final class Origin {
 
   public FleetWatch watch() {
     return watch;
+  }
+
+  public CallerWatch callers() {
+    return callers;
   }
 
   public Peers peers() {

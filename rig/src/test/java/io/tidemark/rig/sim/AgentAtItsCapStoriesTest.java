@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An agent is stuck at its memory cap. Its reader may be refused, but never finds a row missing.
@@ -56,6 +57,37 @@ class AgentAtItsCapStoriesTest {
           .forEach((key, row) ->
               assertThat(RowRules.of(view.get(key.getBytes(UTF_8)).tags())).isEqualTo(row));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsDiskKeepsNoTableOlderThanTheOriginsLog(boolean wasDown) {
+    fleet.retainLogFor(ofSeconds(10));
+    fillTheCap();
+    until(this::hasCheckpoint);
+    if (wasDown) {
+      agent.host.kill();
+    }
+    long stuckAt = fleet.truth().head();
+    fleet.write(List.of(Change.delete(Traffic.key(0))));
+    until(fleet::isIdle);
+    fleet.cutSnapshot();
+    until(() -> fleet.catalog().logAfter() > stuckAt);
+    agent.attached().mayRefuse = true;
+    if (wasDown) {
+      agent.start();
+    }
+    until(() -> !hasCheckpoint());
+    sim.runFor(ofSeconds(60));
+    assertThat(hasCheckpoint()).isFalse();
+
+    fleet.publish(rows("y", 100));
+    until(() -> agent.health().version() == 3 && agent.health().state() == Health.State.LIVE);
+    until(this::hasCheckpoint);
+  }
+
+  private boolean hasCheckpoint() {
+    return agent.host.disk().paths().stream().anyMatch(path -> path.endsWith("checkpoint"));
   }
 
   private void fillTheCap() {

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Health;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Published.Status;
 import io.tidemark.simkit.Simulation;
@@ -40,6 +41,17 @@ class StandingRolloutStoriesTest {
   void held() {
     publishHeld();
     assertOldTablesLeave();
+    assertGoesOutOnceResumed(2, 2);
+  }
+
+  @Test
+  void aHostThatOnlyWaitsForItsTurnKeepsNoLog() {
+    publishHeld();
+    sim.runFor(ofSeconds(5));
+    until(() ->
+        fleet.subscribers().stream()
+            .map(SimSubscriber::health)
+            .allMatch(health -> health.downloaded() == 2 && health.loadingAt() == Health.NONE));
     assertGoesOutOnceResumed(2, 2);
   }
 

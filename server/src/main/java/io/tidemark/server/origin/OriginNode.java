@@ -151,6 +151,7 @@ public final class OriginNode implements RunningNode {
           ? response
           : response.withHeader(OriginUrls.HEADER, String.join(",", urls));
     });
+    http.onClient(origin.callers()::uses);
     Dashboard.register(http.wholeNode());
     new OriginRoutes(origin.memberChanges(), origin.proposer()).register(http.wholeNode());
     new TableRoutes(origin, named).register(http);

@@ -53,10 +53,6 @@ public record StatusRoutes(
 
   /** Answers without a majority too, unless asked not to: that is when it is needed most. */
   private Response fleet(Request request) {
-    if (request.queryFlag("current") && !observer.informed()) {
-      throw ApiException.unavailable(
-          "this origin has only just started, or is cut off from the others");
-    }
     StatusAssembler.Query defaults = StatusAssembler.Query.TOTALS;
     var query =
         new StatusAssembler.Query(
@@ -64,8 +60,8 @@ public record StatusRoutes(
             Duration.ofMillis(
                 request.queryLong("max_version_age_ms", defaults.maxVersionAge().toMillis())),
             Duration.ofMillis(
-                request.queryLong(
-                    "max_source_silence_ms", defaults.maxSourceSilence().toMillis())));
+                request.queryLong("max_source_silence_ms", defaults.maxSourceSilence().toMillis())),
+            table -> request.query("table") == null && request.mayUse(table));
     List<StatusAssembler> covered =
         request.query("table") != null
             ? List.of()
@@ -73,6 +69,11 @@ public record StatusRoutes(
                 .filter(other -> request.mayUse(other.table().name()))
                 .sorted(Comparator.comparing(other -> other.table().name()))
                 .toList();
+    if (request.queryFlag("current")
+        && !(observer.informed() && covered.stream().allMatch(StatusAssembler::informed))) {
+      throw ApiException.unavailable(
+          "this origin has only just started, or is cut off from the others");
+    }
     return Response.json(
         ClusterStatus.of(observer, covered, query)
             .orElseThrow(

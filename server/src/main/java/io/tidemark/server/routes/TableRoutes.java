@@ -40,6 +40,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
 
   private static final Duration OPEN_WAIT = Duration.ofSeconds(2);
 
+  private static final int NODE_CHARS = 255;
   private static final int DROPS_BYTES = 2 << 20;
 
   public void register(HttpServer server) {
@@ -53,19 +54,35 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
         Permission.OBSERVE,
         request -> {
           UUID log = uuid("the log id", request.pathParameter("log"));
-          return Response.json(directory().dropped().contains(log));
+          return isDropped(request, request.table(), directory().dropped().contains(log));
         });
     http.get(
         HttpDirectory.DROPPED_NAME_PATH + "{name}",
         Permission.OBSERVE,
         request -> {
           TableName name = Request.tableNamed(request.pathParameter("name"));
-          return Response.json(request.mayUse(name) && directory().droppedNames().contains(name));
+          return isDropped(
+              request, name, request.mayUse(name) && directory().droppedNames().contains(name));
         });
     new TicketRoutes(defaultTable.proposer(), consensus()::wallMillis).registerForTables(http);
     http.get(Drops.PATH, Permission.OBSERVE, this::drops);
     http.post(Drops.PATH, Permission.ADMIN, this::restoreDrops);
     http.onUnknownTable(this::awaitIfKnown);
+  }
+
+  /**
+   * A table that the origins lack has no tree for reports, so this question is all that they hear.
+   */
+  private Response isDropped(Request request, TableName table, boolean dropped) {
+    String node = request.query("node");
+    if (!dropped
+        && node != null
+        && node.length() <= NODE_CHARS
+        && request.mayUse(table)
+        && consensus().caughtUp()) {
+      defaultTable.callers().wants(node.replaceAll("\\p{Cc}", "?"), table);
+    }
+    return Response.json(dropped);
   }
 
   private Consensus consensus() {

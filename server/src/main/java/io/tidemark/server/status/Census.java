@@ -48,6 +48,9 @@ record Census(
   /** A subscriber that has been loading for longer is worth a look. */
   private static final Duration USUAL_START = Duration.ofMinutes(10);
 
+  /** An agent that has been stopped for longer is not just being deployed. */
+  private static final Duration USUAL_RESTART = Duration.ofMinutes(1);
+
   /** Every state, the worst first. */
   static final List<String> STATES =
       List.of("diverged", FleetStatus.SILENT, "cut_off", "behind", "loading", "live");
@@ -63,9 +66,19 @@ record Census(
   /** The nodes in this role, the worst first, with those that the leader is about to enrol. */
   List<Member> members(Role role) {
     var nodes = new HashMap<String, Node>();
-    roster.nodes(role).forEach(node -> nodes.put(node.name(), node));
+    roster.nodes(role).stream()
+        .filter(node -> !isBeingRestarted(node))
+        .forEach(node -> nodes.put(node.name(), node));
     survey.heard(role).forEach(report -> nodes.put(report.node().name(), report.node()));
     return nodes.values().stream().map(this::member).sorted(WORST_FIRST).toList();
+  }
+
+  private boolean isBeingRestarted(Node node) {
+    Sighting last = survey.sightings().get(node.name());
+    return node.role() == Role.SUBSCRIBER
+        && last != null
+        && last.report().leaving()
+        && survey.nowNanos() - last.heardNanos() < USUAL_RESTART.toNanos();
   }
 
   /** Whether it is loading as any new process does: not for long, nor over and over. */
@@ -113,7 +126,7 @@ record Census(
     }
     Report report = sighting.report();
     Health health = report.health().with(clash);
-    boolean silent = sighting.silent(survey.nowNanos());
+    boolean silent = !survey.present(sighting);
     // A silent node may have restarted from an old checkpoint, so its last report bounds nothing.
     boolean placed =
         !silent && health.position() != Health.NONE && !Audience.awaitsAdoption(health, logId);

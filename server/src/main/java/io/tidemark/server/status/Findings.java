@@ -7,6 +7,7 @@ import io.tidemark.api.status.FleetStatus.Problem;
 import io.tidemark.api.status.Words;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Slice;
+import io.tidemark.core.TableName;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Roster;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -58,6 +60,17 @@ final class Findings {
     if (awaited != null) {
       add(Level.CRITICAL, "the cluster takes no writes, and waits for " + awaited);
     }
+  }
+
+  void missedTables(Map<String, String> wantedBy, Predicate<TableName> visible) {
+    wantedBy.keySet().stream()
+        .filter(table -> visible.test(new TableName(table)))
+        .limit(NAMED)
+        .forEach(table ->
+            add(
+                Level.WARNING,
+                "the origins have no table %s, which nodes such as %s hold or wait for: restore or create it, or take it off those nodes"
+                    .formatted(table, wantedBy.get(table))));
   }
 
   void members(String role, List<Member> members, Predicate<Member> starting) {

@@ -3,6 +3,7 @@ package io.tidemark.server.status;
 import io.tidemark.api.status.FleetStatus.Expiry;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Validity;
+import io.tidemark.origin.fleet.Callers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -34,9 +35,24 @@ final class Inventory {
     }
     releases.merge(nodeInfo.release(), 1, Integer::sum);
     Validity certificate = nodeInfo.certificate();
-    if (certificate == null) {
-      return;
+    if (certificate != null) {
+      add(node, certificate);
     }
+  }
+
+  /** A client counts once, with the first of its certificates to end. */
+  void add(Callers callers) {
+    callers.unrenewed().stream()
+        .sorted(Comparator.comparing(use -> use.certificate().expiry()))
+        .forEachOrdered(use -> {
+          String name = "the client " + use.name();
+          if (counted.add(name)) {
+            add(name, use.certificate());
+          }
+        });
+  }
+
+  private void add(String node, Validity certificate) {
     var expiry = new Expiry(node, certificate.expiry());
     if (first == null || SOONEST.compare(expiry, first) < 0) {
       first = expiry;

@@ -15,6 +15,7 @@ import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
+import io.tidemark.origin.fleet.Callers;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Sighting;
@@ -24,10 +25,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,9 +66,15 @@ public record StatusAssembler(
    * What the asker wants to know.
    *
    * @param worst how many subscribers to list
+   * @param visible the tables that it may learn of
    */
-  public record Query(int worst, Duration maxVersionAge, Duration maxSourceSilence) {
+  public record Query(
+      int worst, Duration maxVersionAge, Duration maxSourceSilence, Predicate<TableName> visible) {
     public static final Query TOTALS = new Query(0, Duration.ofHours(36), Duration.ofMinutes(5));
+
+    public Query(int worst, Duration maxVersionAge, Duration maxSourceSilence) {
+      this(worst, maxVersionAge, maxSourceSilence, _ -> true);
+    }
   }
 
   /** Whether this origin is in touch with a majority, and has had time to hear from the fleet. */
@@ -138,11 +147,18 @@ public record StatusAssembler(
         catalog.nodes(Role.ORIGIN).stream().map(node -> origin(node, catalog)).toList();
     List<FleetStatus.Source> written = sources.get();
     Long age =
-        control.history().live().map(live -> ageMillis(control.history(), live)).orElse(null);
+        control
+            .history()
+            .live()
+            .map(live -> ageMillis(control.history(), control.history().wholeBuildBehind(live)))
+            .orElse(null);
 
     var inventory = new Inventory(wallMillis.getAsLong());
     count(catalog, survey, List.of(relays, subscribers), inventory);
     count(catalog, survey, List.of(relays, subscribers), cluster);
+    Callers callers = callers(catalog);
+    inventory.add(callers);
+    cluster.add(callers);
     List<FleetStatus.Expiry> expiring = inventory.expiring();
 
     var verdict = new Findings();
@@ -158,6 +174,7 @@ public record StatusAssembler(
           totals,
           subscribers.stream().filter(census::isStarting).count());
     }
+    verdict.missedTables(callers.missedTables(), query.visible());
     verdict.members("relay", relays, census::isStarting);
     verdict.members("subscriber", subscribers, census::isStarting);
 
@@ -207,6 +224,15 @@ public record StatusAssembler(
                 census.head(),
                 catalog.live(),
                 totals)));
+  }
+
+  private Callers callers(Catalog catalog) {
+    return Callers.join(
+        catalog.nodes(Role.ORIGIN).stream()
+            .map(origin -> standings.apply(origin.name()))
+            .filter(Objects::nonNull)
+            .map(OriginStanding::callers)
+            .toList());
   }
 
   private List<FleetStatus.Feature> features(Catalog catalog) {

@@ -246,4 +246,25 @@ class RetentionTest {
     restored.restore(story.state.snapshot());
     assertThat(restored.applied()).isEqualTo(story.state.applied());
   }
+
+  @Test
+  void aRolloutThatWaitsForACanaryKeepsItsDeltaOnlyUntilThatHoldsAnErasureBack() {
+    story.refresh();
+    story.actors.values().forEach(actor -> actor.silent = true);
+    story.run(Duration.ofSeconds(10));
+    story.publish();
+    story.run(AGED.multipliedBy(2));
+    long before = story.head++;
+    story.state.erased(before, new Context(Story.LOG, 0, story.head, story.wallMillis()));
+    story.apply(new Command.ListErasures(story.replicated(0), 1));
+    freshSnapshot();
+    story.apply(new Command.AddSnapshot(2, story.replicated(0)));
+    story.run(AGED);
+    assertThat(story.version(2).deltas()).isNotEmpty();
+
+    story.run(AGED);
+    assertThat(story.catalog().logAfter()).isGreaterThan(before);
+    story.actors.values().forEach(actor -> actor.silent = false);
+    story.runUntil(() -> story.catalog().live() == 2);
+  }
 }

@@ -32,9 +32,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
@@ -298,5 +300,32 @@ class TablesTest {
       assertThat(call(1, order.replaceAll(" .*", ""), path, "").refusal())
           .isEqualTo("409 ticket_ended");
     }
+  }
+
+  @Test
+  void aDropLeavesNoOpenFileAndNoJournalThatWasSetAside() throws Exception {
+    Path damaged = Files.writeString(dir.resolve("o1/journal/damaged-log-0"), "rows");
+    create("ids?builds=false");
+    count(0, "ids", 1, 1);
+    awaitCount(subscribe("s1", "ids"), 1);
+    assertThat(openFilesOfOrigins()).isNotEmpty();
+    call(0, "DELETE", "/v1/tables/ids", "");
+    until(() -> openFilesOfOrigins().isEmpty());
+    until(() -> Files.notExists(damaged));
+  }
+
+  private List<String> openFilesOfOrigins() throws IOException {
+    var open = new ArrayList<String>();
+    try (var links = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path link : links) {
+        try {
+          open.add(Files.readSymbolicLink(link).toString());
+        } catch (NoSuchFileException _) {
+          // It was closed meanwhile.
+        }
+      }
+    }
+    open.removeIf(file -> !file.startsWith(dir + "/o") || !file.contains("/tables/"));
+    return open;
   }
 }

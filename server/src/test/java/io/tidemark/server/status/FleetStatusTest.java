@@ -2,11 +2,14 @@ package io.tidemark.server.status;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.FleetStatus.Level;
 import io.tidemark.api.status.FleetStatus.Member;
 import io.tidemark.api.status.RolloutStatus;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
@@ -15,14 +18,19 @@ import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.core.Validity;
 import io.tidemark.node.Metrics;
+import io.tidemark.node.http.HttpServer;
+import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.Story;
 import io.tidemark.origin.control.Terms;
+import io.tidemark.server.routes.StatusRoutes;
 import io.tidemark.stream.Report;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -443,5 +451,40 @@ class FleetStatusTest {
         .contains("tidemark_source_silence_seconds{source=\"a\\\"} 1\\nforged 2\"} 1.5")
         .contains("tidemark_fleet_subscribers{state=\"live\"} 4.0")
         .doesNotContain("\nforged");
+  }
+
+  @Test
+  void buildsOfChangedRowsDoNotMakeTheTableYounger() {
+    story.refresh();
+    story.run(Duration.ofMinutes(11));
+    story.publish(
+        new Terms("", 0, false, true, new Basis(story.head, null, Basis.CHANGED_ONLY, "")));
+    story.runUntil(() -> story.catalog().live() == 2);
+    assertThat(status().problems()).anyMatch(problem -> problem.text().contains("was built"));
+    story.refresh();
+    assertThat(status().problems()).isEmpty();
+  }
+
+  @Test
+  void aCurrentVerdictWaitsUntilEveryTableHasHeardFromItsFleet() throws IOException {
+    var named = new Story(3);
+    story.refresh();
+    named.refresh();
+    named.newLeader();
+    try (var http = new HttpServer();
+        var origins = new Origins(List.of(http.url()), null)) {
+      var sender = new CommandSender(_ -> new CompletableFuture<>(), Runnable::run);
+      new StatusRoutes(
+              story.observer(),
+              new FreshnessHistory(story.observer()),
+              sender,
+              () -> List.of(named.observer(new TableName("users"))))
+          .register(http);
+      http.start();
+      Call check = Call.get("/v1/fleet?current=true").retryFor(Duration.ZERO);
+      assertThatThrownBy(() -> origins.call(check)).hasMessageContaining("only just started");
+      named.run(Duration.ofSeconds(2));
+      assertThat(origins.call(check)).isNotEmpty();
+    }
   }
 }

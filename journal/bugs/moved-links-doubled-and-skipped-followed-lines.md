@@ -16,7 +16,4 @@ The removed file was checked only on real processes.
 
 **Cost.** A few more requests at a follower's start, and two more bookmarks for a path through a linked folder.
 
-**Still open.** The old file's rest goes unnoticed if its folder is gone, or if the last start was an earlier release's. Any flag that counts also skips that question.
-A copied folder with rotated files that were followed still asks twice.
-
-**Left,** as an independent test of the change showed: folders that alternate double lines, as `Followers` looks for copies only without a bookmark of its own. `LastTarget.hasMore` ignores subfolders. `RotationOrder.startOver` needs a gap, which a full week lacks.
+What this left open is in [A follower guessed what lay behind a moved link](follower-guessed-behind-a-moved-link.md).

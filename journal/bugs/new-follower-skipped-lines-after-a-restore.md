@@ -6,4 +6,4 @@
 - **Fix:** In a log that has a former one, a first start beside rotated files stops and asks.
 - **Test:** `WriteAndFollowTest.aFirstStartInARestoredClusterAsksIfThereAreRotatedFiles`.
 - **Cost:** A follower that is really new asks once there too, as nothing tells the two apart.
-- **Not changed:** A standby names no former log to writers. After a failover, a follower of which it had copied nothing is not asked.
+- **Twin:** A standby names no former log, so a follower of which it had copied nothing was not asked after a failover. It now tells writers that it began as a copy, in a field that 0.4.0 passes over.

@@ -1,9 +1,20 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.BookmarkedWrite;
+import io.tidemark.api.write.BookmarkedWrite.Follows;
+import io.tidemark.api.write.Erased;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.client.write.WriteSender;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Encoder;
+import io.tidemark.load.BookmarkClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One file meets both forms of {@code write}, or one form in several pods. */
 @Timeout(120)
@@ -79,7 +92,7 @@ class WriteAndFollowTest extends WriteStory {
   private Path release(String folder) throws IOException {
     Path link = dir.resolve("current");
     Files.deleteIfExists(link);
-    return Files.createSymbolicLink(link, Files.createDirectory(dir.resolve(folder)))
+    return Files.createSymbolicLink(link, Files.createDirectories(dir.resolve(folder)))
         .resolve("feed");
   }
 
@@ -107,6 +120,78 @@ class WriteAndFollowTest extends WriteStory {
   }
 
   @Test
+  void foldersThatTakeTurnsWithACopySaveEachLineOnce() throws Exception {
+    origin.run("write", "--follow", Files.writeString(release("blue"), line + "bad\n"));
+    int lines = 1;
+    for (String folder : List.of("green", "blue", "green")) {
+      feed = Files.writeString(release(folder), line.repeat(lines + 1) + "bad\n");
+      assertThat(origin.run("write", "--follow", feed).err()).contains("up to line " + lines);
+      assertThat(saved()).isEqualTo(lines);
+      origin.run("write", "--follow", feed, "--resume");
+      assertThat(saved()).isEqualTo(++lines);
+    }
+  }
+
+  @ParameterizedTest(name = "fate {index}")
+  @ValueSource(strings = {"untouched", "archived", "removed"})
+  void aMovedLinkIsNoQuestionOnlyIfTheOldFileIsSeenToBeSaved(String fate) throws Exception {
+    feed = append(release("first"), 1);
+    followUntil(1);
+    if (fate.equals("archived")) {
+      Path old = Files.createDirectory(dir.resolve("first/old"));
+      Files.move(append(feed, 1), old.resolve("feed.1"));
+      Files.createFile(feed);
+    } else if (fate.equals("removed")) {
+      Files.delete(feed);
+      Files.delete(dir.resolve("first"));
+    }
+    Files.writeString(release("second"), "bad\n");
+    assertThat(origin.run("write", "--follow", feed).err())
+        .contains(fate.equals("untouched") ? "line 1:" : "now leads to");
+  }
+
+  @ParameterizedTest(name = "flag {index}")
+  @ValueSource(strings = {"--resume", "--again"})
+  void noFlagGivesUpTheOldFilesRestBeforeThatWasAsked(String flag) throws Exception {
+    origin.run("write", "--follow", Files.writeString(release("first"), line + "bad\n"));
+    feed = Files.writeString(release("second"), "bad\n");
+    assertThat(origin.run("write", "--follow", feed, flag).err()).contains("has more");
+  }
+
+  @Test
+  void aCopiedFolderWithRotatedFilesIsOneQuestion() throws Exception {
+    line += line.replace("\"n\"", "\"m\"");
+    feed = Files.writeString(release("first"), line + "bad\n");
+    origin.run("write", "--follow", feed);
+    Files.move(Files.writeString(feed, line), feed.resolveSibling("feed.1"));
+    String next = line.replace("1}", "2}");
+    origin.run("write", "--follow", Files.writeString(feed, next + "bad\n"));
+    Files.writeString(feed, next);
+    Files.writeString(release("second").resolveSibling("feed.1"), line);
+    Files.writeString(feed, next + line + "bad\n");
+
+    assertThat(origin.run("write", "--follow", feed).err()).contains("edited or copied");
+    origin.run("write", "--follow", feed, "--resume");
+    assertThat(saved()).isEqualTo(6);
+  }
+
+  @Test
+  @org.junitpioneer.jupiter.ExpectedToFail("the command does not announce such a load yet")
+  void aLoadWithNoNameAndAFollowerDoNotBothSaveAFile() throws Exception {
+    line = "{\"op\": \"delete\", \"key\": \"k\"}\n";
+    origin.run("write", append(feed, 1));
+    origin.run("write", feed);
+    Files.writeString(feed, line + "bad\n");
+    assertThat(origin.run("write", "--follow", feed).err()).contains("no --name", "--again");
+    assertThat(saved()).isEqualTo(2);
+
+    origin.run("write", "--follow", feed, "--again");
+    assertThat(origin.run("write", Files.writeString(feed, line)).err()).contains("--follow");
+    assertThat(saved()).isEqualTo(3);
+    assertThat(origin.run("write", feed, "--again").code()).isZero();
+  }
+
+  @Test
   void aFlagThatIsLeftInTheCommandLineAnswersNoLaterQuestion() throws Exception {
     origin.run("write", "--follow", Files.writeString(feed, line + "bad\n"), "--again");
     Files.move(Files.copy(feed, dir.resolve("edited")), feed, ATOMIC_MOVE);
@@ -117,6 +202,46 @@ class WriteAndFollowTest extends WriteStory {
     Files.writeString(feed, line + line + "bad\n");
     origin.run("write", "--follow", feed, "--resume");
     assertThat(saved()).isEqualTo(2);
+  }
+
+  @Test
+  void aFlagIsIgnoredIfTheLastStartIsNotOnRecord() throws Exception {
+    origin.run("write", "--follow", Files.writeString(feed, line + "bad\n"), "--again");
+    forget("start/" + feed);
+    Files.move(Files.copy(feed, dir.resolve("edited")), feed, ATOMIC_MOVE);
+    assertThat(origin.run("write", "--follow", feed, "--again").err()).contains("is ignored");
+    assertThat(saved()).isEqualTo(1);
+  }
+
+  @Test
+  void aLinkWhoseTargetIsNotOnRecordAsksAboutAFileBesideIt() throws Exception {
+    feed = Files.writeString(release("first"), line + "bad\n");
+    origin.run("write", "--follow", feed);
+    forget("start/" + feed.toRealPath());
+    forget("target/" + feed);
+    Files.writeString(release("second"), "bad\n");
+    assertThat(origin.run("write", "--follow", feed).err()).contains("first", "has more");
+  }
+
+  /** Empties a record that release 0.4.0 did not keep. */
+  private static void forget(String subject) {
+    var id = ChunkId.of(new Encoder().bytes(subject.getBytes(UTF_8)).string("").toBytes());
+    try (var origins = new Origins(List.of(origin.url()), null)) {
+      String record = Bookmark.OF_LOAD + id;
+      Bookmark now =
+          new BookmarkClient(new WriteSender(origins), Duration.ofMinutes(1), record).read();
+      assertThat(now.place()).isNotNull();
+      var write =
+          new BookmarkedWrite(
+              record,
+              now.seq() + 1,
+              Follows.of(now.note()),
+              Bookmark.FINISHED,
+              1,
+              Erased.ASK,
+              List.of());
+      origins.call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, write.toBytes()));
+    }
   }
 
   @Test

@@ -27,14 +27,22 @@ record Answers(Path given, Path path, Bookmarks bookmarks, Supplier<LineMessage.
     String last = lastStart.read().place();
     String inThisLog = log.get().logId() + "/";
     String now = inThisLog + flag + Bookmark.LOADED;
-    boolean isNew =
-        last == null ? !mayBeForgotten() : last.startsWith(inThisLog) && !last.equals(now);
+    boolean isNew = last == null ? isFirstStart() : last.startsWith(inThisLog) && !last.equals(now);
     lastStart.set(now);
     return isNew;
   }
 
   /** Whether a follower may have run here before, though it has no bookmark. */
   boolean mayBeForgotten() {
-    return bookmarks.ofFollower(path).read().note() == null && log.get().former() != null;
+    return !hasBookmark() && log.get().hasFormer();
+  }
+
+  /** Release 0.4.0 did not record its starts, and the origins forget the idlest records. */
+  private boolean isFirstStart() {
+    return !hasBookmark() && !log.get().hasFormer();
+  }
+
+  private boolean hasBookmark() {
+    return bookmarks.ofFollower(path).read().note() != null;
   }
 }

@@ -64,6 +64,20 @@ public record Bookmarks(
     return open(Bookmark.OF_LOAD + id(("target/" + given).getBytes(UTF_8)));
   }
 
+  /** See {@link LastTarget}. */
+  BookmarkClient ofLastQuestion(Path given) {
+    return open(Bookmark.OF_LOAD + id(("question/" + given).getBytes(UTF_8)));
+  }
+
+  /**
+   * Exists if a load with no name has saved this file, when it began with that encoded change. It
+   * has no note, so that it never pushes out the bookmark of a named load.
+   */
+  BookmarkClient ofUnnamedLoad(Path file, byte[] first) throws IOException {
+    byte[] subject = new Encoder().string(file.toRealPath().toString()).bytes(first).toBytes();
+    return open("unnamed/" + unnamed().id(subject));
+  }
+
   /** The path must have its folder's real path. */
   public BookmarkClient ofFollower(Path path) {
     return open(Bookmark.OF_FILE + id(path));

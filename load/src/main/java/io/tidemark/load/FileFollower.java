@@ -74,15 +74,11 @@ public final class FileFollower {
           "--%s is ignored, as it may be left from an earlier start. Take it out of any service's command line. To use it again, first follow once without it"
               .formatted(flag.name().toLowerCase(Locale.ROOT)));
     }
-    if (answer == Choice.ASK) {
-      lastTarget.requireSaved();
-    }
-    TailState taken = takeOver(answer);
+    takeOver(lastTarget.requireSaved(answer), answer);
     lastTarget.record();
-    Choice unspent = taken == null || followers.isOnlyFileOf(taken) ? answer : Choice.ASK;
     Bookmark now = bookmark.read();
     TailState beginning = null;
-    for (Choice choice = unspent; ; choice = Choice.ASK) {
+    for (Choice choice = answer; ; choice = Choice.ASK) {
       try {
         TailState state = start(now, beginning, choice);
         followers.record();
@@ -107,20 +103,20 @@ public final class FileFollower {
     }
   }
 
-  /** Returns the place that it has taken from a follower with another name or path, if any. */
-  private @Nullable TailState takeOver(Choice choice) throws IOException {
+  /** Takes the place of a follower with another name or path, if that is further on. */
+  private void takeOver(List<Path> former, Choice choice) throws IOException {
     String note = bookmark.read().place();
-    TailState ahead = followers.ahead(note == null ? null : TailState.lastSure(note), choice);
+    TailState ahead =
+        followers.ahead(note == null ? null : TailState.lastSure(note), former, choice);
     if (ahead != null) {
       try {
         // It cannot go back to the first line after a restore, as the backup may hold the other's.
         bookmark.move(
             new TailState(ahead.files(), ahead.horizonMillis(), false).toNote(), List.of());
       } catch (BookmarkClient.Moved byATwin) {
-        return takeOver(choice);
+        takeOver(former, choice);
       }
     }
-    return ahead;
   }
 
   private TailState start(Bookmark now, @Nullable TailState beginning, Choice choice)
@@ -151,7 +147,7 @@ public final class FileFollower {
         && choice != Choice.AGAIN
         && answers.mayBeForgotten()) {
       throw new Failure(
-          "nothing was saved: this cluster was restored, and has no record of %s. If it was followed before, the lines of its rotated files may be lost: save those with `tidemark write`, oldest first, each under a --name of its own. Then, or if it was never followed, follow once with --again to read only the file at the path"
+          "nothing was saved: this cluster was restored or was a standby, and has no record of %s. If it was followed before, the lines of its rotated files may be lost: save those with `tidemark write`, oldest first, each under a --name of its own. Then, or if it was never followed, follow once with --again to read only the file at the path"
               .formatted(folder.path));
     }
     bookmark.move(state.toNote(), List.of());

@@ -67,7 +67,7 @@ final class FolderScan {
     }
     holder = own.size() > 1 && !isWatched() ? onlyHolder(own) : null;
     own.remove(holder);
-    List<LogFile> byNumber = RotationOrder.byNumber(own, lastNumber());
+    List<LogFile> byNumber = RotationOrder.byNumber(own, lastNumber(), listing.live());
     numbered = byNumber != null;
     fresh =
         Stream.concat(

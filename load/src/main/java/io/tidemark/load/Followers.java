@@ -23,6 +23,14 @@ import org.jspecify.annotations.Nullable;
  *     it too
  */
 record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
+  /** Which files with another identity count as holding the saved lines that they start with. */
+  private enum Copies {
+    NONE,
+    /** Unless those are lines that any file might start with. */
+    CLEAR,
+    ALL
+  }
+
   void record() throws IOException {
     for (BookmarkClient pointer : pointers()) {
       pointer.pointTo(bookmarks.ofFollower(folder.path));
@@ -32,35 +40,42 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
   /**
    * Where another follower of these files has stopped, if that is further on. Throws unless the
    * user has said whether to go on from there.
+   *
+   * @param former where the given path led before
    */
-  @Nullable TailState ahead(@Nullable TailState own, Choice choice) throws IOException {
+  @Nullable TailState ahead(@Nullable TailState own, List<Path> former, Choice choice)
+      throws IOException {
     TailState furthest = null;
+    List<String> replaced = former.stream().map(old -> bookmarks.ofFollower(old).name()).toList();
     Set<String> others = names();
+    others.addAll(replaced);
     others.remove(bookmarks.ofFollower(folder.path).name());
-    for (TailState state : states(others)) {
-      TailState behind = furthest == null ? own : furthest;
+    for (String other : others) {
       // Once it has a bookmark of its own, a copy has been said to be another file.
-      if ((behind == null || state.isPast(behind)) && hasLinesOf(state, own == null)) {
-        furthest = state;
+      Copies copies =
+          replaced.contains(other) ? Copies.ALL : own == null ? Copies.CLEAR : Copies.NONE;
+      for (TailState state : states(Set.of(other))) {
+        TailState behind = furthest == null ? own : furthest;
+        if ((behind == null || state.isPast(behind)) && hasLinesOf(state, copies)) {
+          furthest = state;
+        }
       }
     }
     if (furthest != null && choice == Choice.ASK) {
+      String next = Tail.preview(folder.path, furthest).question();
       throw new Failure(
-          "nothing was saved: a follower with another --name or path has saved %s up to line %d. To go on from there, stop that one, retire its source, and follow once with --resume. If those lines are to count again, follow once with --again"
-              .formatted(folder.path, furthest.current().line()));
+          "nothing was saved: a follower with another --name or path has saved %s up to line %d. To go on from there, stop that one, retire its source, and follow once with --resume. If those lines are to count again, follow once with --again%s"
+              .formatted(
+                  folder.path,
+                  furthest.current().line(),
+                  next == null ? "" : ". The same --resume also answers this: " + next));
     }
     return choice == Choice.RESUME ? furthest : null;
   }
 
-  /** Whether the file at the path has all that is saved, so that no other is left to ask about. */
-  boolean isOnlyFileOf(TailState state) throws IOException {
-    LogFolder.Listing listing = folder.list();
-    LogFile live = listing.live();
-    return state.files().size() == 1
-        && listing.rotated().stream()
-            .allMatch(file -> file.modifiedMillis() <= state.horizonMillis())
-        && live != null
-        && holds(live, state.current(), true);
+  /** Whether one has started on this path or this file. */
+  boolean hasAny() throws IOException {
+    return pointers().stream().anyMatch(pointer -> pointer.target().isPresent());
   }
 
   /** Throws if a follower has recorded the file at the path, or will come to it. */
@@ -68,7 +83,7 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
     LogFile live = folder.live();
     for (TailState state : states(names())) {
       FileOffset saved = state.current();
-      if (live != null && holds(live, saved, false)) {
+      if (live != null && holds(live, saved, Copies.NONE)) {
         throw new Failure(
             "nothing was saved: `write --follow %s` has saved this file up to line %d, and saves the rest when it runs. To save all of it once more, use --again"
                 .formatted(folder.path, saved.line()));
@@ -81,12 +96,12 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
     }
   }
 
-  private boolean hasLinesOf(TailState state, boolean copiesToo) throws IOException {
+  private boolean hasLinesOf(TailState state, Copies copies) throws IOException {
     LogFolder.Listing listing = folder.list();
     for (LogFile file :
         Stream.concat(Stream.ofNullable(listing.live()), listing.rotated().stream()).toList()) {
       for (FileOffset saved : state.files()) {
-        if (saved.offset() > 0 && holds(file, saved, copiesToo)) {
+        if (saved.offset() > 0 && holds(file, saved, copies)) {
           return true;
         }
       }
@@ -94,16 +109,15 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
     return false;
   }
 
-  private static boolean holds(LogFile file, FileOffset saved, boolean copiesToo)
-      throws IOException {
+  private static boolean holds(LogFile file, FileOffset saved, Copies copies) throws IOException {
     boolean same = file.id().mayBe(saved.file());
     if (file.isPacked() && file.id().isSurely(saved.file())) {
       return true;
-    } else if (!file.isReadable() || !(same || copiesToo)) {
+    } else if (!file.isReadable() || (!same && copies == Copies.NONE)) {
       return false;
     }
     try (OpenFile content = OpenFile.open(file)) {
-      return same ? content.holds(saved) : content.repeats(saved);
+      return same || copies == Copies.ALL ? content.holds(saved) : content.repeats(saved);
     } catch (NoSuchFileException | EOFException | ZipException beingRotated) {
       return same;
     }
@@ -129,7 +143,7 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
       pointer.target().filter(name -> name.startsWith(Bookmark.OF_FILE)).ifPresent(names::add);
     }
     for (Cursors.Bookmark earlier : bookmarks.earlierFollowers().get()) {
-      if (hasLinesOf(TailState.fromNote(Bookmark.lastSure(earlier.note())), true)) {
+      if (hasLinesOf(TailState.fromNote(Bookmark.lastSure(earlier.note())), Copies.CLEAR)) {
         names.add(earlier.name());
       }
     }

@@ -1,11 +1,18 @@
 package io.tidemark.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers where a path through a linked folder led, so that the old file's last lines are not
@@ -23,33 +30,70 @@ record LastTarget(Path given, Path path, Bookmarks bookmarks) {
     }
   }
 
-  /** Throws if the path led to another file, which is not saved to its end. */
-  void requireSaved() throws IOException {
-    Path old =
-        bookmarks.ofLastTarget(given).target().map(uri -> Path.of(URI.create(uri))).orElse(path);
-    if (old.equals(path) || !Files.isDirectory(old.resolveSibling(""))) {
-      return;
+  /**
+   * Returns the other files that the path led to last. Throws unless each is seen to be saved to
+   * its end, or the flag answers this very question.
+   */
+  List<Path> requireSaved(Choice choice) throws IOException {
+    List<Path> former = former();
+    var unsaved = new ArrayList<String>();
+    for (Path old : former) {
+      TailState state = stateOf(old);
+      if (state != null && !Tail.preview(old, state).saved()) {
+        unsaved.add("%s, which is saved up to line %d".formatted(old, state.current().line()));
+      }
     }
-    String note = bookmarks.ofFollower(old).read().place();
-    TailState state = note == null ? null : TailState.lastSure(note);
-    if (state != null && hasMore(new LogFolder(old).list(), state.current())) {
-      throw new Failure(
-          "nothing was saved: %s now leads to %s. It led to %s, which is saved up to line %d and has more. Unless the new file has any of its lines, first follow the old one by that path, with the same --name if any, and retire its source. To go on without the rest, follow once with --resume, which also skips the saved lines in a copy"
-              .formatted(given, path, old, state.current().line()));
+    if (unsaved.isEmpty()) {
+      return former;
     }
+    String question =
+        "nothing was saved: %s now leads to %s. It led to %s and has more, or is no longer there to show that it has not. Unless the new file has any of its lines, first follow the old one by that path, with the same --name if any, and retire its source. To go on without the rest, follow once with --resume, which also skips the saved lines in a copy"
+            .formatted(given, path, String.join(", or to ", unsaved));
+    BookmarkClient asked = bookmarks.ofLastQuestion(given);
+    String note = bookmarks.id(question.getBytes(UTF_8)) + Bookmark.LOADED;
+    if (choice == Choice.ASK || !note.equals(asked.read().note())) {
+      asked.set(note);
+      throw new Failure(question);
+    }
+    return former;
   }
 
-  private static boolean hasMore(LogFolder.Listing listing, FileOffset saved) {
-    LogFile live = listing.live();
-    return (live != null && hasMore(live, saved))
-        || listing.rotated().stream()
-            .anyMatch(file ->
-                file.modifiedMillis() > saved.modifiedMillis()
-                    ? hasMore(file, saved)
-                    : saved.hasUnsaved());
+  private List<Path> former() throws IOException {
+    Optional<Path> last =
+        bookmarks.ofLastTarget(given).target().map(uri -> Path.of(URI.create(uri)));
+    if (last.isEmpty() && !given.equals(path) && stateOf(path) == null) {
+      return unrecorded();
+    }
+    return last.filter(old -> !old.equals(path)).stream().toList();
   }
 
-  private static boolean hasMore(LogFile file, FileOffset saved) {
-    return file.id().mayBe(saved.file()) ? file.size() != saved.offset() : file.size() > 0;
+  /**
+   * Release 0.4.0 recorded neither targets nor starts. These are the files that it followed in the
+   * folders beside a link's target.
+   */
+  private List<Path> unrecorded() throws IOException {
+    var found = new ArrayList<Path>();
+    for (Path link = given.getParent(); link != null; link = link.getParent()) {
+      Path above = Files.isSymbolicLink(link) ? link.toRealPath().getParent() : null;
+      if (above == null || !Files.isReadable(above)) {
+        continue;
+      }
+      try (Stream<Path> folders = Files.list(above)) {
+        for (Path folder : folders.sorted().toList()) {
+          Path old = folder.resolve(link.relativize(given));
+          if (Files.exists(old)
+              && stateOf(old) != null
+              && bookmarks.ofLastStart(old).target().isEmpty()) {
+            found.add(old);
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  private @Nullable TailState stateOf(Path file) {
+    String note = bookmarks.ofFollower(file).read().place();
+    return note == null ? null : TailState.lastSure(note);
   }
 }

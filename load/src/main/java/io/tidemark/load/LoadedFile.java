@@ -1,6 +1,5 @@
 package io.tidemark.load;
 
-import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
@@ -42,9 +41,12 @@ final class LoadedFile {
       if (lines.isEmpty()) {
         return start;
       }
-      Map<Prefix, Boolean> loads = loads(folder.path, lines.getFirst().change(), bookmarks);
+      var first = new Encoder();
+      lines.getFirst().change().encode(first);
+      Map<Prefix, Boolean> loads = loads(folder.path, first.toBytes(), bookmarks);
       Prefix saved = longest(loads.keySet(), content, start.current());
       if (saved.line() == 0) {
+        UnnamedLoad.requireNone(folder.path, first.toBytes(), bookmarks);
         return start;
       } else if (!loads.getOrDefault(saved, false)) {
         throw new Failure(
@@ -62,12 +64,10 @@ final class LoadedFile {
   }
 
   /** What each load of the file has saved, and whether it has finished. */
-  private static Map<Prefix, Boolean> loads(Path file, Change first, Bookmarks bookmarks)
+  private static Map<Prefix, Boolean> loads(Path file, byte[] first, Bookmarks bookmarks)
       throws IOException {
-    var encoded = new Encoder();
-    first.encode(encoded);
     var loads = new HashMap<Prefix, Boolean>();
-    for (LegacyRuns.Run run : new LegacyRuns(bookmarks, true, encoded.toBytes(), file).list()) {
+    for (LegacyRuns.Run run : new LegacyRuns(bookmarks, true, first, file).list()) {
       loads.put(run.saved(), run.finished());
     }
     var named = new ArrayList<>(List.of(bookmarks.ofLoad()));

@@ -1,9 +1,11 @@
 package io.tidemark.load;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -36,30 +38,54 @@ final class RotationOrder {
   }
 
   /**
-   * In the order that leads away from an earlier file's number. Null unless all have numbers, on
-   * one side of it.
+   * In the order that their numbers give, which the times must then bear out. Numbers either fall
+   * towards 1, as logrotate's do, or rise and may start over, as hours do. Null unless all have
+   * numbers.
    *
-   * @param earlier -1 if there is none. Numbers then fall, as logrotate's do
+   * @param earlier the number of the file before them, or -1
+   * @param live the file that has the path after them
    */
-  static @Nullable List<LogFile> byNumber(List<LogFile> files, int earlier) {
-    if (files.stream().anyMatch(file -> number(file) < 0)) {
-      return null;
-    } else if (earlier < 0 || files.stream().allMatch(file -> number(file) < earlier)) {
-      // Hours, days and months are padded with zeros, and start over.
-      return files.stream().anyMatch(file -> file.rank().matches("0.+"))
-              || startOver(files, earlier)
-          ? null
-          : byTime(files).stream().sorted(RISING.reversed()).toList();
+  static @Nullable List<LogFile> byNumber(List<LogFile> files, int earlier, @Nullable LogFile live)
+      throws IOException {
+    var telling = new ArrayList<LogFile>();
+    for (LogFile file : byTime(files)) {
+      if (number(file) < 0) {
+        return null;
+      } else if (file.isReadable() ? file.unpackedSize() > 0 : !file.isTooSmallForLines()) {
+        telling.add(file);
+      }
     }
-    return files.stream().allMatch(file -> number(file) > earlier)
-        ? byTime(files).stream().sorted(RISING).toList()
-        : null;
+    return telling.isEmpty()
+        ? null
+        : byTime(files).stream().sorted(direction(telling, earlier, live)).toList();
   }
 
-  /** Whether the numbers rise with the times, and would leave a gap if they fell: 7, then 1, 2. */
-  private static boolean startOver(List<LogFile> files, int earlier) {
-    return files.stream().allMatch(file -> number(file) < earlier - 1)
-        && byTime(files).equals(files.stream().sorted(RISING).toList());
+  /** Of files that have lines, and are sorted by their times. */
+  private static Comparator<LogFile> direction(
+      List<LogFile> files, int earlier, @Nullable LogFile live) {
+    int first = earlier < 0 ? number(files.getFirst()) : earlier + 1;
+    var goingRound =
+        Comparator.comparing((LogFile file) -> number(file) < first).thenComparing(RISING);
+    List<LogFile> falling = files.stream().sorted(RISING.reversed()).toList();
+    int highest = number(falling.getFirst());
+    boolean padded = files.stream().anyMatch(file -> file.rank().matches("0.+"));
+    boolean gap = earlier < 0 ? padded && highest > files.size() : highest < earlier - 1;
+    boolean cannotFall = (earlier >= 0 && highest > earlier) || (gap && padded);
+    boolean seenToRise =
+        !timesAgree(falling)
+            && timesAgree(files.stream().sorted(goingRound).toList())
+            && (gap || wereLastChangedBefore(files, live));
+    return cannotFall || seenToRise ? goingRound : RISING.reversed();
+  }
+
+  /** If so, their times are no later corrections'. */
+  private static boolean wereLastChangedBefore(List<LogFile> files, @Nullable LogFile live) {
+    return live != null
+        && files.stream()
+            .allMatch(file ->
+                file.modifiedMillis() <= live.modifiedMillis()
+                    && TimeUnit.MILLISECONDS.toMicros(file.modifiedMillis())
+                        <= live.id().bornMicros());
   }
 
   /** Whether they were made, or last changed, in this order. */

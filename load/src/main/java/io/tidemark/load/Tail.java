@@ -6,6 +6,7 @@ import io.tidemark.transfer.Failure;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -174,6 +175,31 @@ final class Tail implements Closeable {
   /** Whether the last step left no whole line unsaved that the files had when it began. */
   boolean isLevel() {
     return level;
+  }
+
+  /**
+   * What a follower would find at its start.
+   *
+   * @param question the one that it would ask, if any
+   * @param saved whether the record shows that no line is left
+   */
+  record Preview(@Nullable String question, boolean saved) {}
+
+  /** Looks once, and saves nothing. */
+  static Preview preview(Path path, TailState state) throws IOException {
+    Store none =
+        (_, _) -> {
+          throw new IllegalStateException("a preview saves nothing");
+        };
+    try (var tail = new Tail(new LogFolder(path), state, Choice.ASK, none, _ -> {}, () -> 0)) {
+      Rotation.Plan plan = tail.look().plan;
+      boolean read = plan.files().stream().noneMatch(each -> each.saved().hasUnsaved());
+      return new Preview(plan.pending(), read && !plan.behind() && plan.pending() == null);
+    } catch (Ambiguity e) {
+      return new Preview(e.getMessage(), false);
+    } catch (FileSystemException | ZipException | EOFException goneOrChanging) {
+      return new Preview(null, false);
+    }
   }
 
   private Look look() throws IOException, Ambiguity {

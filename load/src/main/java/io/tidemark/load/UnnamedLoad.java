@@ -3,6 +3,7 @@ package io.tidemark.load;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -50,6 +51,28 @@ public final class UnnamedLoad {
         }
         saved = savedLine(moved.now);
       }
+    }
+  }
+
+  /**
+   * Records that this file is about to be loaded, whatever its length. Throws if it is followed,
+   * unless it is to be saved again.
+   */
+  public static void announce(Spool input, Path file, Bookmarks bookmarks, Choice choice)
+      throws IOException {
+    bookmarks.ofUnnamedLoad(file, input.first()).set(Bookmark.FINISHED);
+    var followers = new Followers(file, new LogFolder(LogFolder.inRealFolder(file)), bookmarks);
+    if (choice != Choice.AGAIN && followers.hasAny()) {
+      followers.requireNone();
+    }
+  }
+
+  /** Throws if one was announced for this file, which starts with that encoded change. */
+  static void requireNone(Path file, byte[] first, Bookmarks bookmarks) throws IOException {
+    if (bookmarks.ofUnnamedLoad(file, first).read().note() != null) {
+      throw new Failure(
+          "nothing was saved: a load with no --name has read %s, and nothing records how far. Remove the lines that it saved, and follow the rest. To save all of it, add --again"
+              .formatted(file));
     }
   }
 

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +62,34 @@ class LayoutsTest extends FeedStory {
       append(feed, "after" + day);
     }
     assertAllSavedOnceAfterOneAnswer();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7 1 2 3 4 5 6", "6 0 1 2 3 4 5", "4 5 6 7 1 2 3", "22 23 00 01"})
+  void numbersThatGoRoundAreReadAfterOneAnswer(String numbers) throws IOException {
+    rotateUnseenTo(numbers.split(" ", -1));
+    assertAllSavedOnceAfterOneAnswer();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"03 02 01", "23 00 01", "22 23 00", "6 7 1"})
+  void aCorrectionDoesNotReorderPaddedNumbersOrThoseThatGoRound(String numbers) throws IOException {
+    String[] ranks = numbers.split(" ", -1);
+    rotateUnseenTo(ranks);
+    Files.setLastModifiedTime(
+        rotated(ranks[1] + ".gz"), FileTime.from(Instant.now().plusSeconds(1)));
+    answer(Choice.RESUME);
+    assertAsks("order", "touch");
+  }
+
+  private void rotateUnseenTo(String[] ranks) throws IOException {
+    append(feed, "a");
+    follow();
+    stop();
+    for (String rank : ranks) {
+      pack(rename(rotated(rank)));
+      append(feed, "after" + rank);
+    }
   }
 
   private Path rotateIntoSubfolder(int number) throws IOException {

@@ -31,11 +31,24 @@ public sealed interface LineMessage {
   /**
    * Which log the origin holds, and whether it leads. It comes first, at each change of leader or
    * members, and as a sign of life.
+   *
+   * @param standby whether its log began as a copy of a running one
    */
-  record Standing(UUID logId, long term, boolean leads, @Nullable Former former, OriginUrls origins)
+  record Standing(
+      UUID logId,
+      long term,
+      boolean leads,
+      @Nullable Former former,
+      OriginUrls origins,
+      boolean standby)
       implements LineMessage {
     public Standing(UUID logId, long term, boolean leads) {
-      this(logId, term, leads, null, OriginUrls.NONE);
+      this(logId, term, leads, null, OriginUrls.NONE, false);
+    }
+
+    /** Whether a writer may have saved more in another log than this one knows of. */
+    public boolean hasFormer() {
+      return former != null || standby;
     }
   }
 
@@ -68,6 +81,7 @@ public sealed interface LineMessage {
               to -> {
                 to.uuid(1, m.logId).uint(2, m.term).bool(3, m.leads);
                 to.message(4, m.former, Former::write).message(5, m.origins, OriginUrls::write);
+                to.bool(6, m.standby);
               });
       case Answer m -> out.message(2, to -> to.uint(1, m.id).uint(2, m.status).bytes(3, m.body));
     }
@@ -86,7 +100,8 @@ public sealed interface LineMessage {
               in.uint(2),
               in.bool(3),
               in.optionalMessage(4, Former::read),
-              OriginUrls.read(in.view(5).fields()));
+              OriginUrls.read(in.view(5).fields()),
+              in.bool(6));
       case 2 -> new Answer(in.uint(1), in.upTo(2, 599), in.bytes(3));
       default -> null;
     };

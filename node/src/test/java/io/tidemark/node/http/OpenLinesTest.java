@@ -158,14 +158,14 @@ class OpenLinesTest {
     var added = new Origin("2", () -> completedFuture(200));
     fakes.set(1, added).server.close();
     var members = new OriginUrls(2, fakes.stream().map(fake -> fake.server.url()).toList());
-    fakes.getFirst().announce(new LineMessage.Standing(LOG, 1, true, null, members));
+    fakes.getFirst().announce(new LineMessage.Standing(LOG, 1, true, null, members, false));
     await().until(() -> added.greeted);
 
     UUID heir = UUID.randomUUID();
     var former = new LineMessage.Former(LOG, 0);
     fakes.forEach(fake ->
         fake.announce(
-            new LineMessage.Standing(heir, 1, fake.equals(added), former, OriginUrls.NONE)));
+            new LineMessage.Standing(heir, 1, fake.equals(added), former, OriginUrls.NONE, false)));
     await().atMost(LONG).until(() -> deliver("a", LONG).equals("2"));
     assertThat(origins.call(Call.get("/meant"))).asString().isEqualTo(heir.toString());
   }

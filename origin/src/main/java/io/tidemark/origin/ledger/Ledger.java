@@ -287,8 +287,8 @@ public final class Ledger {
   private Outcome decline(Proposal.Decline decline, Entry entry) {
     Outcome settled = settle(decline.claim(), entry);
     if (settled == null && sources.level().has(SENDER_HISTORY)) {
-      refusals.add(decline.claim(), decline.refusal());
-      refusedRecords.add(decline);
+      refusals.add(decline.claim(), decline.refusal(), isStrict());
+      refusedRecords.add(decline, isStrict());
     }
     return Objects.requireNonNullElse(settled, decline.refusal());
   }

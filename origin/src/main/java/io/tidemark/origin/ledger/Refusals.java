@@ -4,10 +4,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.origin.ledger.Outcome.Reason;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +30,12 @@ final class Refusals {
     }
   }
 
-  /** By fingerprint. The sender that was refused longest ago comes first. */
-  private final LinkedHashMap<String, Map<Long, Outcome.Refused>> bySender = new LinkedHashMap<>();
-
-  private int count;
+  private final Verdicts<Outcome.Refused> verdicts = new Verdicts<>(CAP);
 
   /** For a claim that is its sender's next. */
   Outcome.@Nullable Refused earlier(IdempotencyKey claim) {
-    Sent sent = count == 0 ? null : Sent.of(claim);
-    Outcome.Refused refusal =
-        sent == null ? null : bySender.getOrDefault(sent.sender, Map.of()).get(sent.fingerprint);
+    Sent sent = verdicts.isEmpty() ? null : Sent.of(claim);
+    Outcome.Refused refusal = sent == null ? null : verdicts.get(sent.sender, sent.fingerprint);
     return refusal == null || !(claim instanceof IdempotencyKey.Numbered)
         ? refusal
         : new Outcome.Refused(
@@ -53,36 +46,29 @@ final class Refusals {
   }
 
   /** For a claim that is its sender's next, and has no earlier refusal. */
-  void add(IdempotencyKey claim, Outcome.Refused refusal) {
+  void add(IdempotencyKey claim, Outcome.Refused refusal, boolean strict) {
     Sent sent = Sent.of(claim);
     if (sent != null && FINAL.contains(refusal.reason())) {
-      put(sent, refusal);
-      if (count > CAP) {
-        count -= bySender.pollFirstEntry().getValue().size();
-      }
+      verdicts.add(sent.sender, sent.fingerprint, refusal, strict);
+      verdicts.trim(strict);
     }
-  }
-
-  private void put(Sent sent, Outcome.Refused refusal) {
-    var own = bySender.computeIfAbsent(sent.sender, _ -> new TreeMap<>());
-    bySender.putLast(sent.sender, own);
-    count += own.put(sent.fingerprint, refusal) == null ? 1 : 0;
   }
 
   /** The sender has moved on, which by itself keeps its late copies out. */
   void saved(IdempotencyKey claim) {
-    Sent sent = count == 0 ? null : Sent.of(claim);
-    var own = sent == null ? null : bySender.remove(sent.sender);
-    count -= own == null ? 0 : own.size();
+    Sent sent = verdicts.isEmpty() ? null : Sent.of(claim);
+    if (sent != null) {
+      verdicts.forget(sent.sender);
+    }
   }
 
   void write(FieldWriter out) {
-    bySender.forEach((sender, own) ->
-        own.forEach((fingerprint, refusal) ->
-            out.message(
-                1,
-                to ->
-                    to.string(1, sender).fixed(2, fingerprint).message(3, refusal::writeFields))));
+    verdicts.forEach((_, own) -> out.messages(1, own, Refusals::writeOne));
+  }
+
+  private static void writeOne(Verdicts.Kept<Outcome.Refused> kept, FieldWriter out) {
+    out.string(1, kept.sender()).fixed(2, kept.fingerprint());
+    out.message(3, kept.verdict()::writeFields).uint(4, kept.serial());
   }
 
   static Refusals read(FieldReader in) {
@@ -90,9 +76,12 @@ final class Refusals {
     in.forEach(
         1,
         each ->
-            refusals.put(
-                new Sent(each.string(1), each.fixed(2)),
-                each.message(3, Outcome.Refused::readFields)));
+            refusals.verdicts.put(
+                new Verdicts.Kept<>(
+                    each.uint(4),
+                    each.string(1),
+                    each.fixed(2),
+                    each.message(3, Outcome.Refused::readFields))));
     return refusals;
   }
 
@@ -100,7 +89,8 @@ final class Refusals {
   static Refusals decode(Decoder in) {
     var refusals = new Refusals();
     for (int left = in.count(); left > 0; left--) {
-      refusals.put(new Sent(in.string(), in.i64()), Outcome.Refused.decodeFields(in));
+      refusals.verdicts.put(
+          new Verdicts.Kept<>(0, in.string(), in.i64(), Outcome.Refused.decodeFields(in)));
     }
     return refusals;
   }

@@ -8,10 +8,7 @@ import io.tidemark.core.FieldWriter;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.Write;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +22,7 @@ final class RefusedRecords {
 
   private record Kept(RowEditor.Outcome outcome, long attempt) {}
 
-  /** By fingerprint. The source that was refused longest ago comes first. */
-  private final LinkedHashMap<String, Map<Long, Kept>> bySource = new LinkedHashMap<>();
-
-  private int count;
+  private final Verdicts<Kept> verdicts = new Verdicts<>(CAP);
 
   /** For each change of a source's write, the hash of its record plus its place in that record. */
   static long[] fingerprints(Proposal.Save save) {
@@ -53,18 +47,14 @@ final class RefusedRecords {
 
   /** Names each record of the write that is still refused; null if there is none. */
   Outcome.@Nullable Refused earlier(Proposal.Save save) {
-    if (count == 0 || !(save.claim() instanceof IdempotencyKey.Offsets claim)) {
-      return null;
-    }
-    Map<Long, Kept> own = bySource.get(claim.source());
-    if (own == null) {
+    if (!(save.claim() instanceof IdempotencyKey.Offsets claim) || !verdicts.has(claim.source())) {
       return null;
     }
     long[] fingerprints = fingerprints(save);
     var faults = new ArrayList<Receipt.Fault>();
     long attempt = 0;
     for (int i = 0; i < fingerprints.length && faults.size() < Outcome.Refused.NAMED_FAULTS; i++) {
-      Kept kept = own.get(fingerprints[i]);
+      Kept kept = verdicts.get(claim.source(), fingerprints[i]);
       if (kept != null && claim.notes().attempt() <= kept.attempt) {
         faults.add(new Receipt.Fault(0, i, kept.outcome));
         attempt = Math.max(attempt, kept.attempt);
@@ -82,46 +72,37 @@ final class RefusedRecords {
   }
 
   /** For a claim that is its source's next. */
-  void add(Proposal.Decline decline) {
+  void add(Proposal.Decline decline, boolean strict) {
     if (decline.claim() instanceof IdempotencyKey.Offsets claim) {
       for (int i = 0; i < decline.fingerprints().size(); i++) {
-        var kept = new Kept(decline.refusal().faults().get(i).outcome(), claim.notes().attempt());
-        put(claim.source(), decline.fingerprints().get(i), kept);
+        long fingerprint = decline.fingerprints().get(i);
+        var next = new Kept(decline.refusal().faults().get(i).outcome(), claim.notes().attempt());
+        Kept old = verdicts.get(claim.source(), fingerprint);
+        verdicts.add(
+            claim.source(),
+            fingerprint,
+            old != null && old.attempt > next.attempt ? old : next,
+            strict);
       }
-      while (count > CAP) {
-        count -= bySource.pollFirstEntry().getValue().size();
-      }
+      verdicts.trim(strict);
     }
-  }
-
-  private void put(String source, long fingerprint, Kept kept) {
-    var own = bySource.computeIfAbsent(source, _ -> new TreeMap<>());
-    bySource.putLast(source, own);
-    count += own.containsKey(fingerprint) ? 0 : 1;
-    own.merge(fingerprint, kept, (old, next) -> old.attempt > next.attempt ? old : next);
   }
 
   /** A source that has moved keeps its late tries out by that. An idle write does not move it. */
   void saved(IdempotencyKey claim) {
-    if (count > 0
-        && claim instanceof IdempotencyKey.Offsets moved
-        && moved.through() != moved.after()) {
-      var own = bySource.remove(moved.source());
-      count -= own == null ? 0 : own.size();
+    if (claim instanceof IdempotencyKey.Offsets moved && moved.through() != moved.after()) {
+      verdicts.forget(moved.source());
     }
   }
 
   void write(FieldWriter out) {
-    bySource.forEach((source, own) ->
-        out.message(
-            1,
-            to -> to.string(1, source).messages(2, own.entrySet(), RefusedRecords::writeRecord)));
+    verdicts.forEach((source, own) ->
+        out.message(1, to -> to.string(1, source).messages(2, own, RefusedRecords::writeRecord)));
   }
 
-  private static void writeRecord(Map.Entry<Long, Kept> record, FieldWriter out) {
-    out.fixed(1, record.getKey())
-        .constant(2, record.getValue().outcome)
-        .uint(3, record.getValue().attempt);
+  private static void writeRecord(Verdicts.Kept<Kept> record, FieldWriter out) {
+    out.fixed(1, record.fingerprint()).constant(2, record.verdict().outcome);
+    out.uint(3, record.verdict().attempt).uint(4, record.serial());
   }
 
   static RefusedRecords read(FieldReader in) {
@@ -129,13 +110,12 @@ final class RefusedRecords {
     in.forEach(
         1,
         source ->
-            source.forEach(
-                2,
-                each ->
-                    records.put(
-                        source.string(1),
-                        each.fixed(1),
-                        new Kept(each.constant(2, RowEditor.Outcome.values()), each.uint(3)))));
+            source.forEach(2, each -> records.verdicts.put(readRecord(source.string(1), each))));
     return records;
+  }
+
+  private static Verdicts.Kept<Kept> readRecord(String source, FieldReader in) {
+    var kept = new Kept(in.constant(2, RowEditor.Outcome.values()), in.uint(3));
+    return new Verdicts.Kept<>(in.uint(4), source, in.fixed(1), kept);
   }
 }

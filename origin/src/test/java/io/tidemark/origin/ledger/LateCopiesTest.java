@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
+import io.tidemark.core.Features;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Outcome.Reason;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -15,7 +18,17 @@ import org.junit.jupiter.api.Test;
 
 /** A write is refused, its row is mended, and a copy that was held up passes the leader's check. */
 class LateCopiesTest {
-  private TestLedger member = new TestLedger();
+  private final List<String> features = new ArrayList<>();
+  private TestLedger member = newMember();
+
+  private TestLedger newMember() {
+    return new TestLedger() {
+      @Override
+      public List<String> features() {
+        return features;
+      }
+    };
+  }
 
   private static Proposal save(IdempotencyKey claim) {
     var write = Write.of(List.of(Change.increment("k", "n", 1)));
@@ -28,7 +41,7 @@ class LateCopiesTest {
 
   private void restart() {
     byte[] snapshot = member.ledger.snapshot();
-    member = new TestLedger();
+    member = newMember();
     member.ledger.restore(snapshot);
     assertThat(member.ledger.snapshot()).isEqualTo(snapshot);
   }
@@ -84,6 +97,39 @@ class LateCopiesTest {
                 "no",
                 change,
                 List.of(new Receipt.Fault(0, change, RowEditor.Outcome.NOT_A_NUMBER)))));
+  }
+
+  @Test
+  void oneRefusalTooManyForgetsOnlyTheOldestOfAWriter() {
+    features.add(Features.STRICT_RULES);
+    for (int i = Refusals.CAP; i > 0; i--) {
+      refuse(new IdempotencyKey.Numbered("w", 1, i), Reason.OVERFLOW);
+    }
+    restart();
+    refuse(new IdempotencyKey.Numbered("other", 1, 7), Reason.OVERFLOW);
+    assertThat(member.ledger.wouldTake(new IdempotencyKey.Numbered("w", 1, Refusals.CAP - 1)))
+        .isFalse();
+    assertThat(member.ledger.wouldTake(new IdempotencyKey.Numbered("w", 1, Refusals.CAP))).isTrue();
+  }
+
+  @Test
+  void andOnlyTheOldestOfASource() {
+    features.add(Features.STRICT_RULES);
+    refuse(tryOf(0, "k0"), 0);
+    refuse(tryOf(0, "k1"), 0);
+    var fault = new Receipt.Fault(0, 0, RowEditor.Outcome.NOT_A_NUMBER);
+    for (int from = 2; from < RefusedRecords.CAP; from += 5000) {
+      List<Long> others =
+          LongStream.range(from, Math.min(from + 5000, RefusedRecords.CAP)).boxed().toList();
+      var refusal =
+          new Outcome.Refused(
+              Reason.NOT_A_NUMBER, "no", 0, Collections.nCopies(others.size(), fault));
+      member.apply(new Proposal.Decline(tryOf(0, "k").claim(), refusal, others));
+    }
+    restart();
+    refuse(tryOf(0, "last"), 0);
+    assertThat(member.refusal(tryOf(0, "k1"))).isEqualTo(Reason.NOT_A_NUMBER);
+    assertThat(member.refusal(tryOf(0, "k0"))).isNull();
   }
 
   @Test

@@ -166,7 +166,8 @@ public final class WriteRoutes {
           member.term(),
           member.isLeader(),
           seed == null ? null : new LineMessage.Former(seed.formerLog(), seed.formerPosition()),
-          member.membership().urls());
+          member.membership().urls(),
+          seed == null && member.seed() != null);
     }
 
     @Override

@@ -209,6 +209,19 @@ class WatchingTest extends TableStory {
     }
   }
 
+  @Test
+  void aSidecarThatStopsEndsItsWatchesWithAnErrorLine() throws Exception {
+    create("campaigns");
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      HttpResponse<Stream<String>> answer;
+      try (SidecarNode node = sidecar("campaigns")) {
+        node.subscriber().awaitReady(LIMIT);
+        answer = watch(http, node);
+      }
+      assertThat(answer.body().toList().getLast()).contains("unavailable", "stopping");
+    }
+  }
+
   private static HttpResponse<Stream<String>> watch(HttpClient http, SidecarNode node)
       throws Exception {
     URI url = URI.create(node.node().http() + "/v1/watch?table=campaigns&prefix=c");

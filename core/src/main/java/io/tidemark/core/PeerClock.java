@@ -48,7 +48,7 @@ public final class PeerClock {
   public Tick convert(Tick sent) {
     long atNanos = earliest(sent.atNanos());
     long doubtMillis = Math.ceilDiv(latest(sent.atNanos()) - atNanos, 1_000_000);
-    return sent.at(atNanos).withTime(Math.max(0, sent.unixMillis() - Math.max(0, doubtMillis)));
+    return sent.at(atNanos).putBack(doubtMillis);
   }
 
   private long latest(long atPeerNanos) {

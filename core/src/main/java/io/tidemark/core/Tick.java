@@ -11,6 +11,7 @@ package io.tidemark.core;
  *     has no proof. It is a span, and allows for drift, so it holds on every clock.
  * @param catalog the point of the catalog that was in force, without which the tick must not count
  * @param unixMillis the log's time at {@code atNanos}; 0 if it is not stated
+ * @param doubtMillis how much later than that it may have been, as far as the hops have said
  */
 public record Tick(
     long position,
@@ -19,11 +20,12 @@ public record Tick(
     long feedLagNanos,
     Point catalog,
     long unixMillis,
+    long doubtMillis,
     UnknownFields unknown) {
   public static final long UNPROVED = Long.MAX_VALUE;
 
   public Tick(long position, long chain, long atNanos, long feedLagNanos, Point catalog) {
-    this(position, chain, atNanos, feedLagNanos, catalog, 0, UnknownFields.NONE);
+    this(position, chain, atNanos, feedLagNanos, catalog, 0, 0, UnknownFields.NONE);
   }
 
   /** A tick that names no catalog. */
@@ -38,11 +40,26 @@ public record Tick(
 
   /** The same tick, as another clock has it. */
   public Tick at(long otherNanos) {
-    return new Tick(position, chain, otherNanos, feedLagNanos, catalog, unixMillis, unknown);
+    return new Tick(
+        position, chain, otherNanos, feedLagNanos, catalog, unixMillis, doubtMillis, unknown);
   }
 
   public Tick withTime(long millis) {
-    return new Tick(position, chain, atNanos, feedLagNanos, catalog, millis, unknown);
+    return new Tick(position, chain, atNanos, feedLagNanos, catalog, millis, doubtMillis, unknown);
+  }
+
+  /** Puts the log's time back, as it may have been read up to so long after {@code atNanos}. */
+  public Tick putBack(long millis) {
+    long back = Math.clamp(millis, 0, Math.max(0, unixMillis));
+    return new Tick(
+        position,
+        chain,
+        atNanos,
+        feedLagNanos,
+        catalog,
+        unixMillis - back,
+        doubtMillis + back,
+        unknown);
   }
 
   public void write(FieldWriter out) {
@@ -51,7 +68,8 @@ public record Tick(
         .fixed(3, atNanos)
         .uint(4, feedLagNanos)
         .message(5, catalog::write)
-        .uint(6, unixMillis);
+        .uint(6, unixMillis)
+        .uint(7, doubtMillis);
     out.unknown(unknown);
   }
 
@@ -64,6 +82,7 @@ public record Tick(
             in.uint(4),
             in.message(5, Point::read),
             in.uint(6),
+            in.uint(7),
             in.unknown());
     Decoder.require(tick.feedLagNanos >= 0, "a feed's lag is below zero");
     return tick;

@@ -1,6 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.VersionId;
 import java.util.List;
@@ -42,6 +43,11 @@ interface LastServed {
   /** Whether this step has been verified, accepted and taken before. */
   default boolean took(Step step) {
     return false;
+  }
+
+  /** The groups that the host's review saw of every step that was taken. */
+  default Groups reviewed() {
+    return Groups.ALL;
   }
 
   /** Notes that the host has refused a version of this log, if it has served another of it. */

@@ -11,6 +11,9 @@ import org.slf4j.LoggerFactory;
  * Has a restart rebuild a version that the origins have lost, though its own log has a gap before
  * that version. The origins' log fills the gap as far as the two histories share it. The table must
  * then go no further in their history, as no delta of the lost one could be applied to it.
+ *
+ * <p>If the version cannot be rebuilt, the host awaits adoption all the same, as its disk may have
+ * the last copy of that version's chunks and of the log that followed.
  */
 final class Salvage {
   private static final Logger log = LoggerFactory.getLogger(Salvage.class);
@@ -39,13 +42,12 @@ final class Salvage {
     if (lost == null || next == null) {
       return need;
     }
-    boolean beyondReach =
-        !lost.whole()
-            && !parts.served().replayingOwnLog()
-            && sharedPosition(lost, catalog).orElse(Long.MAX_VALUE) < lost.transfer().position();
-    if (!givenUp && (beyondReach || stalled(staging))) {
+    if (!givenUp && (isBeyondReach(lost, catalog) || stalled(staging))) {
       givenUp = true;
+      parts.served().strandBefore(lost);
+      parts.wake().run();
       log.warn("the origins have lost version {}, and this disk cannot rebuild it", lost.version());
+      return null;
     }
     if (followThrough(catalog).isPresent()) {
       return new Needs.Need(next, Needs.Reach.SWITCH);
@@ -60,8 +62,17 @@ final class Salvage {
         ? OptionalLong.empty()
         : sharedPosition(lost, catalog).stream()
             .filter(shared -> parts.table().position() <= shared)
-            .filter(shared -> lost.whole() || lost.transfer().position() <= shared)
+            .filter(_ -> !needsLostLog(lost, catalog) || !parts.served().replayingOwnLog())
             .findAny();
+  }
+
+  private boolean isBeyondReach(Step lost, Catalog catalog) {
+    return needsLostLog(lost, catalog) && !parts.served().replayingOwnLog();
+  }
+
+  private static boolean needsLostLog(Step lost, Catalog catalog) {
+    return !lost.whole()
+        && sharedPosition(lost, catalog).orElse(Long.MAX_VALUE) < lost.transfer().position();
   }
 
   /** The first noted step that is lost, if a sound table of the origins' history could take it. */

@@ -70,6 +70,9 @@ final class Served {
   /** That of lost log on this disk, which a gap keeps the table from reaching. */
   private EpochHistory stranded = EpochHistory.NONE;
 
+  /** The step to a version that was served before a restart, and that cannot be taken again. */
+  private @Nullable Step unreachable;
+
   /** The last catalog that was asked whether it has lost the version, and its answer. */
   private @Nullable Catalog judgedBy;
 
@@ -173,6 +176,7 @@ final class Served {
       freshness.forget();
       unconfirmedThrough = -1;
       stranded = EpochHistory.NONE;
+      unreachable = null;
     }
     switchedAtNanos = env.clock().nanos();
     trail.clear();
@@ -376,8 +380,9 @@ final class Served {
   void keepTime() {
     Tick newest = feed.tickAt(Long.MAX_VALUE);
     if (newest != null && newest.unixMillis() > 0) {
-      Tick best = time.best(newest, env.clock().nanos());
-      table.setTime(best.unixMillis(), best.atNanos());
+      long wallMillis = env.clock().wallMillis();
+      long now = env.clock().nanos();
+      table.setTime(time.millis(newest, wallMillis, now), now);
     }
   }
 
@@ -432,7 +437,8 @@ final class Served {
           goesByCatalog
               && catalog != null
               && onOfferedLog()
-              && catalog.hasLost(table.version(), commit);
+              && (catalog.hasLost(table.version(), commit)
+                  || (unreachable != null && unreachable.isLostIn(catalog)));
     }
     return versionLost;
   }
@@ -452,6 +458,13 @@ final class Served {
   void strand(EpochHistory ofDisk) {
     stranded = ofDisk;
     unconfirmedThrough = -1; // What can be read from now on is the origins' log.
+  }
+
+  /** The same, for a lost version that this step would have rebuilt. */
+  void strandBefore(Step lost) {
+    unreachable = lost;
+    judgedBy = null;
+    freshness.forget();
   }
 
   /** Whether a batch or a tick has contradicted what was applied. */
@@ -507,7 +520,7 @@ final class Served {
 
   /** That of its version or of its last change, whichever came later. */
   EpochHistory history() {
-    return commit.orLater(lastChange());
+    return (unreachable == null ? commit : unreachable.commit()).orLater(lastChange());
   }
 
   /** By the log alone. */

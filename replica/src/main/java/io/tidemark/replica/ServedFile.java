@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.VersionId;
 import io.tidemark.core.io.Disk;
@@ -95,7 +96,7 @@ final class ServedFile implements LastServed {
     }
     if (step.kind() == Step.Kind.CHECKPOINT
         || spoilt
-        || !change(noteOf(to.logId()).after(step, to, parts.feed().catalog()))) {
+        || !change(after(noteOf(to.logId()), step, to))) {
       return CompletableFuture.completedFuture(null);
     }
     // A first load serves as soon as it can: its chunks are all that a crash would cost.
@@ -103,9 +104,14 @@ final class ServedFile implements LastServed {
         table.loaded() ? CompletableFuture.allOf(saves, download.stored(), syncLog.get()) : saves);
   }
 
+  private ServedNote after(ServedNote before, Step step, Manifest.Table to) {
+    ServedNote next = before.after(step, to, parts.feed().catalog());
+    return next.equals(before) ? before : next.narrowedTo(table.groups());
+  }
+
   /** Leaves nothing of the former history, which may have the same log id and version numbers. */
   private CompletableFuture<Void> adopting(Step step, Manifest.Table to, ChainDownload download) {
-    change(ServedNote.blank(to.logId()).after(step, to, parts.feed().catalog()));
+    change(after(ServedNote.blank(to.logId()), step, to));
     CompletableFuture<Void> catalog = parts.feed().giveUpFormerLog();
     return dropCheckpointAfter.apply(
         CompletableFuture.allOf(saves, download.stored(), catalog, syncLog.get()));
@@ -124,6 +130,9 @@ final class ServedFile implements LastServed {
     spoilt = false;
     if (note != null && !note.logId().equals(logId) && parts.served().foreign()) {
       return; // A shared table was taken over, and the disk may have the last copy of another log.
+    }
+    if (note != null && note.version() > table.version() && parts.served().foreign()) {
+      return; // Only an adoption gives up the steps to a version that the origins may have lost.
     }
     if (note == null || !note.logId().equals(logId) || note.version() != table.version()) {
       change(noteOf(logId).serving(table.version()));
@@ -167,6 +176,11 @@ final class ServedFile implements LastServed {
   @Override
   public boolean took(Step step) {
     return steps().stream().anyMatch(taken -> taken.links().equals(step.links()));
+  }
+
+  @Override
+  public Groups reviewed() {
+    return note == null ? Groups.ALL : note.reviewed();
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Point;
 import io.tidemark.core.VersionChain;
@@ -27,9 +28,15 @@ import org.jspecify.annotations.Nullable;
  * @param steps the snapshot and deltas that were taken since the checkpoint, in order
  * @param vetoes the versions that the host has refused and could yet be offered. Its reasons may
  *     quote rows, and so stay off the disk
+ * @param reviewed the groups that the host held, and so its review saw, at every one of the steps
  */
 record ServedNote(
-    UUID logId, long version, VersionStates states, List<Step> steps, List<VersionId> vetoes) {
+    UUID logId,
+    long version,
+    VersionStates states,
+    List<Step> steps,
+    List<VersionId> vetoes,
+    Groups reviewed) {
   private static final int FORMAT = 4;
 
   /** Each step keeps its chunks on a disk that has evidently failed to take a checkpoint. */
@@ -40,11 +47,18 @@ record ServedNote(
 
   ServedNote {
     steps = leadingToTheLast(steps);
+    reviewed = steps.isEmpty() ? Groups.ALL : reviewed;
     vetoes =
         vetoes.stream()
             .filter(vetoed -> mayBeOffered(vetoed.number(), version, states))
             .distinct()
             .toList();
+  }
+
+  /** That of a host with the whole table. */
+  ServedNote(
+      UUID logId, long version, VersionStates states, List<Step> steps, List<VersionId> vetoes) {
+    this(logId, version, states, steps, vetoes, Groups.ALL);
   }
 
   /** A restart can go around a halted version, and the step to that is then a dead end. */
@@ -83,38 +97,55 @@ record ServedNote(
     }
     VersionStates known =
         catalog != null && catalog.logId().equals(logId) ? catalog.states() : VersionStates.NONE;
-    return new ServedNote(logId, to.version(), known, List.copyOf(taken), vetoes);
+    return new ServedNote(
+        logId,
+        to.version(),
+        known,
+        List.copyOf(taken),
+        vetoes,
+        step.whole() ? Groups.ALL : reviewed);
+  }
+
+  /** With a step that was taken by a host that held only these groups. */
+  ServedNote narrowedTo(Groups held) {
+    return new ServedNote(logId, version, states, steps, vetoes, reviewed.and(held));
   }
 
   ServedNote serving(long served) {
-    return new ServedNote(logId, served, states, steps, vetoes)
+    return new ServedNote(logId, served, states, steps, vetoes, reviewed)
         .keeping(step -> step.version() <= served);
   }
 
   ServedNote knowing(VersionStates newer) {
-    return new ServedNote(logId, version, newer, steps, vetoes);
+    return new ServedNote(logId, version, newer, steps, vetoes, reviewed);
   }
 
   ServedNote keeping(Predicate<Step> needed) {
-    return new ServedNote(logId, version, states, steps.stream().filter(needed).toList(), vetoes);
+    return new ServedNote(
+        logId, version, states, steps.stream().filter(needed).toList(), vetoes, reviewed);
   }
 
   /** With these steps before its own. */
   ServedNote from(List<Step> earlier) {
     return new ServedNote(
-        logId, version, states, Stream.concat(earlier.stream(), steps.stream()).toList(), vetoes);
+        logId,
+        version,
+        states,
+        Stream.concat(earlier.stream(), steps.stream()).toList(),
+        vetoes,
+        reviewed);
   }
 
   ServedNote vetoing(VersionId refused) {
     var all =
         new ArrayList<>(vetoes.size() < MAX_VETOES ? vetoes : vetoes.subList(1, vetoes.size()));
     all.add(refused);
-    return new ServedNote(logId, version, states, steps, all);
+    return new ServedNote(logId, version, states, steps, all, reviewed);
   }
 
   /** Whether the two agree on what was served, and on whether that has been undone. */
   boolean servesAs(ServedNote other) {
-    return other.equals(new ServedNote(logId, version, other.states, steps, other.vetoes))
+    return other.equals(new ServedNote(logId, version, other.states, steps, other.vetoes, reviewed))
         && states.get(version).undone() == other.states.get(version).undone();
   }
 
@@ -134,6 +165,7 @@ record ServedNote(
   private void write(FieldWriter out) {
     out.uuid(1, logId).uint(2, version).message(3, states::write);
     out.messages(4, steps, ServedNote::writeStep).messages(5, vetoes, VersionId::write);
+    reviewed.write(out, 6);
   }
 
   private static ServedNote read(FieldReader in) {
@@ -142,7 +174,8 @@ record ServedNote(
         in.uint(2),
         in.message(3, VersionStates::read),
         in.messages(4, ServedNote::readStep),
-        in.messages(5, VersionId::read));
+        in.messages(5, VersionId::read),
+        Groups.read(in, 6));
   }
 
   private static void writeStep(Step step, FieldWriter out) {

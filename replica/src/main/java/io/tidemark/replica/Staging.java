@@ -428,7 +428,7 @@ final class Staging implements StageBuilder.Owner {
    */
   private boolean rolledForward(Stage staged) {
     boolean serving = admission.hasReaders();
-    if (outgrown || (!serving && (takenBefore() || !parts.observer().reviews()))) {
+    if (outgrown || (!serving && (reviewedBefore() || !parts.observer().reviews()))) {
       return true;
     }
     Tick recent = parts.recentTick();
@@ -455,6 +455,13 @@ final class Staging implements StageBuilder.Owner {
   /** Whether an earlier process has checked this step, and its host has accepted it. */
   private boolean takenBefore() {
     return step.kind() == Step.Kind.CHECKPOINT || lastServed.took(step);
+  }
+
+  /** Whether that review saw all these rows. Groups that come later get a review of their own. */
+  private boolean reviewedBefore() {
+    return step.kind() == Step.Kind.CHECKPOINT
+        || (lastServed.took(step)
+            && (lastServed.reviewed().hasAll(table.groups()) || parts.integrity().lacksGroups()));
   }
 
   private boolean catchUp(Stage staged) {
@@ -561,7 +568,7 @@ final class Staging implements StageBuilder.Owner {
   /** Whether the host's review has accepted the version, now or when it first took it. */
   private boolean reviewed(Stage staged) {
     boolean newRows = step.bringsGroups() && parts.integrity().lacksGroups();
-    if (!newRows && (takenBefore() || step.version() == admission.held())) {
+    if (!newRows && (reviewedBefore() || step.version() == admission.held())) {
       return true;
     }
     if (review == null) {

@@ -47,6 +47,7 @@ class WhatViewsAreToldTest {
                 0,
                 it.catalog(),
                 5_000_000,
+                0,
                 UnknownFields.NONE);
       }
     });

@@ -13,6 +13,7 @@ import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.DeadlineJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowJson;
+import io.tidemark.net.http.BodyOutput;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
@@ -25,7 +26,6 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -37,12 +37,12 @@ final class HttpWatch {
   /** The watches of all a sidecar's tables have a quarter of its heap. */
   static final int LIMIT = (int) Math.min(HEAP_BYTES / 4 / WATCH_BYTES, 64);
 
-  private static final Duration LOOK = Duration.ofSeconds(1);
+  private static final Duration LOOK = Duration.ofMillis(250);
 
   private final Subscriber subscriber;
-  private final Semaphore places;
+  private final WatchPlaces places;
 
-  HttpWatch(Subscriber subscriber, Semaphore places) {
+  HttpWatch(Subscriber subscriber, WatchPlaces places) {
     this.subscriber = subscriber;
     this.places = places;
   }
@@ -55,7 +55,7 @@ final class HttpWatch {
     WatchOptions all = prefixOf(request).memoryBytes(WATCH_BYTES);
     WatchOptions options = request.queryFlag("changes_only") ? all.changesOnly() : all;
     HttpReads.served(subscriber::view).close();
-    if (!places.tryAcquire()) {
+    if (!places.take()) {
       throw ApiException.busy(
           "this subscriber has %d watches open, which is its limit: close one".formatted(LIMIT));
     }
@@ -64,8 +64,11 @@ final class HttpWatch {
         stream -> {
           try (Watch watch = HttpReads.served(() -> subscriber.watch(options))) {
             copy(watch, request, stream);
+            if (stream instanceof BodyOutput body) {
+              body.finish(); // The port may close as soon as the place is free.
+            }
           } finally {
-            places.release();
+            places.giveBack();
           }
         });
   }
@@ -74,6 +77,7 @@ final class HttpWatch {
     JsonGenerator out = JsonStreams.generator(stream);
     try {
       while (request.isConnected()) {
+        places.requireOpen();
         WatchEvent event = watch.poll(Duration.ZERO);
         if (event == null) {
           out.flush();

@@ -21,14 +21,13 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.concurrent.Semaphore;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a subscriber and puts its HTTP interface in front of it. */
 public final class SidecarNode implements RunningNode {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
-  private final Semaphore watches = new Semaphore(HttpWatch.LIMIT);
+  private final WatchPlaces watches = new WatchPlaces();
   private final Subscriber subscriber;
   private @Nullable String respAddress;
 
@@ -37,6 +36,7 @@ public final class SidecarNode implements RunningNode {
     try {
       var http = new NodeHttp(Role.SUBSCRIBER, options);
       opened.push(http);
+      opened.push(watches);
       subscriber =
           tuned
               .origins(options.origins())

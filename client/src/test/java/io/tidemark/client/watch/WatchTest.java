@@ -110,6 +110,21 @@ class WatchTest {
   }
 
   @Test
+  void aWatcherThatTakesMinutesOverOneWriteButNeverPausesGoesOn() {
+    host.publish(rows("0"));
+    Watcher steady = new Watcher(host, ALL).drain();
+    host.apply(IntStream.range(0, 2000).mapToObj(i -> set(i, "1").getFirst()).toList());
+    steady.take(1);
+    host.apply(set(0, "2"));
+    for (int second = 0; second < 200; second++) {
+      steady.take(1);
+      host.pass(Duration.ofSeconds(1));
+      host.work();
+    }
+    assertThat(steady.drain().resets).hasSize(1);
+  }
+
+  @Test
   void changesDuringALongFirstStateDoNotMakeItStartOver() {
     host.publish(rows("0"));
     var watcher = new Watcher(host, TIGHT);

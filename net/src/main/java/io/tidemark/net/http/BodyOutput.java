@@ -18,6 +18,7 @@ public class BodyOutput extends OutputStream {
   private final HttpConnection connection;
   private final Duration patience;
   private Encoder piece = new Encoder();
+  private boolean finished;
 
   public BodyOutput(HttpConnection connection, Duration patience) {
     this.connection = connection;
@@ -55,9 +56,14 @@ public class BodyOutput extends OutputStream {
     }
   }
 
+  /** Does nothing the second time. */
   public final void finish() throws IOException {
+    if (finished) {
+      return;
+    }
     beforePiece();
     var content = Unpooled.wrappedBuffer(piece.array(), 0, piece.length());
     connection.write(new DefaultLastHttpContent(content), patience);
+    finished = true;
   }
 }

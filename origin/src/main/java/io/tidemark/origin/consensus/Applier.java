@@ -205,7 +205,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     clocks.heard(beat);
     if (beat.clockId() == clockId) {
       // The entry got its time after the tick was stamped, and before now.
-      feed.tick(tick.withTime(Math.max(0, tick.unixMillis() - clocks.millisSince(beat.atNanos()))));
+      feed.tick(tick.putBack(clocks.millisSince(beat.atNanos())));
       ticked = true;
     }
   }

@@ -63,26 +63,22 @@ class LogGapStoriesTest {
   }
 
   @Test
-  void ifNobodyHasTheDeltaItFollowsTheOriginsInTheEnd() {
+  void ifNobodyHasTheDeltaItAwaitsAdoptionAllTheSame() {
     Set<String> before = Set.copyOf(host.host.disk().paths());
     loseVersionAndLog(fleet.copyOrigins(), true, true);
     deleteFiles(path -> path.startsWith("chunks/") && !before.contains(path));
 
-    host.start();
-
-    assertLevel();
+    assertKeepsItsDiskUntilAdopted();
   }
 
   @ParameterizedTest(name = "number taken again: {0}, new writes: {1}")
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void ifNobodyHasThatLogNothingCanBeRebuiltAndItFollowsTheOrigins(boolean rival, boolean writes) {
+  void ifNobodyHasThatLogItKeepsTheVersionsChunksUntilAnAdoption(boolean rival, boolean writes) {
     DiskCopies copies = fleet.copyOrigins();
     write();
     loseVersionAndLog(copies, rival, writes);
 
-    host.start();
-
-    assertLevel();
+    assertKeepsItsDiskUntilAdopted();
     write();
     assertLevel();
   }
@@ -95,6 +91,18 @@ class LogGapStoriesTest {
     host.start();
     assertServesTheLostState();
 
+    fleet.adopt();
+    assertLevel();
+  }
+
+  private void assertKeepsItsDiskUntilAdopted() {
+    for (int start = 0; start < 2; start++) {
+      host.start();
+      sim.runFor(ofSeconds(90));
+      assertThat(host.health()).as("%s", host.health()).returns(CUT_OFF, Health::state);
+      assertThat(host.health().reason()).contains("tidemark adopt");
+      assertThat(host.subscription().replica().ready()).isTrue();
+    }
     fleet.adopt();
     assertLevel();
   }

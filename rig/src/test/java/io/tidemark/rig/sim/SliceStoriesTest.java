@@ -8,12 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.Change;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
+import io.tidemark.replica.Observer;
 import io.tidemark.replica.Replica;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;
+import io.tidemark.store.TableView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -173,5 +178,32 @@ class SliceStoriesTest {
     host.start();
     fleet.adopt();
     untilAllServe(1);
+  }
+
+  @Test
+  void aDeltaThatWasTakenUnderANarrowerSliceIsReviewedAgain() {
+    sim.runFor(ofSeconds(5));
+    host.slice = new Slice(0, 8);
+    host.start();
+    untilAllServe(1);
+    fleet.refresh(0.05, true);
+    sim.runUntil(() -> host.health().version() == 2, ofSeconds(60));
+    assertThat(replica().counts().snapshotLoads()).isZero();
+
+    var reviewed = new ArrayList<Long>();
+    host.observer =
+        new Observer() {
+          @Override
+          public CompletableFuture<Optional<String>> review(TableView staged) {
+            try (TableView view = staged.open()) {
+              reviewed.add(view.version());
+            }
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+        };
+    host.slice = new Slice(0, 4);
+    host.start();
+    untilAllServe(2);
+    assertThat(reviewed).containsExactly(2L);
   }
 }

@@ -206,9 +206,7 @@ def right_refusals(history: History) -> Iterator[str]:
         if "origin" in refusal["node"]:
             if error == "no_such_table" and lasts:
                 yield f"the table exists: {show(refusal)}"
-        elif error == "diverged" and (
-            history.has_had("rot", refusal) or (refusal["via"] in ATTACHED and history.is_swollen(refusal))
-        ):
+        elif error == "diverged" and history.has_had("rot", refusal):
             pass
         elif error not in ("not_held", "not_ready", "unavailable", "expired"):
             yield f"an unexpected error: {show(refusal)}"

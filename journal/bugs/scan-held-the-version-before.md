@@ -8,6 +8,6 @@
 We infer that those hosts were writing a checkpoint, which is a slow scan. Their logs do not say.
 
 **Fix.** A scan holds an image only if its own index leads to it. Pages and buckets are still held by their age.
-**That was not enough:** [at 1 GB on real processes](../hundred-hosts.md#the-same-story-at-1-gb), the stall is the same with the fix as without. It remains a known issue.
+**That was not enough:** [at 1 GB on real processes](../hundred-hosts.md#the-same-story-at-1-gb), the stall is the same with the fix as without. [The rest was found later](scan-kept-the-room-of-a-dropped-version.md).
 
 **Test.** `KeptStageTest.aScanOfTheServedVersionHoldsNothingOfTheOneBefore`.

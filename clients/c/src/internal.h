@@ -75,7 +75,7 @@ typedef struct {
 struct tidemark_view {
   tidemark_table *table;
   mapping *file;
-  bool open, out_of_memory;
+  bool open, out_of_memory, emptied;
   uint64_t opening;
   uint64_t state[STATE_WORDS];
   int64_t time;  // -1 until it is needed.

@@ -3,6 +3,8 @@
 
 enum { ROW, TOMBSTONE, PAGED_ROW, NO_KIND };
 enum { HASH_BITS = 23, HASH_SHIFT = 41, DISTANCE_BITS = 39 };
+// In place of an index: the writer has dropped its rows, to load others.
+static const uint64_t EMPTIED = UINT64_C(3) << DISTANCE_BITS;
 enum { INDEX, BUCKETS };
 enum { BATCH_KEYS = 16, CACHE_LINE = 64, ROW_LINES = 8, PREFETCH_PROBES = 8 };
 
@@ -24,13 +26,16 @@ static const char *entry_of(const tidemark_view *view, uint32_t shard) {
   return view->file->base + AT_DIRECTORIES + 16 * (view->state[DIRECTORY] % 8 * TIDEMARK_SHARDS + shard);
 }
 
-static inline bool open_array(const tidemark_view *view, uint32_t shard, unsigned which, array *out) {
+static inline bool open_array(tidemark_view *view, uint32_t shard, unsigned which, array *out) {
   mapping *file = view->file;
   uint64_t word = unscramble(acquire64(entry_of(view, shard) + 8 * which)) ^ shard;
   uint64_t offset = target_of(0, word), count = word >> HASH_SHIFT;
   *out = (array){0};
   if (!word) return true;
-  if (!count || kind_of(word) || !covers(file, offset, BLOCK_HEADER + 8 * count)) return false;
+  if (!count || kind_of(word) || !covers(file, offset, BLOCK_HEADER + 8 * count)) {
+    view->emptied = word == EMPTIED;
+    return false;
+  }
   *out = (array){offset, count, file->base + offset + BLOCK_HEADER};
   return true;
 }
@@ -86,7 +91,7 @@ static outcome image_of_view(const tidemark_view *view, block image, uint64_t sl
   return kind_of(slot) == TOMBSTONE ? DELETED : FOUND;
 }
 
-static outcome search_index(const tidemark_view *view, uint64_t hash, bytes key, bytes *tags) {
+static outcome search_index(tidemark_view *view, uint64_t hash, bytes key, bytes *tags) {
   uint32_t shard = shard_of(hash);
   array index;
   block image;
@@ -124,7 +129,7 @@ static bool take_small_row(bytes *rows, bytes *key, bytes *tags) {
   return take_sized(rows, tags) && take_sized(tags, key);
 }
 
-static outcome search_buckets(const tidemark_view *view, uint64_t hash, bytes key, bytes *tags) {
+static outcome search_buckets(tidemark_view *view, uint64_t hash, bytes key, bytes *tags) {
   array buckets;
   bytes rows, other;
   if (!open_array(view, shard_of(hash), BUCKETS, &buckets)) return DAMAGED;

@@ -258,7 +258,10 @@ tidemark_status tdm_failure(tidemark_view *view) {
     errno = ENOMEM;
     return TIDEMARK_SYSTEM;
   }
+  bool emptied = view->emptied;
+  view->emptied = false;
   if (!is_valid(view)) return TIDEMARK_EXPIRED;
+  if (emptied) return TIDEMARK_NOT_READY;
   // What looks like damage may lie in a part of the file that could not be mapped.
   int failure = view->file->failure;
   if (failure) errno = failure;

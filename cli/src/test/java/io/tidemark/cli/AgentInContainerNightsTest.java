@@ -83,6 +83,26 @@ class AgentInContainerNightsTest extends AgentStory {
   }
 
   @Test
+  void onAFullTmpfsItStartsAndSharesItsTableOnceThereIsRoom() throws Exception {
+    startAgent(
+        "unshare",
+        "--mount",
+        "sh",
+        "-c",
+        "mount -t tmpfs -o size=32m none \"$0\" && fallocate -l 32M \"$0/filler\" && exec \"$@\"",
+        "" + shared);
+    await()
+        .atMost(LIMIT)
+        .until(() -> Files.readString(dir.resolve("agent.log")).contains("waiting for room"));
+    Path inside = Path.of("/proc/" + agent.pid() + "/root" + shared);
+    Files.delete(inside.resolve("filler"));
+    try (Subscriber reader = Subscriber.attach(inside)) {
+      reader.awaitReady(LIMIT);
+      assertThat(value(reader)).isEqualTo("first");
+    }
+  }
+
+  @Test
   void whileOthersFillItsTmpfsItSaysSoAndItsReadersGoOn() throws Exception {
     startAgent(
         "unshare",

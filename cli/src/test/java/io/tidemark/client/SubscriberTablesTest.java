@@ -6,8 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidemark.cli.SharedTableStory;
 import io.tidemark.core.Change;
+import io.tidemark.core.TableName;
+import io.tidemark.net.FileDisk;
+import io.tidemark.net.SystemClock;
 import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Table;
+import io.tidemark.store.TableSettings;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -152,19 +157,42 @@ class SubscriberTablesTest extends SharedTableStory {
     floodBesideAQuietTable(holding("big", "quiet").memoryCapBytes("big", 48 << 20));
   }
 
+  @Test
+  void norDoesItAfterARestart() throws Exception {
+    create("big", "quiet");
+    try (Subscriber host = ready(holding("big", "quiet").memoryCapBytes(64 << 20))) {
+      host.table("quiet").awaitPosition(addMegabytes("quiet", 32), LIMIT);
+    }
+    var limits =
+        HostMemory.divide(
+            TableSettings.defaults().withMemoryCapBytes(64 << 20),
+            List.of(new TableName("big"), new TableName("quiet")),
+            Map.of(),
+            new FileDisk(dir.resolve("host")),
+            null);
+    try (var big = new Table(limits.get(new TableName("big")), SystemClock.INSTANCE)) {
+      assertThat(big.memoryCapBytes()).isLessThan(32 << 20);
+    }
+  }
+
+  private long addMegabytes(String table, int megabytes) throws Exception {
+    long head = 0;
+    for (int round = 0; round < megabytes / 8; round++) {
+      String prefix = round + "-";
+      head =
+          write(
+              table,
+              IntStream.range(0, 800)
+                  .mapToObj(i -> Change.put(prefix + i, Map.of("v", "x".repeat(10_000))))
+                  .toList());
+    }
+    return head;
+  }
+
   private void floodBesideAQuietTable(SubscriberBuilder capped) throws Exception {
     create("big", "quiet");
     try (Subscriber host = ready(capped)) {
-      long head = 0;
-      for (int round = 0; round < 8; round++) {
-        String prefix = round + "-";
-        head =
-            write(
-                "big",
-                IntStream.range(0, 800)
-                    .mapToObj(i -> Change.put(prefix + i, Map.of("v", "x".repeat(10_000))))
-                    .toList());
-      }
+      long head = addMegabytes("big", 64);
       await()
           .atMost(LIMIT)
           .until(() -> host.table("big").status().health().reason().contains("memory cap"));

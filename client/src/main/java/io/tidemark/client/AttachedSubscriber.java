@@ -51,6 +51,9 @@ final class AttachedSubscriber extends TableSubscriber {
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
+    if (owner == null) {
+      table.letGo(); // The host may read only other tables.
+    }
     reopening = table::open;
   }
 

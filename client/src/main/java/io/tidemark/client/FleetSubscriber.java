@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,7 @@ final class FleetSubscriber extends TableSet<HeldTable> {
   private final Thread thread =
       Thread.ofPlatform().name("tidemark-supervisor").daemon().unstarted(this::supervise);
 
+  private final ClaimsNote claims;
   private volatile boolean closed;
   private boolean tidied;
 
@@ -67,10 +69,17 @@ final class FleetSubscriber extends TableSet<HeldTable> {
     transports = new SharedTransport(options, tables.size() > 1, () -> LockSupport.unpark(thread));
     SharedFolder share = options.share();
     scans = share == null ? null : new ScanServer(share.path(), name -> table(name).scan());
+    claims =
+        new ClaimsNote(
+            new FileDisk(options.directory()),
+            tables.stream()
+                .collect(
+                    Collectors.toMap(HeldTable.Options::name, each -> each.settings().table())));
     // An interrupt would close the lock's file, which passes for a broken disk.
     boolean interrupted = Thread.interrupted();
     try {
       lock(options.directory());
+      opened.push(claims::close);
       try {
         for (HeldTable.Options each : tables) {
           var table = new HeldTable(options, each, transports, opened);
@@ -108,6 +117,7 @@ final class FleetSubscriber extends TableSet<HeldTable> {
       }
       try {
         tidyOnceConfirmed();
+        claims.saveIfDue();
         if (scans != null) {
           scans.keepListening();
         }

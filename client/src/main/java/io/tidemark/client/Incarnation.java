@@ -47,6 +47,10 @@ final class Incarnation {
   final Subscription subscription;
   final Replica replica;
   final Table table;
+
+  /** The folder in which its table should be, but found no room. It is then never ready. */
+  private final @Nullable SharedFolder fullFolder;
+
   private final Node self;
   private final @Nullable Status before;
   private volatile boolean hidden;
@@ -108,6 +112,13 @@ final class Incarnation {
     }
     replica = subscription.replica();
     table = replica.table();
+    fullFolder = table.bookmark() == null ? options.share() : null;
+    hidden = fullFolder != null;
+  }
+
+  /** Whether its table has no shared file, and the next life's could have one. */
+  boolean hasFoundRoom() {
+    return fullFolder != null && fullFolder.hasRoomForFile();
   }
 
   /** Once its fuse is blown: ends its tasks and links. */
@@ -141,7 +152,10 @@ final class Incarnation {
   }
 
   synchronized Health health() {
-    return withdrawn ? WITHOUT_TABLE : subscription.health();
+    Health health = withdrawn ? WITHOUT_TABLE : subscription.health();
+    return fullFolder == null
+        ? health
+        : health.failed("the tmpfs of " + fullFolder.path() + " has no room for its file");
   }
 
   Status status() {

@@ -7,6 +7,7 @@ import io.tidemark.replica.Subscription;
 import io.tidemark.store.LeftState;
 import io.tidemark.store.SharedTables;
 import io.tidemark.store.Table;
+import io.tidemark.store.TableFullException;
 import io.tidemark.store.TableSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,10 +29,20 @@ record SharedFolder(Path path) {
     return path.resolve(table.value() + SUFFIX);
   }
 
+  /** The size of the table's file; 0 if it has none. */
+  long bytesOf(TableName table) {
+    return fileOf(table).toFile().length();
+  }
+
+  /** Whether a table that has no file could be given one now. */
+  boolean hasRoomForFile() {
+    return !Files.exists(path) || path.toFile().getUsableSpace() >= SharedTables.LEAST_FILE_BYTES;
+  }
+
   /**
    * Opens the table as its writer, to hold the groups of shards that have these bits. Only an
    * earlier process can have taken the disk past the file, so a reload does not wait for a disk
-   * that may hang.
+   * that may hang. If the tmpfs has no room for a file, the table is not shared and takes no rows.
    */
   BiFunction<TableSettings, Clock, Table> opener(TableName table, long groups, Disk root) {
     Path file = fileOf(table);
@@ -56,6 +67,9 @@ record SharedFolder(Path path) {
             why ->
                 LoggerFactory.getLogger(SharedFolder.class)
                     .warn("not taking over {}: {}", file, why));
+      } catch (TableFullException e) {
+        LoggerFactory.getLogger(SharedFolder.class).warn("waiting for room: {}", e.getMessage());
+        return new Table(settings.withMemoryCapBytes(1), clock);
       } catch (IOException e) {
         throw new UncheckedIOException(e.getMessage(), e);
       }

@@ -13,7 +13,6 @@ import io.tidemark.net.FileDisk;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.replica.Subscription;
-import io.tidemark.store.SharedCap;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.stream.StreamSettings;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link Subscriber}. Only the origins and the directory are required. */
@@ -319,7 +317,7 @@ public final class SubscriberBuilder {
     }
   }
 
-  private List<HeldTable.Options> eachTable() {
+  private List<HeldTable.Options> eachTable() throws IOException {
     for (Map<TableName, ?> byTable : List.of(listeners, reviews, caps, streams)) {
       for (TableName named : byTable.keySet()) {
         if (!tables.contains(named)) {
@@ -329,7 +327,8 @@ public final class SubscriberBuilder {
         }
       }
     }
-    Function<TableName, TableSettings> memory = divideMemory();
+    var disk = new FileDisk(Objects.requireNonNull(directory));
+    Map<TableName, TableSettings> memory = HostMemory.divide(table, tables, caps, disk, share);
     BulkSettings transfers = bulk.sharing();
     var staging = new AtomicLong();
     return tables.stream()
@@ -338,7 +337,7 @@ public final class SubscriberBuilder {
                 each,
                 sliceOf(each),
                 new Subscription.Settings(
-                    memory.apply(each),
+                    Objects.requireNonNull(memory.get(each)),
                     transfers,
                     streams
                         .getOrDefault(each, stream)
@@ -347,10 +346,7 @@ public final class SubscriberBuilder {
                     staging,
                     share == null
                         ? Table::new
-                        : share.opener(
-                            each,
-                            sliceOf(each).groups().bits(),
-                            new FileDisk(Objects.requireNonNull(directory)))),
+                        : share.opener(each, sliceOf(each).groups().bits(), disk)),
                 List.copyOf(listeners.getOrDefault(each, List.of())),
                 reviews.get(each)))
         .toList();
@@ -358,27 +354,6 @@ public final class SubscriberBuilder {
 
   private Slice sliceOf(TableName held) {
     return slices.getOrDefault(held, Slice.WHOLE);
-  }
-
-  private Function<TableName, TableSettings> divideMemory() {
-    long rest = table.memoryCapBytes();
-    for (long cap : caps.values()) {
-      rest = Math.max(rest - cap, -1);
-    }
-    int sharing = tables.size() - caps.size();
-    if (rest < sharing) {
-      throw new IllegalArgumentException(
-          "the tables' own memory caps leave no room under the host's, of %d bytes"
-              .formatted(table.memoryCapBytes()));
-    }
-    long restBytes = rest;
-    SharedCap common = sharing > 1 ? new SharedCap(restBytes, sharing) : null;
-    return each -> {
-      TableSettings capped = table.withMemoryCapBytes(caps.getOrDefault(each, restBytes));
-      return common == null || caps.containsKey(each)
-          ? capped
-          : capped.withShare(common.newShare());
-    };
   }
 
   /** Goes by the first origin whose name resolves: that of one which is down may be gone. */

@@ -11,6 +11,7 @@ import io.tidemark.replica.Observer;
 import io.tidemark.replica.Predecessor;
 import io.tidemark.replica.Subscription;
 import io.tidemark.replica.Succession;
+import io.tidemark.store.SharedCap;
 import io.tidemark.store.SharedTables;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
@@ -276,6 +277,8 @@ final class Supervisor {
       dropped = true;
     } else if (dropped && isReady()) {
       dropped = false;
+    } else if (life.hasFoundRoom()) {
+      life.fuse.blow(new IOException("the tmpfs had no room for its file"));
     } else if (stall.isStalled(nowNanos, life::status)) {
       life.fuse.blow(new OutOfMemoryError("the heap ran out, and the subscriber then stood still"));
     } else if (!life.equals(shown) && waitsForHungDisk(nowNanos)) {
@@ -306,7 +309,7 @@ final class Supervisor {
       return;
     } else if (deleted == null) {
       Stream.of(life, shown, stopped).filter(Objects::nonNull).forEach(Incarnation::free);
-      Optional.ofNullable(options.settings().table().share()).ifPresent(share -> share.take(0));
+      Optional.ofNullable(options.settings().table().share()).ifPresent(SharedCap.Share::release);
       audience.onDropped();
     }
     if (deleted == null || deleted.state() == Future.State.FAILED) {

@@ -236,6 +236,7 @@ final class Room {
         "dropping the rows of version {} at position {}: the next table fits only in their place",
         table.version(),
         table.position());
+    table.reserveRoomFor(download.forecast());
     parts.integrity().emptying();
     Stage nothing = table.stage(table.version(), table.position());
     nothing.replace(new RowChunk(0, Shards.COUNT, new byte[0]));

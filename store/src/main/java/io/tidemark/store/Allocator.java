@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +28,16 @@ final class Allocator {
 
   private static final class SizeClass {
     final Deque<Slab> withRoom = new ArrayDeque<>();
+
+    /** Those whose blocks were moved out, but are still held. Used again before any new one. */
+    final Deque<Slab> drained = new ArrayDeque<>();
+
     int slabs;
     long freeCells;
   }
 
   final SlabSource source;
-  private final long capBytes;
+  private final LongSupplier capBytes;
   private final SizeClass[] classes = new SizeClass[classOf(LARGE_BYTES) + 1];
   private @Nullable Slab[] slabsByUnit = new Slab[0];
   private long residentBytes;
@@ -40,11 +45,12 @@ final class Allocator {
   private long retiredBytes;
   private long expectedBytes;
   private boolean staging;
+  private @Nullable Slab draining;
 
   /** Freed since a search last found nothing to drain. */
   private long freedBytes;
 
-  Allocator(SlabSource source, long capBytes) {
+  Allocator(SlabSource source, LongSupplier capBytes) {
     this.source = source;
     this.capBytes = capBytes;
     Arrays.setAll(classes, _ -> new SizeClass());
@@ -69,6 +75,10 @@ final class Allocator {
     boundSpares();
   }
 
+  boolean isStaging() {
+    return staging;
+  }
+
   private boolean huge() {
     return Math.max(residentBytes, expectedBytes) >= HUGE_FROM_BYTES;
   }
@@ -76,7 +86,7 @@ final class Allocator {
   private void boundSpares() {
     int wanted = !huge() ? 0 : staging ? SPARES_WHILE_STAGING : SPARES;
     // One unit is left for small pages, which fill between two looks at the cap.
-    int most = Math.clamp((capBytes - residentBytes) / Space.UNIT_BYTES - 1, 0, wanted);
+    int most = Math.clamp((capBytes.getAsLong() - residentBytes) / Space.UNIT_BYTES - 1, 0, wanted);
     source.keepSpares(most);
   }
 
@@ -98,7 +108,30 @@ final class Allocator {
     if (!sizeClass.withRoom.isEmpty()) {
       return sizeClass.withRoom.getFirst().growth();
     }
-    return source.growthFor(cellBytes(bytes), opensHuge(sizeClass));
+    Slab drained = reusable(sizeClass);
+    return drained != null
+        ? drained.growth()
+        : source.growthFor(cellBytes(bytes), opensHuge(sizeClass));
+  }
+
+  /** None while another of its size is being drained, or blocks could move back and forth. */
+  private @Nullable Slab reusable(SizeClass sizeClass) {
+    Slab last = sizeClass.drained.peekLast();
+    return last == null || (draining != null && draining.cellBytes == last.cellBytes) ? null : last;
+  }
+
+  private void addSlab(SizeClass sizeClass, int cellBytes) {
+    Slab slab = reusable(sizeClass);
+    if (slab != null) {
+      sizeClass.drained.removeLast().draining = false;
+    } else {
+      slab = open(source.open(cellBytes, opensHuge(sizeClass)));
+      residentBytes += slab.residentBytes();
+      boundSpares();
+    }
+    sizeClass.withRoom.add(slab);
+    sizeClass.slabs++;
+    sizeClass.freeCells += slab.cells - slab.used();
   }
 
   /** Throws {@link TableFullException}, having changed nothing, if a shared file cannot grow. */
@@ -115,12 +148,7 @@ final class Allocator {
     }
     SizeClass sizeClass = classes[classOf(cellBytes)];
     if (sizeClass.withRoom.isEmpty()) {
-      Slab fresh = open(source.open(cellBytes, opensHuge(sizeClass)));
-      residentBytes += fresh.residentBytes();
-      boundSpares();
-      sizeClass.withRoom.add(fresh);
-      sizeClass.slabs++;
-      sizeClass.freeCells += fresh.cells;
+      addSlab(sizeClass, cellBytes);
     }
     Slab slab = sizeClass.withRoom.getFirst();
     residentBytes -= slab.residentBytes();
@@ -278,6 +306,9 @@ final class Allocator {
     if (slab.used() > 0) {
       return false;
     }
+    if (slab.draining) {
+      classes[classOf(slab.cellBytes)].drained.remove(slab);
+    }
     list(slab, null);
     residentBytes -= slab.residentBytes();
     boolean called = source.giveBack(slab);
@@ -307,7 +338,21 @@ final class Allocator {
     Slab emptiest = Collections.min(worst.withRoom, Comparator.comparingInt(Slab::used));
     withdraw(worst, emptiest);
     emptiest.draining = true;
+    draining = emptiest;
     return emptiest;
+  }
+
+  /** All that could be moved out of that slab has been. */
+  void endDraining() {
+    if (draining != null && draining.used() > 0) {
+      classes[classOf(draining.cellBytes)].drained.add(draining);
+    }
+    draining = null;
+  }
+
+  /** What a block takes. */
+  int cellBytesOf(long block) {
+    return slabOf(block).cellBytes;
   }
 
   private long gain(SizeClass sizeClass) {

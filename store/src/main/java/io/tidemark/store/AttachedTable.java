@@ -153,12 +153,8 @@ public final class AttachedTable implements AutoCloseable {
     return next;
   }
 
-  /** An earlier state is taken only once it has proved to be the head, as after an adoption. */
   private boolean wouldGoBack(@Nullable FileState from, @Nullable FileState to) {
-    return from != null
-        && (to == null
-            || ((to.position() < from.position() || to.version() < from.version())
-                && to.freshAsOfNanos() <= declinedNanos));
+    return from != null && (to == null || to.goesBackFrom(from, declinedNanos));
   }
 
   private synchronized void closeFormer() {
@@ -169,7 +165,8 @@ public final class AttachedTable implements AutoCloseable {
     }
   }
 
-  private void letGo() {
+  /** Unmaps the file until the next view, so as to keep no memory that its writer gives up. */
+  public synchronized void letGo() {
     closeFormer();
     former = source;
     source = null;

@@ -26,6 +26,11 @@ final class Engine {
   private static final int GARBAGE_SHARE = 16;
   private static final int MIN_GARBAGE_BYTES = 4 << 20;
 
+  /** A scan that keeps under this share of the memory is in no stage's way. */
+  private static final int SCANNED_SHARE = 64;
+
+  final TableSettings settings;
+  final Allowance allowance;
   final Allocator allocator;
   final Pins pins = new Pins();
   final Dictionary dictionary = new Dictionary();
@@ -56,7 +61,12 @@ final class Engine {
   /** The next stage waits for what was retired up to this step. Later garbage could never end. */
   long awaitedStep;
 
-  private final TableSettings settings;
+  /** The version that is being staged. */
+  long stagedVersion;
+
+  /** One that did not fit though scans gave way. They do not for its further tries. */
+  private long oversizedVersion = -1;
+
   private final long viewLifetimeNanos;
 
   /** Its collection frees a table that was never closed. Views and scans hold the engine for it. */
@@ -87,13 +97,15 @@ final class Engine {
   Engine(TableSettings settings, Clock clock, @Nullable SharedPath path, SlabSource slabs) {
     this.settings = settings;
     viewLifetimeNanos = TimeUnit.NANOSECONDS.convert(settings.viewLifetime());
-    allocator = new Allocator(slabs, settings.memoryCapBytes());
+    allowance = new Allowance(settings, slabs instanceof FileSlabs own ? own.file : null, clock);
+    allocator = new Allocator(slabs, allowance::capBytes);
     this.clock = clock;
     dictionary.mostTableBytes = settings.memoryCapBytes();
     pauses = new Pauses(clock);
     viewClock = new ViewClock(clock);
     prefetch = new Prefetch(allocator, dictionary);
     if (path != null && slabs instanceof FileSlabs shared) {
+      shared.limitBy(allowance);
       var floor = new Floor(shared.file, clock, viewLifetimeNanos);
       reclaimer = new Reclaimer(allocator, pins, floor, clock);
       sharing = new Sharing(this, path, shared.file, floor, clock);
@@ -175,10 +187,12 @@ final class Engine {
   }
 
   private void claimShare() {
-    SharedCap.Share share = settings.share();
-    if (share != null) {
-      share.take(takenBytes() + (freeShared == null ? 0 : sharedBytes));
-    }
+    allowance.take(takenBytes() + (freeShared == null ? 0 : sharedBytes), dictionary.memoryBytes());
+  }
+
+  /** Whether scans keep so much that moving more blocks from under them would do harm. */
+  boolean scansKeepMuch() {
+    return reclaimer.scannedBytes() > allocator.usedBytes() / SCANNED_SHARE;
   }
 
   int reclaim(int budget) {
@@ -190,48 +204,71 @@ final class Engine {
     }
     int left = reclaimer.reclaim(budget, keepsViews ? Long.MAX_VALUE : viewLifetimeNanos);
     claimShare();
+    allowance.measureIfDue();
     return left;
   }
 
   /** Makes room for a change's block, at the expense of scans if it must. */
   void requireRoomToApply(int blockBytes) {
     LongSupplier growth = () -> allocator.growthFor(blockBytes);
-    if (!makeRoom(growth, settings.capBytes())) {
-      reclaimer.expireScans();
-      require(growth, settings.capBytes());
+    while (!makeRoom(growth, allowance.capBytes())) {
+      if (!reclaimer.expireLargestScan(0)) {
+        throw refuse(growth);
+      }
     }
   }
 
   /** Makes room for a block of a change to a stage alone. */
   void requireRoomToReplay(int blockBytes) {
-    require(() -> allocator.growthFor(blockBytes), stageLimit());
+    requireRoomToStage(() -> allocator.growthFor(blockBytes));
   }
 
   /** Makes room for a block of background work. */
   void requireRoomToTidy(int blockBytes) {
-    require(() -> allocator.growthFor(blockBytes), settings.capBytes());
+    LongSupplier growth = () -> allocator.growthFor(blockBytes);
+    if (!makeRoom(growth, allowance.capBytes())) {
+      throw refuse(growth);
+    }
   }
 
   void requireRoomToStage(long bytes) {
     int block = Math.toIntExact(Block.HEADER_BYTES + bytes);
-    require(() -> Math.max(bytes, allocator.growthFor(block)), stageLimit());
+    requireRoomToStage(() -> Math.max(bytes, allocator.growthFor(block)));
+  }
+
+  private void requireRoomToStage(LongSupplier growth) {
+    while (!makeRoom(growth, stageLimit())) {
+      if (stagedVersion == oversizedVersion
+          || !reclaimer.expireLargestScan(allocator.usedBytes() / SCANNED_SHARE)) {
+        // What views still hold may yet pass to a scan.
+        oversizedVersion = hasMuchGarbage() ? oversizedVersion : stagedVersion;
+        throw refuse(growth);
+      }
+    }
   }
 
   private long stageLimit() {
+    long cap = allowance.capBytes();
     if (stageRestores) {
       // Loaded rows lie a little differently from those that changes made.
-      return settings.capBytes() + Math.min(SLACK_BYTES, Long.MAX_VALUE - settings.capBytes());
+      return cap + Math.min(SLACK_BYTES, Long.MAX_VALUE - cap);
     }
-    return settings.capBytes()
-        - (stageLeavesRoom ? settings.capBytes() / 100 * STAGE_HEADROOM_PERCENT : SLACK_BYTES);
+    return cap - (stageLeavesRoom ? cap / 100 * STAGE_HEADROOM_PERCENT : SLACK_BYTES);
   }
 
-  private void require(LongSupplier growth, long limit) {
-    if (!makeRoom(growth, limit)) {
-      throw new TableFullException(
-          "the table takes %d bytes, and %d more would not fit under its memory cap of %d"
-              .formatted(takenBytes(), growth.getAsLong(), settings.capBytes()));
+  private TableFullException refuse(LongSupplier growth) {
+    allowance.onRefused();
+    boolean byTmpfs = allowance.isLimitedByTmpfs();
+    if (byTmpfs) {
+      shared().press();
     }
+    return new TableFullException(
+        "the table takes %d bytes, and %d more would not fit under its memory cap of %d%s"
+            .formatted(
+                takenBytes(),
+                growth.getAsLong(),
+                allowance.capBytes(),
+                byTmpfs ? ", which is all that the tmpfs has for it" : ""));
   }
 
   private boolean makeRoom(LongSupplier growth, long limit) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Slabs in a shared file. The file never shrinks and has no holes, so its units are small, or a
@@ -35,6 +36,7 @@ final class FileSlabs implements SlabSource {
   private final BitSet taken = new BitSet();
   private final AtomicBoolean helping = new AtomicBoolean();
   private volatile WeakReference<Executor> helper = new WeakReference<>(null);
+  private volatile @Nullable Allowance allowance;
   private volatile long takenBytes;
   private volatile long wantedSpareBytes;
 
@@ -43,6 +45,20 @@ final class FileSlabs implements SlabSource {
 
   FileSlabs(MappedFile file) {
     this.file = file;
+  }
+
+  void limitBy(Allowance limit) {
+    allowance = limit;
+  }
+
+  private void requireAllowance() throws IOException {
+    Allowance limit = allowance;
+    if (limit != null && !limit.letsFileGrow()) {
+      throw new IOException(
+          limit.isLimitedByTmpfs()
+              ? "the tmpfs has no more room for it"
+              : "the memory cap has no more room for it");
+    }
   }
 
   @Override
@@ -75,6 +91,7 @@ final class FileSlabs implements SlabSource {
     int first = Space.firstClearRun(taken, FIRST_UNIT, units);
     try {
       while (file.bytes() < bytes(first + units)) {
+        requireAllowance();
         file.grow();
       }
     } catch (IOException e) {
@@ -166,6 +183,7 @@ final class FileSlabs implements SlabSource {
       if (spareBytes() >= wantedSpareBytes) {
         return -1;
       }
+      requireAllowance();
       file.growUntouched();
     }
     collapsedBytes += Space.UNIT_BYTES;

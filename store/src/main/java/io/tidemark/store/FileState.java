@@ -32,6 +32,9 @@ record FileState(
   /** In the word for an index, says that the shard refuses reads. */
   static final long REFUSED = Slot.TOMBSTONE;
 
+  /** In place of that word, says that it does because the rows were dropped to load others. */
+  static final long EMPTIED = REFUSED | Slot.PAGED;
+
   /**
    * The writer's times, by this process's monotonic clock. The file has them by the machine's.
    *
@@ -105,6 +108,11 @@ record FileState(
     return times.freshAsOfNanos;
   }
 
+  /** An earlier state does not, if it has been the head since then, as after an adoption. */
+  boolean goesBackFrom(FileState other, long sinceNanos) {
+    return (position < other.position || version < other.version) && freshAsOfNanos() <= sinceNanos;
+  }
+
   /** The word for a shard's index, which may say {@link #REFUSED}. */
   long listedIndex(int shard) {
     return FileLayout.loadUnchecked(origin + FileLayout.entry(directory, shard)) ^ shard;
@@ -112,7 +120,11 @@ record FileState(
 
   @Override
   public long index(int shard) {
-    return placed(listedIndex(shard));
+    long listed = listedIndex(shard);
+    if (listed == EMPTIED) {
+      throw new NotReadyException("the agent has dropped its rows, to load others in their place");
+    }
+    return placed(listed);
   }
 
   @Override

@@ -272,9 +272,7 @@ final class LocalScan extends Scan {
   /** For a block that is older than its state, and may yet be of another version. */
   boolean mayRead(long block) {
     int shard = Block.shard(block) % Shards.COUNT;
-    return needs(shard)
-        && (!Block.isImage(block)
-            || Index.positionOf(contents[shard].index(), Block.previous(block), block) >= 0);
+    return needs(shard) && contents[shard].mayLeadTo(block);
   }
 
   /** It still needs every shard from this one on. */

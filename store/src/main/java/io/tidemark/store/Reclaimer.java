@@ -4,9 +4,11 @@ import io.tidemark.core.Shards;
 import io.tidemark.core.io.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,18 @@ final class Reclaimer {
 
   private record Retired(long step, long atNanos, Longs blocks) {}
 
-  /** For each shard, pairs of a block that waits for the scan and the step that retired it. */
-  private record Hold(LocalScan scan, NavigableMap<Integer, Longs> parked) {}
+  private static final class Hold {
+    final LocalScan scan;
+
+    /** For each shard, pairs of a block that waits for the scan and the step that retired it. */
+    final NavigableMap<Integer, Longs> parked = new TreeMap<>();
+
+    long parkedBytes;
+
+    Hold(LocalScan scan) {
+      this.scan = scan;
+    }
+  }
 
   private final Allocator allocator;
   private final Pins pins;
@@ -101,7 +113,7 @@ final class Reclaimer {
   }
 
   void hold(LocalScan scan) {
-    holds.add(new Hold(scan, new TreeMap<>()));
+    holds.add(new Hold(scan));
   }
 
   /** Whether a scan has yet to read the shard's index, which must then stay as it is. */
@@ -125,6 +137,32 @@ final class Reclaimer {
   /** Ends the scans that keep memory from being freed. */
   void expireScans() {
     holds.stream().filter(hold -> !hold.parked.isEmpty()).forEach(hold -> hold.scan.close());
+  }
+
+  /** Ends the scan that keeps the most, if that is over so much, and says whether it did. */
+  boolean expireLargestScan(long overBytes) {
+    Optional<Hold> largest =
+        holds.stream()
+            .filter(hold -> hold.parkedBytes > overBytes && !hold.scan.finished())
+            .max(Comparator.comparingLong(hold -> hold.parkedBytes));
+    largest.ifPresent(hold -> hold.scan.close());
+    return largest.isPresent();
+  }
+
+  /** Ends the scans for which the shard is {@link #frozen}. */
+  void expireScansOf(Shard shard) {
+    holds.stream()
+        .filter(hold -> hold.scan.needsIndex(shard.number, shard.index()))
+        .forEach(hold -> hold.scan.close());
+  }
+
+  /** What only scans keep from being freed. */
+  long scannedBytes() {
+    long bytes = 0;
+    for (Hold hold : holds) {
+      bytes += hold.parkedBytes;
+    }
+    return bytes;
   }
 
   /** Frees what it can, expiring views that have held memory too long. Returns the budget left. */
@@ -174,7 +212,9 @@ final class Reclaimer {
         if (!hold.scan.needs(shard.getKey())) {
           Longs pairs = shard.getValue();
           while (left > 0 && !pairs.isEmpty()) {
-            left -= release(pairs.pop(), pairs.pop());
+            long block = pairs.pop();
+            hold.parkedBytes -= allocator.cellBytesOf(block);
+            left -= release(block, pairs.pop());
           }
           if (pairs.isEmpty()) {
             shards.remove();
@@ -195,6 +235,7 @@ final class Reclaimer {
             hold.parked.computeIfAbsent(Block.shard(block) % Shards.COUNT, _ -> new Longs());
         pairs.push(retiredStep);
         pairs.push(block);
+        hold.parkedBytes += allocator.cellBytesOf(block);
         return 1;
       }
     }

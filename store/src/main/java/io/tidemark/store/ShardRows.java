@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;
 import java.util.function.LongConsumer;
 
@@ -47,6 +48,41 @@ record ShardRows(int shard, long index, long buckets) {
             visitor.accept(slot);
           }
         });
+  }
+
+  /**
+   * Whether a reader of these rows may come to a block. Pages and extents are moved from under
+   * their readers, so they are known by the step that made them, which a copy keeps.
+   */
+  boolean mayLeadTo(long block) {
+    long kind = Block.kind(block);
+    if (Block.isImage(block)) {
+      return Index.positionOf(index, Block.previous(block), block) >= 0;
+    } else if (kind == Block.PAGE) {
+      return hasPageLike(block);
+    } else if (kind == Block.EXTENT || kind == Block.BUCKETS) {
+      return buckets != Buckets.NONE && Block.born(block) == Block.born(Slot.block(buckets));
+    }
+    return kind != Block.NOT_AN_IMAGE || block == Index.block(index);
+  }
+
+  private boolean hasPageLike(long page) {
+    try {
+      for (long slot : Index.slotsOfHash(index, Pages.keyHash(page))) {
+        if (Slot.kind(slot) == Slot.PAGED) {
+          long image = Block.image(slot, shard);
+          long list = Pages.list(Block.tags(image));
+          for (int number = 0; number < Pages.count(list, Block.end(image)); number++) {
+            if (Block.born(Pages.address(list, number)) == Block.born(page)) {
+              return true;
+            }
+          }
+        }
+      }
+      return false;
+    } catch (DivergedException | MalformedException e) {
+      return true;
+    }
   }
 
   private boolean hasImage(long smallRow, byte[] key) {

@@ -13,8 +13,10 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 
 /** Every way in which the writer alters a shard's memory, under the eyes of views and scans. */
@@ -311,6 +313,12 @@ final class ShardWriter {
    * them takes no more memory. Each is for {@link #replaceIndex}, before any draft is linked.
    */
   void draftIndexes(List<Draft> drafts, Map<Shard, Long> indexes) {
+    draftIndexes(drafts, indexes, false);
+  }
+
+  /** With {@code endsScans}, a scan ends if all fits but the copy of an index that it holds. */
+  void draftIndexes(List<Draft> drafts, Map<Shard, Long> indexes, boolean endsScans) {
+    var frozen = new LinkedHashSet<Shard>();
     try {
       for (Draft draft : drafts) {
         if (draft.slot() != 0 && Slot.indexed(draft.previous()) == 0) {
@@ -322,9 +330,9 @@ final class ShardWriter {
       }
       for (Draft draft : drafts) {
         if (draft.slot() != 0) {
-          draftIndex(draft.shard(), indexes);
+          draftIndex(draft.shard(), indexes, frozen);
           if (draft.sharer() != null) {
-            draftIndex(draft.sharer(), indexes);
+            draftIndex(draft.sharer(), indexes, frozen);
           }
         }
       }
@@ -336,12 +344,25 @@ final class ShardWriter {
         }
       }
     }
+    for (Shard shard : frozen) {
+      try {
+        if (reclaimer.frozen(shard)) {
+          indexes.put(shard, copyOfIndex(shard));
+        }
+      } catch (TableFullException e) {
+        if (!endsScans) {
+          throw e;
+        }
+        reclaimer.expireScansOf(shard);
+      }
+    }
   }
 
-  private void draftIndex(Shard shard, Map<Shard, Long> indexes) {
-    boolean grows = shard.draftedKeys > 0 && lacksRoom(shard, shard.draftedKeys);
-    if ((grows || reclaimer.frozen(shard)) && !indexes.containsKey(shard)) {
-      indexes.put(shard, grows ? grownIndex(shard, shard.draftedKeys) : copyOfIndex(shard));
+  private void draftIndex(Shard shard, Map<Shard, Long> indexes, Set<Shard> frozen) {
+    if (shard.draftedKeys > 0 && lacksRoom(shard, shard.draftedKeys)) {
+      indexes.computeIfAbsent(shard, _ -> grownIndex(shard, shard.draftedKeys));
+    } else if (reclaimer.frozen(shard)) {
+      frozen.add(shard);
     }
   }
 

@@ -33,6 +33,9 @@ final class SharedPath implements AutoCloseable {
   private static final long MAX_FILE_BYTES = 512L << 30;
   private static final long MIN_FILE_BYTES = 64 << 20;
 
+  /** A file on a smaller tmpfs can grow this far, should that be enlarged. */
+  private static final long ENLARGED_BYTES = 8L << 30;
+
   /** Users outside the file's group get no rights, whatever the umask. */
   private static final FileAttribute<Set<PosixFilePermission>> MOST_RIGHTS =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----"));
@@ -42,6 +45,12 @@ final class SharedPath implements AutoCloseable {
   private final int lock;
   private @Nullable Object fileKey;
   private boolean drafting;
+  private boolean reusing;
+
+  /** Whether the new file has lost its name to the one before, and so can never be shown. */
+  private boolean abandoned;
+
+  private boolean keepsPredecessor;
   private boolean closed;
 
   SharedPath(Path path) throws IOException {
@@ -66,57 +75,86 @@ final class SharedPath implements AutoCloseable {
   }
 
   /** Twice the cap leaves room for free units that no slab fits into. */
-  private long limitBytes(long capBytes) throws IOException {
-    long wanted =
-        Math.clamp(2 * Math.min(capBytes, MAX_FILE_BYTES), MIN_FILE_BYTES, MAX_FILE_BYTES);
+  private long limitBytes(TableSettings settings, long leastTmpfsBytes) throws IOException {
+    long capBytes = Math.min(settings.memoryCapBytes(), MAX_FILE_BYTES);
+    long limit = Math.clamp(2 * capBytes, MIN_FILE_BYTES, MAX_FILE_BYTES);
     long total = Files.getFileStore(path.toAbsolutePath().resolveSibling("")).getTotalSpace();
-    return Math.max(
-        Space.UNIT_BYTES, (total > 0 ? Math.min(wanted, total) : wanted) & -Space.UNIT_BYTES);
+    if (total > 0) {
+      limit = Math.min(limit, Math.max(total, leastTmpfsBytes));
+    }
+    Tmpfs.Part tmpfs = settings.tmpfs();
+    if (tmpfs != null) {
+      limit = Math.min(limit, tmpfs.addressBytes());
+    }
+    return Math.max(Space.UNIT_BYTES, limit & -Space.UNIT_BYTES);
+  }
+
+  /** Whether the file was made for a lower memory cap, or for a smaller tmpfs. */
+  boolean isTooSmall(MappedFile file, TableSettings settings) {
+    try {
+      return file.limitBytes < Math.min(settings.memoryCapBytes(), limitBytes(settings, 0));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static MappedFile map(Path file, boolean writable) throws IOException {
+    int descriptor = Libc.open(file, writable);
+    return MappedFile.map(descriptor, writable, FileLabel.read(descriptor, file).limitBytes());
+  }
+
+  static @Nullable FileState lastStateOf(MappedFile file) {
+    return FileState.read(file.origin, FileLayout.load(file.origin + FileLayout.STEP));
+  }
+
+  private static boolean isCutShort(MappedFile file) {
+    return file.bytes() < FileLayout.load(file.origin + FileLayout.SIZE);
   }
 
   /** The last state of the file that is there; null if it has none that can be read. */
   @Nullable LeftState leftState() {
-    try {
-      int descriptor = Libc.open(path, false);
-      try (MappedFile file =
-          MappedFile.map(descriptor, false, FileLabel.read(descriptor, path).limitBytes())) {
-        FileState last =
-            FileState.read(file.origin, FileLayout.load(file.origin + FileLayout.STEP));
-        return last == null ? null : Bookmark.leftWith(last);
-      }
+    try (MappedFile file = map(path, false)) {
+      FileState last = lastStateOf(file);
+      return last == null ? null : Bookmark.leftWith(last);
     } catch (IOException | MalformedException _) {
       return null;
     }
   }
 
   /** Maps the file that is there, if a table with this cap can go on in it. */
-  MappedFile openExisting(long capBytes) throws IOException {
-    Files.deleteIfExists(draft);
-    long neededBytes = Math.min(capBytes, limitBytes(capBytes));
+  MappedFile openExisting(TableSettings settings) throws IOException {
     fileKey = keyOf(path);
+    Files.deleteIfExists(draft);
     Set<PosixFilePermission> rights =
         Files.getPosixFilePermissions(path, LinkOption.NOFOLLOW_LINKS);
     if (!Files.isSymbolicLink(path) && rights.retainAll(MOST_RIGHTS.value())) {
       Files.setPosixFilePermissions(path, rights);
     }
-    int descriptor = Libc.open(path, true);
-    MappedFile file =
-        MappedFile.map(descriptor, true, FileLabel.read(descriptor, path).limitBytes());
-    if (file.limitBytes < neededBytes
-        || file.bytes() < FileLayout.load(file.origin + FileLayout.SIZE)) {
+    MappedFile file = map(path, true);
+    boolean tooSmall = isTooSmall(file, settings);
+    if (tooSmall || isCutShort(file)) {
       file.close();
-      throw new IOException(
-          file.limitBytes < neededBytes ? "it was made for a lower memory cap" : "it is cut short");
+      throw new IOException(tooSmall ? "it was made for a lower memory cap" : "it is cut short");
     }
     // The last writer may have died between marking it and replacing it.
     Block.write(file.origin + FileLayout.SUPERSEDED, new byte[1], 0, 1);
     return file;
   }
 
-  MappedFile create(long capBytes) throws IOException {
+  /** A new file, or one that was {@linkplain #giveUpPredecessor given up}, with its last state. */
+  MappedFile create(TableSettings settings) throws IOException {
+    if (!Files.exists(path) && canReuse(draft, settings)) {
+      drafting = true;
+      reusing = true;
+      abandoned = false;
+      return map(draft, true);
+    }
+    Files.deleteIfExists(draft);
     var label =
         new FileLabel(
-            limitBytes(capBytes), ThreadLocalRandom.current().nextLong(), FileLabel.thisBoot());
+            limitBytes(settings, ENLARGED_BYTES),
+            ThreadLocalRandom.current().nextLong(),
+            FileLabel.thisBoot());
     long drops = Files.size(lockOf(path));
     drafting = true;
     MappedFile file =
@@ -126,13 +164,23 @@ final class SharedPath implements AutoCloseable {
       file.grow();
     } catch (IOException e) {
       file.close();
-      dropPredecessor();
-      throw new IOException("cannot create " + draft + ": " + e.getMessage(), e);
+      boolean hadPredecessor = !keepsPredecessor && Files.exists(path);
+      if (giveUpPredecessor(settings) || hadPredecessor) {
+        return create(settings);
+      }
+      throw new TableFullException("cannot create " + draft + ": " + e.getMessage());
     }
     byte[] encoded = label.encode();
     Block.write(file.origin, encoded, 0, encoded.length);
     FileLayout.store(file.origin + FileLayout.DROPS, drops);
     return file;
+  }
+
+  /** Deletes a new file that will not be shown. */
+  void dropDraft() throws IOException {
+    Files.deleteIfExists(draft);
+    drafting = false;
+    keepsPredecessor = false;
   }
 
   boolean isDraft() {
@@ -141,11 +189,14 @@ final class SharedPath implements AutoCloseable {
 
   /** Puts a new file in place. */
   void putInPlace() {
-    if (drafting) {
+    if (drafting && !abandoned) {
       try {
         markSuperseded();
         fileKey = keyOf(draft);
         Files.move(draft, path, ATOMIC_MOVE);
+        if (reusing) {
+          mark(0);
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -185,14 +236,44 @@ final class SharedPath implements AutoCloseable {
     return path.resolveSibling(path.getFileName() + ".lock");
   }
 
-  /** Gives up the file before a new one, as both do not fit. Its readers then let go of it. */
-  void dropPredecessor() {
+  /** From now on, a new file that lacks room does not take that of the one before. */
+  void keepPredecessor() {
+    keepsPredecessor = true;
+  }
+
+  /**
+   * Gives up the file before a new one, as both do not fit. An idle reader would keep the memory of
+   * a deleted file, so if it can be used again it takes the new one's place instead.
+   *
+   * @return whether it has, so that the writer must start again
+   */
+  boolean giveUpPredecessor(TableSettings settings) {
     try {
-      if (drafting && markSuperseded()) {
+      if (!drafting || keepsPredecessor || !markSuperseded()) {
+        return false;
+      }
+      reusing = canReuse(path, settings);
+      if (reusing) {
+        Files.move(path, draft, ATOMIC_MOVE);
+        abandoned = true;
+      } else {
         Files.delete(path);
       }
+      return reusing;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean canReuse(Path old, TableSettings settings) {
+    try (MappedFile file = map(old, true)) {
+      return !Files.isSymbolicLink(old)
+          && Block.u8(file.origin + FileLayout.SUPERSEDED) != 0
+          && lastStateOf(file) != null
+          && !isCutShort(file)
+          && !isTooSmall(file, settings);
+    } catch (IOException e) {
+      return false;
     }
   }
 
@@ -201,9 +282,13 @@ final class SharedPath implements AutoCloseable {
    * byte.
    */
   private boolean markSuperseded() throws IOException {
+    return mark(1);
+  }
+
+  private boolean mark(int superseded) throws IOException {
     try (FileChannel old = FileChannel.open(path, WRITE, LinkOption.NOFOLLOW_LINKS)) {
       if (old.size() > FileLayout.SUPERSEDED) {
-        old.write(ByteBuffer.wrap(new byte[] {1}), FileLayout.SUPERSEDED);
+        old.write(ByteBuffer.wrap(new byte[] {(byte) superseded}), FileLayout.SUPERSEDED);
       }
       return true;
     } catch (NoSuchFileException e) {
@@ -215,7 +300,7 @@ final class SharedPath implements AutoCloseable {
   public synchronized void close() {
     if (!closed) {
       closed = true;
-      if (drafting) {
+      if (drafting && !reusing) {
         // Or else the next writer does.
         boolean _ = draft.toFile().delete();
       }

@@ -19,6 +19,8 @@ public final class SharedTables {
   /** Follows the name of a file that readers are yet to be shown. */
   public static final String DRAFT_SUFFIX = ".new";
 
+  public static final int LEAST_FILE_BYTES = Space.UNIT_BYTES;
+
   private SharedTables() {}
 
   /**
@@ -31,6 +33,7 @@ public final class SharedTables {
    * @param clock must count from the machine's boot, as the readers' do
    * @param onUnfit is told why a file was not taken over
    * @throws IOException if another process writes the table, or no file can be made
+   * @throws TableFullException if the tmpfs has no room for a file
    */
   public static Table open(
       Path path, long groups, TableSettings settings, Clock clock, Consumer<String> onUnfit)
@@ -52,7 +55,11 @@ public final class SharedTables {
       LeftState left = owned.leftState();
       try {
         Decoder.require(left == null || !isOutdated.test(left), "the disk has a later state");
-        return takeOver(owned, groups, settings, clock);
+        Tmpfs.Part tmpfs = settings.tmpfs();
+        if (tmpfs != null && tmpfs.takeMove()) {
+          move(owned, groups, settings, clock);
+        }
+        return owning(owned, takeOver(owned, groups, settings, clock));
       } catch (NoSuchFileException e) {
         // It is the first.
       } catch (InterruptedIOException e) {
@@ -60,13 +67,9 @@ public final class SharedTables {
       } catch (IOException | MalformedException e) {
         onUnfit.accept(String.valueOf(e.getMessage()));
       }
-      MappedFile file = owned.create(settings.memoryCapBytes());
-      var engine = new Engine(settings, clock, owned, new FileSlabs(file));
-      engine.closeWith(owned);
-      engine.groups = groups;
-      engine.shared().names.catchUp();
-      engine.shared().bookmark.displacing(left);
-      return new Table(engine, settings);
+      Table table = create(owned, groups, settings, clock);
+      table.engine().shared().bookmark.displacing(left);
+      return owning(owned, table);
     } catch (IOException | RuntimeException | Error e) {
       owned.close();
       throw e;
@@ -96,13 +99,44 @@ public final class SharedTables {
     }
   }
 
+  private static Table owning(SharedPath owned, Table table) {
+    table.engine().closeWith(owned);
+    return table;
+  }
+
+  private static Table create(SharedPath owned, long groups, TableSettings settings, Clock clock)
+      throws IOException {
+    MappedFile file = owned.create(settings);
+    var engine = new Engine(settings, clock, owned, new FileSlabs(file));
+    FileState former = SharedPath.lastStateOf(file);
+    if (former != null) {
+      engine.shared().wipe(former);
+    }
+    engine.groups = groups;
+    engine.shared().names.catchUp();
+    return new Table(engine);
+  }
+
+  private static void move(SharedPath owned, long groups, TableSettings settings, Clock clock)
+      throws IOException {
+    owned.keepPredecessor();
+    try (Table from = takeOver(owned, groups, settings, clock);
+        Table to = create(owned, groups, settings, clock)) {
+      FileMove.copy(from, to);
+    } catch (IOException | TableFullException | DivergedException e) {
+      // It stays in the file that it has.
+    } finally {
+      owned.dropDraft();
+    }
+  }
+
   private static Table takeOver(SharedPath owned, long groups, TableSettings settings, Clock clock)
       throws IOException {
-    var slabs = new FileSlabs(owned.openExisting(settings.memoryCapBytes()));
+    var slabs = new FileSlabs(owned.openExisting(settings));
     try {
       var engine = new Engine(settings, clock, owned, slabs);
       engine.groups = groups;
-      var table = new Table(engine, settings);
+      var table = new Table(engine);
       table.inherit(new Takeover(engine, engine.shared(), slabs));
       if (engine.hasMuchGarbage()) {
         // Or writers that each die within a view's lifetime would free nothing, and fill the file.
@@ -110,7 +144,6 @@ public final class SharedTables {
         engine.shared().floor.raiseTo(Long.MAX_VALUE);
         engine.reclaim(Integer.MAX_VALUE);
       }
-      engine.closeWith(owned);
       return table;
     } catch (InterruptedException e) {
       slabs.file.close();

@@ -3,7 +3,10 @@ package io.tidemark.store;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Clock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Shows a table's states to other processes, through its shared file. Belongs to the writer. */
 final class Sharing {
@@ -15,12 +18,18 @@ final class Sharing {
   final StoredTotals totals;
   final Bookmark bookmark;
 
+  /** Whether shards refuse reads because their rows were dropped, and not for damage. */
+  boolean emptied;
+
   private final Engine engine;
   private final SharedPath path;
   private final Clock clock;
 
   /** For each directory, the first step that no longer used it. */
   private final long[] leftAt = new long[FileLayout.DIRECTORY_COUNT];
+
+  /** What a reused file had. Readers that never let go of it see no state until one is shown. */
+  private @Nullable FileState wiped;
 
   private int directory;
   private boolean shown;
@@ -66,25 +75,28 @@ final class Sharing {
   void list(Shard shard) {
     long entry = file.origin + FileLayout.entry(directory, shard.number);
     FileLayout.store(entry + Long.BYTES, offset(shard.buckets()) ^ shard.number);
-    FileLayout.store(
-        entry,
-        (offset(shard.index()) | (shard.refusesReads() ? FileState.REFUSED : 0)) ^ shard.number);
+    long index = offset(shard.index());
+    long refusal = emptied ? FileState.EMPTIED : index | FileState.REFUSED;
+    FileLayout.store(entry, (shard.refusesReads() ? refusal : index) ^ shard.number);
   }
 
   private long offset(long word) {
     return word == 0 ? 0 : Slot.shifted(word, -file.origin);
   }
 
-  void publish(State state, Digest digest) {
+  FileState.Times times(long freshAsOfNanos) {
     long wallLeadMillis = Pauses.skewMillis(clock);
-    var times =
-        new FileState.Times(
-            engine.pauses.earliest(state.freshAsOfNanos()),
-            wallLeadMillis,
-            engine.viewClock.leadMillis(),
-            engine.viewClock.knownSeconds());
+    return new FileState.Times(
+        engine.pauses.earliest(freshAsOfNanos),
+        wallLeadMillis,
+        engine.viewClock.leadMillis(),
+        engine.viewClock.knownSeconds());
+  }
+
+  void publish(State state, Digest digest) {
     totals.write(state.shards(), state.step());
-    new FileState(
+    var next =
+        new FileState(
             file.origin,
             state.step(),
             directory,
@@ -92,16 +104,33 @@ final class Sharing {
             state.position(),
             state.rows(),
             engine.groups,
-            times,
+            times(state.freshAsOfNanos()),
             digest,
-            bookmark.placeAt(state.position(), file.origin))
-        .publish();
+            bookmark.placeAt(state.position(), file.origin));
+    if (wiped != null && shown && !next.goesBackFrom(wiped, wiped.freshAsOfNanos())) {
+      wiped = null;
+    }
+    if (wiped == null) {
+      next.publish();
+    }
     floor.onPublished(state.step());
-    if (shown) {
+    if (shown && wiped == null) {
       path.putInPlace();
     } else if (path.isDraft()) {
       floor.raiseTo(state.step()); // No other process can have a view.
     }
+  }
+
+  /** Expires every view of a file that had this state, and then makes it as good as new. */
+  void wipe(FileState last) {
+    wiped = last;
+    long unused = last.step() + 1;
+    floor.inherit(unused);
+    floor.raiseTo(unused);
+    engine.reclaimer.continueAfter(unused);
+    Space.MEMORY
+        .asSlice(file.origin + FileLayout.entry(0, 0), file.bytes() - FileLayout.entry(0, 0))
+        .fill((byte) 0);
   }
 
   void show() {
@@ -118,17 +147,24 @@ final class Sharing {
     names.scrub(shard.number, shares);
   }
 
-  /** Now and then makes sure that readers can still find the file. */
+  /** Now and then makes sure that readers can still find the file, and that it still suits. */
   void checkPath() {
     if (clock.nanos() - checkedNanos > CHECK_NANOS) {
       checkedNanos = clock.nanos();
       path.requireInPlace();
+      FileMove.stopWriterIfDue(engine, path);
     }
   }
 
-  /** Says that memory is short. */
+  /** Says that the file cannot grow. */
   void press() {
     floor.press();
-    path.dropPredecessor();
+    engine.allowance.onRefused();
+    engine.allowance.measure();
+    boolean byTmpfs = engine.settings.tmpfs() == null || engine.allowance.isLimitedByTmpfs();
+    if (byTmpfs && path.giveUpPredecessor(engine.settings)) {
+      String why = "the tmpfs has no room for two files of the table, so it is loaded into the old";
+      throw new UncheckedIOException(why, new IOException(why));
+    }
   }
 }

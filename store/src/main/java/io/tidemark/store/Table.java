@@ -18,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +35,6 @@ public final class Table implements AutoCloseable {
   public static final long UNKNOWN = Long.MIN_VALUE;
 
   private final Engine engine;
-  private final TableSettings settings;
   private final State.Source published = new State.Source();
   private final ShardReader scrubber;
   private final Shrinking shrinking = new Shrinking();
@@ -57,15 +55,11 @@ public final class Table implements AutoCloseable {
   private long freshAsOfNanos = UNKNOWN;
   private long anomalies;
 
-  /** The last position at which a step did not fit while the table was tapped. */
-  private long fullAt = -1;
-
   public Table(TableSettings settings, Clock clock) {
-    this(new Engine(settings, clock), settings);
+    this(new Engine(settings, clock));
   }
 
-  Table(Engine engine, TableSettings settings) {
-    this.settings = settings;
+  Table(Engine engine) {
     this.engine = engine;
     scrubber = new ShardReader(engine.dictionary);
     taps = new Taps(this, engine.clock);
@@ -158,7 +152,7 @@ public final class Table implements AutoCloseable {
 
   /** The most that it may take for now. Safe on any thread. */
   public long memoryCapBytes() {
-    return settings.capBytes();
+    return engine.allowance.capBytes();
   }
 
   /** Whether {@link #work} has yet to free what a switch replaced, or a dropped stage made. */
@@ -182,18 +176,20 @@ public final class Table implements AutoCloseable {
 
   /** Whether a snapshot's table would fit beside all that this one holds. */
   public boolean hasRoomBeside(Manifest snapshot) {
-    return settings.holds(memoryBytes() + Footprint.memoryBytes(snapshot));
+    return engine.allowance.now().holds(memoryBytes() + Footprint.memoryBytes(snapshot));
   }
 
   /** Whether the memory cap is still some way off. */
   public boolean hasRoomToSpare() {
-    return settings.leavesRoom(
-        engine.takenBytes() + (engine.freeShared == null ? 0 : engine.sharedBytes));
+    return engine
+        .allowance
+        .now()
+        .leavesRoom(engine.takenBytes() + (engine.freeShared == null ? 0 : engine.sharedBytes));
   }
 
   /** Whether a snapshot's table would fit, were this one empty. */
   public boolean hasRoomInstead(Manifest snapshot) {
-    return settings.holds(Footprint.memoryBytes(snapshot));
+    return engine.allowance.now().holds(Footprint.memoryBytes(snapshot));
   }
 
   /** Whether it has any chance to. Short of {@link #hasRoomInstead}, only a try can tell. */
@@ -204,8 +200,19 @@ public final class Table implements AutoCloseable {
         other == null
             ? 0
             : Math.max((double) other.rows() / rows(), (double) other.rowBytes() / rowBytes());
-    return Footprint.leastMemoryBytes(snapshot) <= settings.capBytes()
-        || growth * engine.takenBytes() <= settings.capBytes();
+    return Footprint.leastMemoryBytes(snapshot) <= memoryCapBytes()
+        || growth * engine.takenBytes() <= memoryCapBytes();
+  }
+
+  /**
+   * Says that all rows are about to be distrusted and dropped, for this snapshot. No other table
+   * can take their room, or what the snapshot needs, until this one is at the head again.
+   */
+  public void reserveRoomFor(Manifest snapshot) {
+    engine.allowance.reserve(Footprint.memoryBytes(snapshot));
+    if (engine.sharing != null) {
+      engine.sharing.emptied = true;
+    }
   }
 
   /** The last position by which changes had taken a quarter off its size; 0 if there is none. */
@@ -276,21 +283,7 @@ public final class Table implements AutoCloseable {
     if (taps.isEmpty()) {
       applyKeyed(keyed, through);
     } else {
-      taps.around(keyed, () -> applyTapped(keyed, through));
-    }
-  }
-
-  /** A scan makes a step copy indexes, and a watcher's must never be why the step does not fit. */
-  private void applyTapped(List<Change> keyed, long through) {
-    try {
-      applyKeyed(keyed, through);
-    } catch (TableFullException e) {
-      if (fullAt == position) {
-        throw e;
-      }
-      fullAt = position;
-      taps.closeScans();
-      applyKeyed(keyed, through);
+      taps.around(keyed, () -> applyKeyed(keyed, through));
     }
   }
 
@@ -298,7 +291,7 @@ public final class Table implements AutoCloseable {
     Stage spare = stage != null && stage.kept() ? stage : null;
     if (spare != null) {
       try {
-        apply(RowChanges.group(keyed, groups()), through, engine::requireRoomToTidy);
+        apply(RowChanges.group(keyed, groups()), through, false);
         return;
       } catch (TableFullException e) {
         spare.abandon();
@@ -307,10 +300,15 @@ public final class Table implements AutoCloseable {
         }
       }
     }
-    apply(RowChanges.group(keyed, groups()), through, engine::requireRoomToApply);
+    try {
+      apply(RowChanges.group(keyed, groups()), through, true);
+    } catch (TableFullException e) {
+      expireScans(); // A shared file can be full short of the cap.
+      throw e;
+    }
   }
 
-  private void apply(List<RowChanges> rows, long through, IntConsumer room) {
+  private void apply(List<RowChanges> rows, long through, boolean endsScans) {
     Stage level = stage != null && stage.followsTable() ? stage : null;
     var drafts = new ArrayList<Draft>(rows.size());
     var stageDrafts = new ArrayList<Draft>();
@@ -320,7 +318,7 @@ public final class Table implements AutoCloseable {
     try (StepHelpers helpers =
         StepHelpers.start(engine, rows, shards, level == null ? shards : level.shards())) {
       engine.drafting.allOrNone(
-          room,
+          endsScans ? engine::requireRoomToApply : engine::requireRoomToTidy,
           () -> {
             for (int first = 0; first < rows.size(); first += Lookahead.SHARE) {
               for (RowChanges row : readAhead(Lookahead.shareAt(first, rows), helpers)) {
@@ -330,7 +328,7 @@ public final class Table implements AutoCloseable {
             }
             var all = new ArrayList<>(drafts);
             all.addAll(stageDrafts);
-            engine.shards.draftIndexes(all, indexes);
+            engine.shards.draftIndexes(all, indexes, endsScans);
           });
     } catch (TableFullException e) {
       torn = false;
@@ -410,6 +408,9 @@ public final class Table implements AutoCloseable {
   public void freshAsOf(long nanos) {
     engine.pauses.earliest(nanos); // A step that it sees now does not count against later ticks.
     freshAsOfNanos = nanos;
+    if (distrusted.isEmpty()) {
+      engine.allowance.onFresh(nanos);
+    }
     publish();
   }
 
@@ -450,6 +451,9 @@ public final class Table implements AutoCloseable {
     }
     distrusted = (BitSet) which.clone();
     markDistrusted();
+    if (engine.sharing != null && which.isEmpty()) {
+      engine.sharing.emptied = false;
+    }
     taps.tend();
   }
 
@@ -469,6 +473,7 @@ public final class Table implements AutoCloseable {
     require(stage == null, "another version is being staged");
     engine.renewal.interrupt();
     engine.awaitedStep = 0;
+    engine.stagedVersion = stagedVersion;
     engine.stageLeavesRoom = rows() > 0 && stagedVersion != version();
     engine.stageRestores =
         loaded && rows() == 0 && stagedVersion == version && stagedPosition <= position;
@@ -490,6 +495,7 @@ public final class Table implements AutoCloseable {
   public Stage stageInPlaceOf(BitSet damaged, long stagedPosition) {
     require(!engine.upkeep.folding(), "an earlier stage has yet to be folded away");
     Stage started = stageCheckpoint(version, stagedPosition);
+    engine.allowance.reserve(0);
     taps.closeScans();
     damaged.stream().forEach(number -> engine.shards.clear(shards[number]));
     if (!folding()) {

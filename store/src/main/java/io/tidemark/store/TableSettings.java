@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  * @param memoryCapBytes the memory past which changes and staged rows are refused
  * @param viewLifetime how long a view may keep replaced rows from being freed before it expires
  * @param share lowers the cap by what the process's other tables have claimed; null if it has none
+ * @param tmpfs lowers a shared table's cap to the room that its file can have; null if that is not
+ *     looked at
  */
 public record TableSettings(
-    long memoryCapBytes, Duration viewLifetime, SharedCap.@Nullable Share share) {
+    long memoryCapBytes,
+    Duration viewLifetime,
+    SharedCap.@Nullable Share share,
+    Tmpfs.@Nullable Part tmpfs) {
   /** What a process needs beside its table and its host's heap: see "Sizing" in the manual. */
   private static final long PROCESS_BYTES = 400_000_000;
 
@@ -23,6 +28,11 @@ public record TableSettings(
 
   public TableSettings(long memoryCapBytes, Duration viewLifetime) {
     this(memoryCapBytes, viewLifetime, null);
+  }
+
+  public TableSettings(
+      long memoryCapBytes, Duration viewLifetime, SharedCap.@Nullable Share share) {
+    this(memoryCapBytes, viewLifetime, share, null);
   }
 
   /** For a table in a host, whose heap may grow to its limit. */
@@ -61,14 +71,18 @@ public record TableSettings(
   }
 
   public TableSettings withMemoryCapBytes(long bytes) {
-    return new TableSettings(bytes, viewLifetime, share);
+    return new TableSettings(bytes, viewLifetime, share, tmpfs);
   }
 
   public TableSettings withViewLifetime(Duration lifetime) {
-    return new TableSettings(memoryCapBytes, lifetime, share);
+    return new TableSettings(memoryCapBytes, lifetime, share, tmpfs);
   }
 
   public TableSettings withShare(SharedCap.Share part) {
-    return new TableSettings(memoryCapBytes, viewLifetime, part);
+    return new TableSettings(memoryCapBytes, viewLifetime, part, tmpfs);
+  }
+
+  public TableSettings withTmpfs(Tmpfs.Part part) {
+    return new TableSettings(memoryCapBytes, viewLifetime, share, part);
   }
 }

@@ -138,7 +138,7 @@ final class Upkeep {
     int left = budget;
     while (left > 0) {
       if (draining == null) {
-        draining = allocator.startDraining();
+        draining = engine.scansKeepMuch() ? null : allocator.startDraining();
         if (draining == null) {
           break;
         }
@@ -147,6 +147,7 @@ final class Upkeep {
       long block = draining.blockFrom(drainedTo);
       if (block == 0) {
         draining = null;
+        allocator.endDraining();
         left--;
         continue;
       }

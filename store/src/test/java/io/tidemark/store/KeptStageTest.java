@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The version before a switch, kept as a stage. */
 class KeptStageTest {
@@ -79,7 +78,6 @@ class KeptStageTest {
   }
 
   @Test
-  @ExpectedToFail("a scan holds pages and buckets by their age")
   void norItsPages() {
     assertThatAScanHoldsOnly(rows(300, "b".repeat(30)), rows(300, "a".repeat(30)));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Clock;
@@ -54,6 +55,25 @@ class SharedCapTest implements Clock {
 
       assertThatThrownBy(() -> add(quiet, 200_000)).isInstanceOf(TableFullException.class);
       assertThat(quiet.memoryBytes() + flooded.memoryBytes()).isLessThanOrEqualTo(CAP);
+    }
+  }
+
+  @Test
+  void aTableThatDropsItsRowsKeepsTheirRoomUntilItIsAtTheHeadAgain() {
+    try (Table reloading = table(cap.newShare());
+        Table flooded = table(cap.newShare())) {
+      add(reloading, 50_000);
+      reloading.reserveRoomFor(new Manifest(null, List.of()));
+      var nothing = reloading.stage(1, reloading.position());
+      nothing.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
+      nothing.switchOver();
+      Fixtures.settle(reloading);
+      assertThatThrownBy(() -> add(flooded, 200_000)).isInstanceOf(TableFullException.class);
+
+      add(reloading, 20_000);
+      reloading.freshAsOf(nanos());
+      Fixtures.settle(reloading);
+      add(flooded, 10_000);
     }
   }
 

@@ -266,9 +266,11 @@ class SharedTableTest {
   void aFileThatCannotGrowRefusesWholeStepsAndGoesOnOnceViewsHaveLetGo() throws IOException {
     table.close();
     var owned = new SharedPath(path);
-    var engine = new Engine(SETTINGS, clock, owned, new FileSlabs(owned.create(1)));
+    var engine =
+        new Engine(
+            SETTINGS, clock, owned, new FileSlabs(owned.create(SETTINGS.withMemoryCapBytes(1))));
     engine.closeWith(owned);
-    table = new Table(engine, SETTINGS);
+    table = new Table(engine);
     Timeline.refreshBySnapshot(table);
     var random = new SplittableRandom(Seed.fresh());
     for (int round = 0; round < 3; round++) {

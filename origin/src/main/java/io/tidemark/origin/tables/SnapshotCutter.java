@@ -54,6 +54,7 @@ public final class SnapshotCutter {
   private final CutRoom room;
   private final Env env;
   private final ControlSettings settings;
+  private final LastShrinking shrinking;
   private volatile long restUntilNanos;
   private volatile @Nullable Due due;
 
@@ -72,6 +73,7 @@ public final class SnapshotCutter {
     this.room = room;
     this.env = env;
     this.settings = settings;
+    this.shrinking = new LastShrinking(room.disk());
   }
 
   /**
@@ -153,7 +155,8 @@ public final class SnapshotCutter {
 
   /** Every version replays the same log, though a staged one does not notice its peak. */
   private long shrunkAt() {
-    return versions.tables().each(Table::shrunkAt).values().stream().reduce(0L, Math::max);
+    long seen = versions.tables().each(Table::shrunkAt).values().stream().reduce(0L, Math::max);
+    return shrinking.update(seen, feed.head());
   }
 
   private boolean outgrown(VersionChain chain) {

@@ -1,0 +1,220 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.Fixtures.apply;
+import static io.tidemark.store.Fixtures.put;
+import static io.tidemark.store.Fixtures.settle;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Shared tables on one small tmpfs, or under one memory cap. */
+class SharedRoomTest {
+  private static final int TOO_MANY = 200_000;
+
+  private final Fixtures.ManualClock clock = new Fixtures.ManualClock();
+  private final List<Table> opened = new ArrayList<>();
+  private long tmpfsBytes = 64 << 20;
+  private Path folder;
+  private Tmpfs tmpfs;
+
+  @BeforeEach
+  void mount(@TempDir Path temporary) throws IOException {
+    folder = temporary;
+    tmpfs = new Tmpfs(() -> tmpfsBytes - fileBytes(), 2, 0);
+  }
+
+  @AfterEach
+  void close() {
+    opened.forEach(Table::close);
+  }
+
+  private long fileBytes() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
+  }
+
+  private TableSettings keeping(long bytes) {
+    return Fixtures.SETTINGS.withTmpfs(tmpfs.newPart(0, bytes));
+  }
+
+  private Table open(String name, long groups, TableSettings settings) throws IOException {
+    Table table = SharedTables.open(folder.resolve(name), groups, settings, clock, _ -> {});
+    opened.add(table);
+    if (!table.loaded()) {
+      Stage stage = table.stage(1, 0);
+      stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
+      stage.switchOver();
+    }
+    return table;
+  }
+
+  private Table show(String name, TableSettings settings) throws IOException {
+    Table table = open(name, -1, settings);
+    table.freshAsOf(clock.nanos());
+    table.showToReaders();
+    return table;
+  }
+
+  private static void add(Table table, int rows) {
+    IntStream.range(0, rows).forEach(_ -> apply(table, put("row" + table.position(), 1000)));
+  }
+
+  private static void fill(Table table) {
+    assertThatThrownBy(() -> add(table, TOO_MANY)).isInstanceOf(TableFullException.class);
+  }
+
+  private void passTime(Table table) {
+    for (int i = 0; i < 3; i++) {
+      clock.advance(Duration.ofSeconds(10));
+      settle(table);
+    }
+  }
+
+  private void delete(Table table, int from, int to) {
+    IntStream.range(from, to).forEach(i -> apply(table, Change.delete("row" + i)));
+    passTime(table);
+  }
+
+  @Test
+  void theTmpfsIsATablesCapAndTheCapFollowsItsSize() throws IOException {
+    Table table = show("a", keeping(0));
+    assertThat(table.memoryCapBytes()).isBetween(60L << 20, 66L << 20);
+    fill(table);
+
+    tmpfsBytes *= 2;
+    passTime(table);
+    add(table, 20_000);
+  }
+
+  @Test
+  void aTableThatFillsTheTmpfsLeavesAnotherTheRoomOfItsOwnCap() throws IOException {
+    Table spend = show("spend", keeping(24 << 20));
+    fill(show("users", keeping(0)));
+    add(spend, 15_000);
+    assertThat(fileBytes()).isLessThanOrEqualTo(tmpfsBytes);
+  }
+
+  @Test
+  void aScanGivesWayOnAFullTmpfs() throws IOException {
+    Table table = show("a", keeping(0));
+    add(table, 35_000);
+    try (Scan scan = table.scan()) {
+      for (int i = 0; i < 35_000; i++) {
+        clock.advance(Duration.ofMillis(10));
+        apply(table, put("row" + i, 1001));
+      }
+      assertThatThrownBy(scan::next).isInstanceOf(ViewExpiredException.class);
+    }
+  }
+
+  @Test
+  void aFileCountsAgainstTheCapAndOneThatIsMostlyEmptyIsGivenUpForASmaller() throws IOException {
+    tmpfsBytes = 1 << 30;
+    var cap = new SharedCap(80 << 20, 2);
+    TableSettings settings = keeping(0).withShare(cap.newShare());
+    Table other = show("b", keeping(0).withShare(cap.newShare()));
+    Table shrunk = show("a", settings);
+    add(shrunk, 45_000);
+    shrunk.engine().shared().bookmark.amend(new byte[] {7}, 2);
+    shrunk.engine().shared().bookmark.writeInMargin(0, new byte[] {8, 9});
+    delete(shrunk, 100, 45_000);
+    Digest digest = shrunk.digest();
+
+    assertThatThrownBy(() -> add(other, 45_000)).isInstanceOf(TableFullException.class);
+    assertThat(fileBytes()).isLessThanOrEqualTo(82 << 20);
+    try (var reader = new AttachedTable(folder.resolve("a"), clock)) {
+      assertThatThrownBy(() -> passTime(shrunk)).hasMessageContaining("smaller file");
+      shrunk.close();
+      Table moved = open("a", -1, settings);
+      assertThat(moved.digest()).isEqualTo(digest);
+      assertThat(moved.position()).isEqualTo(shrunk.position());
+      assertThat(moved.freshAsOfNanos()).isEqualTo(shrunk.freshAsOfNanos());
+      assertThat(moved.engine().shared().bookmark.note()).containsExactly(7);
+      assertThat(moved.engine().shared().bookmark.margin()).containsExactly(8, 9);
+
+      moved.freshAsOf(clock.nanos());
+      add(moved, 1);
+      assertThat(reader.open(null).rows()).isEqualTo(101);
+    }
+    add(other, 25_000);
+    assertThat(fileBytes()).isLessThanOrEqualTo(80 << 20);
+  }
+
+  @Test
+  void aFileThatDoesNotFitBesideTheOneBeforeTakesItsMemoryFromUnderAnIdleReader()
+      throws IOException {
+    TableSettings settings = keeping(0);
+    Table before = show("a", settings);
+    add(before, 40_000);
+    before.close();
+    Object file = Files.getAttribute(folder.resolve("a"), "fileKey");
+    try (var idle = new AttachedTable(folder.resolve("a"), clock);
+        var busy = new AttachedTable(folder.resolve("a"), clock)) {
+      TableView old = idle.open(null);
+      Table first = open("a", -2, settings);
+      assertThatThrownBy(() -> add(first, 39_000)).hasMessageContaining("no room for two files");
+      first.close();
+
+      Table second = open("a", -2, settings);
+      add(second, 39_000);
+      second.showToReaders();
+      assertThatThrownBy(() -> Model.read(old, "row1")).isInstanceOf(ViewExpiredException.class);
+      assertThatThrownBy(() -> busy.open(null)).isInstanceOf(NotReadyException.class);
+      assertThat(folder.resolve("a")).as("it is behind what readers had").doesNotExist();
+
+      add(second, 1001);
+      assertThat(Files.getAttribute(folder.resolve("a"), "fileKey")).isEqualTo(file);
+      for (AttachedTable reader : List.of(idle, busy)) {
+        assertThat(Model.read(reader.open(null), "row40000")).containsKey("v");
+      }
+      second.close();
+      assertThat(open("a", -2, settings).digest()).isEqualTo(second.digest());
+    }
+  }
+
+  @Test
+  void readersAreToldThatDroppedRowsAreNotReadyAndThatDistrustedOnesAreDamaged()
+      throws IOException {
+    Table table = show("a", keeping(0));
+    var all = new BitSet();
+    all.set(0, Shards.COUNT);
+    try (var reader = new AttachedTable(folder.resolve("a"), clock)) {
+      table.reserveRoomFor(new Manifest(null, List.of()));
+      table.distrust(all);
+      assertThatThrownBy(() -> Model.read(reader.open(null), "k"))
+          .isInstanceOf(NotReadyException.class);
+
+      table.distrust(new BitSet());
+      table.distrust(all);
+      assertThatThrownBy(() -> Model.read(reader.open(null), "k"))
+          .isInstanceOf(DivergedException.class);
+    }
+  }
+
+  @Test
+  void theMostTablesFindAddressesUnderAnyCap() throws IOException {
+    tmpfs = new Tmpfs(() -> 1L << 40, 128, 0);
+    for (int i = 0; i < 128; i++) {
+      open("t" + i, -1, keeping(0).withMemoryCapBytes(1L << 40));
+    }
+  }
+}

@@ -141,6 +141,11 @@ public final class Bulk implements Chunks, AutoCloseable {
     return site.incomplete.containsKey(manifest);
   }
 
+  /** Whether the disk is known to have all of a manifest that is in use. */
+  public boolean isWhole(ChunkId manifest) {
+    return site.whole.contains(manifest);
+  }
+
   /** Opens by name the files of a manifest that is in use, and mends them. Does not block. */
   public void mendFiles(ChunkId manifest) {
     onLoop(() -> swarms.mendFiles(manifest));

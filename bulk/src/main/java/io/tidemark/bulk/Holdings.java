@@ -261,7 +261,9 @@ final class Holdings {
         BitSet absent = ChunkSets.copy(stored);
         absent.flip(0, size());
         site.incomplete.put(id, new Lack(absent));
+        site.whole.remove(id);
       } else {
+        site.whole.add(id);
         site.incomplete.remove(id);
       }
       List.copyOf(downloads).forEach(download -> download.advance(manifest));
@@ -277,6 +279,7 @@ final class Holdings {
   void close() {
     List.copyOf(downloads).forEach(OpenDownload::abandon);
     shelf.close();
+    site.whole.remove(id);
     site.incomplete.remove(id);
   }
 

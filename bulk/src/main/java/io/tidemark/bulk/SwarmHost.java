@@ -1,5 +1,6 @@
 package io.tidemark.bulk;
 
+import java.util.Set;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
@@ -29,6 +30,9 @@ final class SwarmHost {
 
   /** The manifests of which the disk is known to lack something. Safe on any thread. */
   final Map<ChunkId, Lack> incomplete = new ConcurrentHashMap<>();
+
+  /** The manifests in use that the disk has all of. Read on any thread. */
+  final Set<ChunkId> whole = ConcurrentHashMap.newKeySet();
 
   private final Map<String, Long> bannedUntil = new LinkedHashMap<>();
   private final Runnable step;

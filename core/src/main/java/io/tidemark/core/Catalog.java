@@ -271,6 +271,16 @@ public record Catalog(
         unknown);
   }
 
+  /** The same revision, with other ways to the same versions. */
+  public Catalog withSources(List<Node> tree, List<Version> offered, long heldAfter) {
+    return new Catalog(logId, revision, tree, offered, live, rollout, heldAfter, adoptShare, states, history, invitation, features, coming, policy, unknown);
+  }
+
+  /** Whether both name the same nodes, and the same ways to their versions. */
+  public boolean hasSourcesOf(Catalog other) {
+    return nodes.equals(other.nodes) && versions.equals(other.versions);
+  }
+
   /** The version that this subscriber should serve now; 0 if there is none. */
   public long versionFor(String subscriber) {
     return rollout != null && rollout.reaches(subscriber) ? rollout.version() : live;

@@ -76,6 +76,7 @@ public final class OriginFeed extends LocalFeed {
         new Children(
             env, self, live, () -> serving, fromBelow -> reports.accept(fromBelow), settings);
     historyServer = new HistoryServer(env, live, history, null, this::ownShardDigests, settings);
+    historyServer.keepWithin(children.spareLink());
     env.loop().execute(this::start);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.stream;
 
+import io.tidemark.stream.tree.RelayOffer;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
@@ -42,8 +43,15 @@ public final class Relay {
   private final HistoryServer historyServer;
   private final Refill refill;
   private final Sealer sealer;
+  private final RelayOffer offer;
   private volatile Supplier<List<Relay>> siblings = () -> List.of(this);
   private volatile long logBytes;
+  private volatile boolean rooted;
+
+  /** The catalog from which {@link #offered} was made. */
+  private @Nullable Catalog offeredFor;
+
+  private @Nullable Catalog offered;
 
   /** Takes over the disk folder, and passes every catalog on to the bulk plane. */
   public Relay(
@@ -58,6 +66,7 @@ public final class Relay {
     sealer = new Sealer(env, live, history, bulk, settings);
     historyServer = new HistoryServer(env, live, history, sealer, history::shardDigests, settings);
     refill = new Refill(live, uplink.log(), history);
+    offer = new RelayOffer(env, disk, self, bulk);
     env.loop().execute(this::start);
   }
 
@@ -74,6 +83,44 @@ public final class Relay {
 
   public @Nullable Catalog catalog() {
     return live.catalog();
+  }
+
+  /** The catalog for a node that no origin answers. */
+  public @Nullable Catalog catalogForNewcomers() {
+    Catalog catalog = live.catalog();
+    return catalog == null || rooted ? catalog : offer.of(catalog);
+  }
+
+  /** Whether it has a way to the origins, or else holds all that a newcomer needs. */
+  public boolean canServe() {
+    Catalog catalog = live.catalog();
+    return catalog != null && (rooted || (offer.hasTable(catalog) && !lacksLog()));
+  }
+
+  private boolean lacksLog() {
+    Catalog catalog = live.catalog();
+    if (catalog == null) {
+      return true;
+    }
+    long needed = neededAfter(offer.of(catalog));
+    return live.head() < needed || uplink.log().held().firstGap(needed, live.head()) != null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It runs for every frame.
+  private @Nullable Catalog catalogForChildren() {
+    Catalog catalog = live.catalog();
+    return !rooted && catalog == offeredFor ? offered : catalog;
+  }
+
+  private void reviewOffer(Catalog catalog) {
+    offer.review(catalog);
+    Catalog next = offer.of(catalog);
+    if (next.hasSourcesOf(catalog)) {
+      offered = catalog;
+    } else if (!next.equals(offered)) {
+      offered = next;
+    }
+    offeredFor = catalog;
   }
 
   public long position() {
@@ -145,10 +192,16 @@ public final class Relay {
   private void start() {
     uplink.report(this::health);
     uplink.feed(children);
-    live.listen(children::wake);
+    uplink.refillWhile(() -> uplink.log().problem() == null && lacksLog());
+    offer.start();
+    children.offer(this::catalogForChildren);
+    live.listen(() -> {
+      rooted = rooted || uplink.isRooted();
+      children.wake();
+    });
     children.listen();
     historyServer.listen();
-    uplink.start();
+    uplink.startEvenWithoutDisk();
     env.every(TEND_EVERY, this::tendLog);
   }
 
@@ -166,14 +219,9 @@ public final class Relay {
     return env.after(DRAIN_STEP).thenCompose(_ -> drained(stepsLeft - 1));
   }
 
-  /** Keeps what a newcomer would replay, whatever its size, and older log while there is room. */
-  private void tendLog() {
-    Catalog catalog = live.catalog();
-    if (catalog == null || uplink.isClosed()) {
-      return;
-    }
-    long needed =
-        Math.max(
+  /** Where the log begins that a newcomer would replay. */
+  private long neededAfter(Catalog catalog) {
+    return Math.max(
             catalog.logAfter(),
             catalog.versions().stream()
                 .filter(version -> version.number() >= catalog.live())
@@ -182,9 +230,21 @@ public final class Relay {
                 .mapToLong(chain -> chain.snapshot().position())
                 .min()
                 .orElse(live.head()));
+  }
+
+  /** Keeps what a newcomer would replay, whatever its size, and older log while there is room. */
+  private void tendLog() {
+    Catalog newest = live.catalog();
+    if (newest == null || uplink.isClosed()) {
+      return;
+    }
+    rooted = uplink.isRooted();
+    reviewOffer(newest);
+    Catalog catalog = Objects.requireNonNull(offered);
+    long needed = neededAfter(catalog);
     sealer.trim();
     BatchLog log = uplink.log();
-    if (log.isStalled()) {
+    if (log.isStalled() || !offer.isLoaded()) {
       return;
     }
     logBytes = log.bytes();

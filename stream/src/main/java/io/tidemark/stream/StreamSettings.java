@@ -30,6 +30,7 @@ import java.util.function.Supplier;
  * @param askedInterval the shorter time between frames that a subscriber asks for; zero for none
  * @param heapShareBytes the most that a window may take of a heap that other tables share
  * @param largeAnswers gives the budget for what a standby's answers take of the node's link
+ * @param catchUp gives the same for children that are catching up
  */
 public record StreamSettings(
     long windowBytes,
@@ -43,7 +44,8 @@ public record StreamSettings(
     long sealedChanges,
     Duration askedInterval,
     LongSupplier heapShareBytes,
-    Supplier<Pace> largeAnswers) {
+    Supplier<Pace> largeAnswers,
+    Supplier<Pace> catchUp) {
   private static final int HEAP_PARTS = 8;
 
   public StreamSettings(
@@ -68,21 +70,22 @@ public record StreamSettings(
         sealedChanges,
         Duration.ZERO,
         () -> Long.MAX_VALUE,
-        () -> askBudget(askedBytesPerSecond));
+        () -> askBudget(askedBytesPerSecond), () -> new Pace(historyBytesPerSecond, Duration.ZERO));
   }
 
   /** The same for the tables of one node, which share an eighth of the heap and one link. */
   public StreamSettings sharedBy(IntSupplier tables, long heapBytes) {
     Pace shared = newAskBudget();
-    return sharing(tables, heapBytes, () -> shared);
+    Pace history = catchUp.get();
+    return sharing(tables, heapBytes, () -> shared, () -> history);
   }
 
   /** The same for one of a subscriber's tables, which share an eighth of the heap. */
   public StreamSettings sharingHeap(int tables, long heapBytes) {
-    return sharing(() -> tables, heapBytes, largeAnswers);
+    return sharing(() -> tables, heapBytes, largeAnswers, catchUp);
   }
 
-  private StreamSettings sharing(IntSupplier tables, long heapBytes, Supplier<Pace> answers) {
+  private StreamSettings sharing(IntSupplier tables, long heapBytes, Supplier<Pace> answers, Supplier<Pace> history) {
     return new StreamSettings(
         windowBytes,
         segmentBytes,
@@ -98,7 +101,7 @@ public record StreamSettings(
           int count = tables.getAsInt();
           return count > 1 ? heapBytes / HEAP_PARTS / count : Long.MAX_VALUE;
         },
-        answers);
+        answers, history);
   }
 
   public static StreamSettings defaults() {
@@ -128,7 +131,7 @@ public record StreamSettings(
         sealedChanges,
         askedInterval,
         heapShareBytes,
-        largeAnswers);
+        largeAnswers, catchUp);
   }
 
   /** The longest {@link #frameInterval} that may be set. */
@@ -149,7 +152,7 @@ public record StreamSettings(
         sealedChanges,
         askedInterval,
         heapShareBytes,
-        largeAnswers);
+        largeAnswers, catchUp);
   }
 
   /** The same, for a subscriber that asks for frames this often. */
@@ -172,7 +175,7 @@ public record StreamSettings(
         sealedChanges,
         interval,
         heapShareBytes,
-        largeAnswers);
+        largeAnswers, catchUp);
   }
 
   public Pace newAskBudget() {

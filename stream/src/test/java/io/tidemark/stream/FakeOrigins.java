@@ -1,5 +1,6 @@
 package io.tidemark.stream;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Batch;
@@ -48,6 +49,7 @@ final class FakeOrigins implements Directory {
   UUID logId = new UUID(0, 1);
   boolean paused;
   boolean answering = true;
+  Supplier<Catalog> lookedUp = this::catalog;
   int changesPerStep = 20;
   int lookups;
   int messagesSent;
@@ -140,10 +142,11 @@ final class FakeOrigins implements Directory {
 
   /** Names a snapshot at the head, which nobody holds: only its position matters to the stream. */
   void snapshotAtHead() {
-    versions =
-        List.of(
-            new Catalog.Version(
-                1, new Catalog.Transfer(new ChunkId(1, 2, 3, 4), 0, head(), 0), List.of()));
+    snapshotAtHead(new ChunkId(1, 2, 3, 4));
+  }
+
+  void snapshotAtHead(ChunkId manifest) {
+    versions = List.of(new Catalog.Version(1, new Catalog.Transfer(manifest, 0, head(), 0), List.of()));
     publish();
   }
 
@@ -185,7 +188,7 @@ final class FakeOrigins implements Directory {
   public CompletableFuture<Catalog> lookup() {
     lookups++;
     return answering
-        ? CompletableFuture.completedFuture(catalog())
+        ? CompletableFuture.completedFuture(lookedUp.get())
         : CompletableFuture.failedFuture(new IOException("no origin answers"));
   }
 

@@ -14,7 +14,7 @@ class NoOriginTest {
 
   @Test
   void aNewcomerSoonKnowsThatItHasAllThereIs() {
-    stopOrigins();
+    tree.stopOrigins();
     Reader newcomer = tree.startReader("sub-1");
     assertThat(newcomer.feed.nothingFresherInReach()).isFalse();
 
@@ -34,7 +34,7 @@ class NoOriginTest {
 
   @Test
   void aNewcomerThatReachesNobodyKnowsNothing() {
-    stopOrigins();
+    tree.stopOrigins();
     tree.hosts("relay").forEach(SimHost::kill);
     Reader newcomer = tree.startReader("sub-1");
     tree.sim.runFor(seconds(10));
@@ -44,7 +44,7 @@ class NoOriginTest {
 
   @Test
   void newRelaysFollowTheOldWhateverTheirRankUntilTheOriginsAreBack() {
-    stopOrigins();
+    tree.stopOrigins();
     List<Relay> added =
         IntStream.range(2, 14).mapToObj(i -> tree.startRelay("relay-" + i)).toList();
     tree.await(
@@ -57,10 +57,4 @@ class NoOriginTest {
         seconds(20));
   }
 
-  private void stopOrigins() {
-    tree.origins.paused = true;
-    tree.sim.runFor(seconds(0.2));
-    tree.hosts("origin").forEach(SimHost::powerLoss);
-    tree.sim.runFor(seconds(3));
-  }
 }

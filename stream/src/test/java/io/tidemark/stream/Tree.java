@@ -251,4 +251,11 @@ final class Tree {
       }
     });
   }
+
+  void stopOrigins() {
+    origins.paused = true;
+    sim.runFor(seconds(0.2));
+    hosts("origin").forEach(SimHost::powerLoss);
+    sim.runFor(seconds(3));
+  }
 }

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class HttpDirectory implements Directory {
   private static final Logger LOG = LoggerFactory.getLogger(HttpDirectory.class);
   private static final Call LOOKUP =
-      Call.get("/v1/catalog").patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
+      once("/v1/catalog");
 
   /** Followed by a log id, and answered with {@code true} or {@code false}. */
   public static final String DROPPED_PATH = "/v1/dropped-logs/";
@@ -178,10 +178,19 @@ public final class HttpDirectory implements Directory {
 
   /** Asks any of the given origins, or failing those, of the ones that have replaced them. */
   public CompletableFuture<byte[]> get(String path) {
-    Call call = Call.get(path).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
+    Call call = once(path);
     return send(origins.given(), call)
         .exceptionallyCompose(failure ->
             firstOf(origins.successorsAndAnnounced(table), urls -> send(urls, call), failure));
+  }
+
+  /** Asks all of the given relays at once. */
+  public List<CompletableFuture<byte[]>> getFromEachRelay(String path) {
+    return relays.stream().map(url -> send(List.of(url), once(path))).toList();
+  }
+
+  private static Call once(String path) {
+    return Call.get(path).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
   }
 
   /** A relay may be left on a dead log, so its word never leads a node from the log it holds. */

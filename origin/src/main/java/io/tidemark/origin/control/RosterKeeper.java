@@ -1,5 +1,10 @@
 package io.tidemark.origin.control;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.stream.Collectors;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Sighting;
@@ -14,6 +19,7 @@ final class RosterKeeper implements Decider {
 
   private final ControlSettings settings;
   private final Stopwatch inTouch = new Stopwatch();
+  private final Map<String, Stopwatch> regions = new HashMap<>();
 
   RosterKeeper(ControlSettings settings) {
     this.settings = settings;
@@ -41,10 +47,12 @@ final class RosterKeeper implements Decider {
     // When no relay at all is heard, it is more likely the origins that are cut off, and once the
     // first is heard again the rest get the usual time to follow.
     boolean anyHeard = !survey.heard(Role.RELAY).isEmpty();
+    Set<String> reached = regionsInTouch(survey);
     List<String> benched =
         !inTouch.lasted(anyHeard, settings.relaySilence(), survey.nowNanos()) || !anyHeard
             ? List.of()
             : roster.nodes(Role.RELAY).stream()
+                .filter(relay -> reached.contains(relay.region()))
                 .map(Node::name)
                 .filter(name -> !roster.benched().contains(name))
                 .filter(name -> survey.silentFor(name).compareTo(settings.relaySilence()) > 0)
@@ -52,6 +60,17 @@ final class RosterKeeper implements Decider {
     return joined.isEmpty() && left.isEmpty() && benched.isEmpty()
         ? Optional.empty()
         : Optional.of(new Command.Enrol(joined, left, benched));
+  }
+
+  /**
+   * Those from which some node has been heard for the usual time. One that is wholly silent is more
+   * likely cut off, and without its relays each of its nodes would then fetch from afar.
+   */
+  private Set<String> regionsInTouch(Survey survey) {
+    Set<String> heard = survey.sightings().values().stream().filter(survey::present).map(sighting -> sighting.report().node().region()).collect(Collectors.toCollection(HashSet::new));
+    regions.keySet().retainAll(heard);
+    heard.removeIf(region -> !regions.computeIfAbsent(region, _ -> new Stopwatch()).lasted(region, settings.relaySilence(), survey.nowNanos()));
+    return heard;
   }
 
   /** A silent node may still serve, so it gives up its place only when no other is left. */

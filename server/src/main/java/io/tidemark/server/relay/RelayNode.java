@@ -1,5 +1,8 @@
 package io.tidemark.server.relay;
 
+import io.tidemark.node.http.Request;
+import io.tidemark.net.tls.Permission;
+import io.tidemark.node.http.Response;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
@@ -84,6 +87,7 @@ public final class RelayNode implements RunningNode {
         .onUnknownTable(table -> {
           throw ApiException.unavailable("this relay does not carry the table " + table);
         });
+    http.server().wholeNode().get(TableWatch.CARRIED_PATH, Permission.OBSERVE, this::carried);
     http.start(this::whyNotReady, this::whyNotReady, this::status, Json.object());
     watch = new TableWatch(new Origins(options.origins(), credentials), cluster, this);
   }
@@ -153,12 +157,30 @@ public final class RelayNode implements RunningNode {
     }
   }
 
-  /** A table that is new to a relay which takes all does not make it unready. */
+  private Response carried(Request request) {
+    return Response.json(
+        tables.entrySet().stream()
+            .filter(table -> table.getValue().logId() != null && request.mayUse(table.getKey()))
+            .map(table -> table.getKey().toString())
+            .toList());
+  }
+
+  /**
+   * A relay that takes all tables is ready if it can serve any, so that a new one does not make it
+   * unready. One with no version counts only if none has any.
+   */
   private @Nullable String whyNotReady() {
     if (named.isEmpty()) {
-      return tables.keySet().stream().anyMatch(name -> whyNotReady(name) == null)
-          ? null
-          : "no origin has answered yet";
+      List<TableName> published = tables.entrySet().stream().filter(table -> table.getValue().hasVersion()).map(Map.Entry::getKey).toList();
+      String reason = "no origin has answered yet";
+      for (TableName name : published.isEmpty() ? tables.keySet() : published) {
+        String lack = whyNotReady(name);
+        if (lack == null) {
+          return null;
+        }
+        reason = published.isEmpty() ? reason : lack;
+      }
+      return reason;
     }
     return named.stream()
         .flatMap(name -> Stream.ofNullable(whyNotReady(name)))
@@ -168,7 +190,10 @@ public final class RelayNode implements RunningNode {
 
   private @Nullable String whyNotReady(TableName name) {
     RelayedTable table = tables.get(name);
-    return table == null || table.logId() == null ? "no origin has given the table " + name : null;
+    if (table == null || table.logId() == null) {
+      return "no origin has given the table " + name;
+    }
+    return table.relay().canServe() ? null : "it reaches no origin, and lacks part of the table " + name;
   }
 
   private long sum(ToLongFunction<Bulk> count) {

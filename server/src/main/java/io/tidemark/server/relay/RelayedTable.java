@@ -79,6 +79,11 @@ final class RelayedTable {
     return catalog == null ? null : catalog.logId();
   }
 
+  boolean hasVersion() {
+    Catalog catalog = relay.catalog();
+    return catalog != null && catalog.live() > 0;
+  }
+
   /** Until then it has no log id, whatever it holds. */
   boolean hasReadItsDisk() {
     return directory.lastAnswer() != null || logId() != null;
@@ -113,7 +118,7 @@ final class RelayedTable {
   }
 
   private Response catalog() {
-    Catalog catalog = relay.catalog();
+    Catalog catalog = relay.catalogForNewcomers();
     if (catalog == null) {
       throw ApiException.unavailable("this relay has not heard from an origin yet");
     }

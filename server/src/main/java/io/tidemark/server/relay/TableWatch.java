@@ -1,5 +1,7 @@
 package io.tidemark.server.relay;
 
+import java.util.HashSet;
+import java.util.concurrent.CompletableFuture;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
@@ -22,12 +24,16 @@ import org.slf4j.LoggerFactory;
 
 /** Asks the origins which tables there are, and has a relay take and give up tables to match. */
 final class TableWatch implements AutoCloseable {
+  /** Where a relay lists the names of its tables. */
+  static final String CARRIED_PATH = "/v1/carried-tables";
+
   private static final Logger LOG = LoggerFactory.getLogger(TableWatch.class);
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final Origins origins;
   private final HttpDirectory cluster;
   private final RelayNode relay;
+  private final Set<TableName> dropped = new HashSet<>();
   private final CountDownLatch closed = new CountDownLatch(1);
 
   TableWatch(Origins origins, HttpDirectory cluster, RelayNode relay) {
@@ -54,14 +60,35 @@ final class TableWatch implements AutoCloseable {
 
   private void look() throws IOException {
     var listed = new TreeMap<TableName, UUID>();
-    ask(TableList.PATH + "?stale", TableList.class)
-        .tables()
+    TableList list;
+    try {
+      list = ask(TableList.PATH + "?stale", TableList.class);
+    } catch (RuntimeException e) {
+      cluster.getFromEachRelay(CARRIED_PATH).forEach(this::takeCarried);
+      throw e;
+    }
+    list.tables()
         .forEach(table -> listed.put(new TableName(table.name()), table.logId()));
     listed.keySet().forEach(relay::take);
+    dropped.removeAll(listed.keySet());
     for (Map.Entry<TableName, RelayedTable> held : relay.tables().entrySet()) {
       if (!held.getKey().isDefault() && isDropped(held.getValue(), listed.get(held.getKey()))) {
+        dropped.add(held.getKey());
         relay.drop(held.getKey());
       }
+    }
+  }
+
+  /** A relay's list may be old or partial, so it only ever adds tables. */
+  private void takeCarried(CompletableFuture<byte[]> answer) {
+    try {
+      for (String name : Json.mapper().readValue(answer.join(), String[].class)) {
+        if (!dropped.contains(new TableName(name))) {
+relay.take(new TableName(name));
+}
+      }
+    } catch (RuntimeException e) {
+      LOG.debug("a relay did not list its tables: {}", Failures.describe(e));
     }
   }
 

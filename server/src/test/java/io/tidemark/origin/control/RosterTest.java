@@ -111,6 +111,26 @@ class RosterTest {
   }
 
   @Test
+  void aRegionThatIsWhollySilentKeepsItsRelays() {
+    var story = new Story(0);
+    story.add("relay-1", Role.RELAY);
+    var relay = new Story.Actor(new Node("relay-2", Role.RELAY, "far", "z1", "far:1", ""));
+    var host = new Story.Actor(new Node("host", Role.SUBSCRIBER, "far", "z1", "far:2", ""));
+    story.actors.put("relay-2", relay);
+    story.actors.put("host", host);
+    story.run(Duration.ofMinutes(1));
+    relay.silent = true;
+    host.silent = true;
+    story.run(Duration.ofMinutes(5));
+    host.silent = false;
+    story.run(Duration.ofSeconds(10));
+    assertThat(relays(story)).hasSize(2);
+
+    story.run(Story.SETTINGS.relaySilence());
+    assertThat(relays(story)).containsExactly("relay-1");
+  }
+
+  @Test
   void noRelayIsDroppedBecauseTheOriginsWereAwayOrCutOff() {
     var story = new Story(0);
     Story.Actor quick = story.add("relay-1", Role.RELAY);

@@ -1,5 +1,6 @@
 package io.tidemark.stream.history;
 
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.core.Batch;
@@ -72,6 +73,7 @@ public final class HistoryServer {
    */
   private final Pace rereads;
 
+  private @Nullable SpareLink spare;
   private boolean rereading;
   private int readsAtOnce;
   private boolean closed;
@@ -89,8 +91,17 @@ public final class HistoryServer {
     this.history = history;
     this.sealer = sealer;
     this.digests = digests;
-    this.budget = new Pace(settings.historyBytesPerSecond(), Duration.ZERO);
+    this.budget = settings.catchUp().get();
     this.rereads = new Pace(Math.ceilDiv(settings.historyBytesPerSecond(), 2), Duration.ZERO);
+  }
+
+  /** Has subscribers' answers take turns, whenever this link is scarce. */
+  public void keepWithin(SpareLink link) {
+    spare = link;
+  }
+
+  private Optional<SpareLink> scarceFor(Role asker) {
+    return Optional.ofNullable(spare).filter(link -> asker == Role.SUBSCRIBER && link.isScarce());
   }
 
   public void listen() {
@@ -186,7 +197,7 @@ public final class HistoryServer {
         Math.clamp(
             ALL_ANSWERS_BYTES / (clients.size() + 1),
             MIN_ANSWER_BYTES,
-            isSpent() ? SMALL_BYTES : ANSWER_BYTES);
+            isSpent() || (spare != null && spare.isScarce()) ? SMALL_BYTES : ANSWER_BYTES);
     Batch first = batches.getFirst();
     int length = first.packed().length;
     return length <= maxBytes
@@ -275,7 +286,7 @@ public final class HistoryServer {
 
     private void serve(HistoryRequest request) {
       active = true;
-      if (open >= MAX_OPEN_PER_LINK || link.queuedBytes() > MAX_QUEUED_BYTES) {
+      if (open >= MAX_OPEN_PER_LINK || link.queuedBytes() > MAX_QUEUED_BYTES || scarceFor(request.role()).filter(SpareLink::isCrowded).isPresent()) {
         link.send(new HistoryResponse(request.id(), BUSY).toBytes());
         return;
       }
@@ -293,21 +304,20 @@ public final class HistoryServer {
                 failure == null && request.question() instanceof HistoryRequest.Log asked
                     ? asked.following(answer)
                     : null;
-            env.loop()
-                .schedule(
-                    charge(bytes.length),
-                    () -> {
-                      open--;
-                      if (next != null && request.id() == flowId) {
-                        flowNext =
-                            new HistoryRequest(flowId, request.role(), request.logId(), next);
-                      }
-                      link.send(bytes);
-                      if (link.queuedBytes() == 0) {
-                        onDrained();
-                      }
-                    });
+            Runnable send = () -> send(request, bytes, next);
+            env.loop().schedule(charge(bytes.length), () -> scarceFor(request.role()).ifPresentOrElse(room -> room.whenFree(bytes.length, send), send));
           });
+    }
+
+    private void send(HistoryRequest request, byte[] answer, HistoryRequest.@Nullable Log next) {
+      open--;
+      if (next != null && request.id() == flowId) {
+        flowNext = new HistoryRequest(flowId, request.role(), request.logId(), next);
+      }
+      link.send(answer);
+      if (link.queuedBytes() == 0) {
+        onDrained();
+      }
     }
 
     @Override

@@ -78,6 +78,8 @@ final class AdmissionQueue {
     long sentBytes();
   }
 
+  final GapAnswers gaps = new GapAnswers();
+
   private final Env env;
   private final Feeder feeder;
   private final Overload overload = new Overload();
@@ -169,7 +171,7 @@ final class AdmissionQueue {
   }
 
   private void lookSoon() {
-    if (!looking && (fed.size() >= Overload.ALWAYS_FED || !line.isEmpty() || delayed)) {
+    if (!looking && (fed.size() >= Overload.ALWAYS_FED || !line.isEmpty() || delayed || gaps.isScarce())) {
       looking = true;
       long dueNanos = env.clock().nanos() + LOOK_EVERY.toNanos();
       // As a task it waits behind the frames that are still to be written.
@@ -220,6 +222,7 @@ final class AdmissionQueue {
     }
     rate.onLook(delayed);
     admit(now);
+    gaps.onLook(!line.isEmpty(), delayed);
     lookSoon();
   }
 

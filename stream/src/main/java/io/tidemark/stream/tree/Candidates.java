@@ -46,20 +46,19 @@ record Candidates(List<List<Node>> tiers) {
   }
 
   /**
-   * The one exception to the order: a relay that is not listed may as a last resort try any that
-   * is. That one feeds it only while it is cut off itself and does not list it either, so such a
-   * link never passes for a way to the origins.
+   * The one exception to the order: a relay may as a last resort try any other. That one feeds it
+   * only while it is cut off itself, so such a link never passes for a way to the origins.
    */
   Candidates withLastResort(Node self, Catalog catalog) {
-    if (self.role() != Role.RELAY || isListed(self, catalog)) {
+    if (self.role() != Role.RELAY) {
       return this;
     }
     var more = new ArrayList<>(tiers);
-    more.add(rank(self, catalog.nodes(Role.RELAY)));
+    more.add(rank(self, only(catalog.nodes(Role.RELAY), it -> !it.name().equals(self.name()))));
     return inTiers(more);
   }
 
-  /** No relay follows one that is not, as when it started with every origin down. */
+  /** One that started with every origin down is not. */
   static boolean isListed(Node relay, Catalog catalog) {
     return catalog.nodes(Role.RELAY).stream().anyMatch(it -> it.name().equals(relay.name()));
   }

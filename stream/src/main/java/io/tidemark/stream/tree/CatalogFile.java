@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The newest catalog on disk, so that a node finds the tree again with every origin down. */
+/** A catalog on disk, so that a node finds the tree again with every origin down. */
 final class CatalogFile {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogFile.class);
-  private static final String NAME = "catalog";
   private static final Duration RETRY = Duration.ofSeconds(5);
 
   private final Env env;
   private final Disk disk;
+  private final String name;
   private final Duration delay;
   private @Nullable Catalog unsaved;
   private CompletableFuture<Void> saves = CompletableFuture.completedFuture(null);
@@ -32,7 +32,8 @@ final class CatalogFile {
   private boolean closed;
 
   /** Saves wait about the delay, so that a new catalog does not make a whole fleet sync at once. */
-  CatalogFile(Env env, Disk disk, Duration delay) {
+  CatalogFile(Env env, Disk disk, String name, Duration delay) {
+    this.name = name;
     this.env = env;
     this.disk = disk;
     this.delay = delay;
@@ -40,7 +41,7 @@ final class CatalogFile {
 
   /** Gives nothing if the file is missing or cannot be read. */
   CompletableFuture<Optional<Catalog>> load() {
-    return env.offload(() -> Optional.ofNullable(disk.load(NAME)).map(Catalog::fromBytes))
+    return env.offload(() -> Optional.ofNullable(disk.load(name)).map(Catalog::fromBytes))
         .exceptionally(failure -> {
           LOG.warn("starting without the catalog and log on disk: {}", Failures.describe(failure));
           return Optional.empty();
@@ -114,7 +115,7 @@ final class CatalogFile {
         (syncLog == null ? saves : saves.thenCompose(_ -> syncLog.get()))
             .thenCompose(_ ->
                 env.offload(() -> {
-                  disk.save(NAME, catalog.toBytes());
+                  disk.save(name, catalog.toBytes());
                   return catalog;
                 }))
             .handle((_, failure) -> {

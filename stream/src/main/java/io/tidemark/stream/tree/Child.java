@@ -37,7 +37,7 @@ final class Child implements Link.Receiver {
   List<StateDigest> sentDigests = List.of();
   boolean primary;
 
-  /** Whether it is a new relay that ranks above this one: see {@link Candidates}. */
+  /** Whether it is a relay that ranks above this one: see {@link Candidates}. */
   boolean outOfOrder;
 
   /** A relay's own least time between frames. */

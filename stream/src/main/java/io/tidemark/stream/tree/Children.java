@@ -1,5 +1,8 @@
 package io.tidemark.stream.tree;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.stream.history.SpareLink;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -47,6 +50,7 @@ public final class Children {
   private final Backlog backlog;
   private final AdmissionQueue admission;
   private final AtomicInteger following = new AtomicInteger();
+  private Supplier<@Nullable Catalog> offered;
   private boolean draining;
   private long sentBytes;
 
@@ -68,7 +72,8 @@ public final class Children {
     this.reports = reports;
     admission = new AdmissionQueue(env, new Feeder());
     lanes = new Lanes(env, self.role(), live, settings, this::serveRound);
-    frames = new Frames(env, live, rooted, () -> draining, this::isFullFor, lanes::usualMillis);
+    offered = live::catalog;
+    frames = new Frames(env, live, () -> offered.get(), rooted, () -> draining, this::isFullFor, lanes::usualMillis);
     asks = new Asks(env, live.window(), frames, settings);
     backlog = new Backlog(env.loop(), frames);
   }
@@ -84,6 +89,16 @@ public final class Children {
               return child;
             });
     env.every(SILENT_LIMIT, this::dropSilent);
+  }
+
+  /** Sets the catalog that children get. It is sent again whenever it is another object. */
+  public void offer(Supplier<@Nullable Catalog> catalog) {
+    offered = catalog;
+  }
+
+  /** What the stream leaves of an origin's link. */
+  public SpareLink spareLink() {
+    return admission.gaps;
   }
 
   /** Sends the children whatever is new, as soon as their lanes allow. */
@@ -125,8 +140,7 @@ public final class Children {
       child.refuse("it is stopping", RETRY_LATER.dividedBy(3));
     } else if (catalog == null || (self.role() == Role.ORIGIN && !rooted.getAsBoolean())) {
       child.refuse("it has not caught up yet", RETRY_SOON);
-    } else if (!Candidates.mayFeed(self, node)
-        && (rooted.getAsBoolean() || Candidates.isListed(node, catalog))) {
+    } else if (!Candidates.mayFeed(self, node) && rooted.getAsBoolean()) {
       child.refuse("it does not rank above this node", RETRY_LATER);
     } else if (node.role() == Role.SUBSCRIBER && all.size() > MAX_CONNECTIONS) {
       child.refuse("it has as many subscribers as it admits", RETRY_LATER);

@@ -64,6 +64,7 @@ final class FrameIntake {
     }
     boolean news = !fresh.isEmpty();
     if (primary) {
+      lineage.onPrimary(parent);
       news |= takeTick(parent.tick());
       news |= takeDigests(frame.digests());
     }

@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import java.util.function.Supplier;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
@@ -62,6 +63,7 @@ final class Frames {
   private final Live live;
   private final Codebooks books;
   private final Vouchers vouchers;
+  private final Supplier<@Nullable Catalog> offered;
   private final BooleanSupplier rooted;
   private final BooleanSupplier draining;
   private final Predicate<Child> isFullFor;
@@ -74,6 +76,7 @@ final class Frames {
   Frames(
       Env env,
       Live live,
+      Supplier<@Nullable Catalog> offered,
       BooleanSupplier rooted,
       BooleanSupplier draining,
       Predicate<Child> isFullFor,
@@ -83,6 +86,7 @@ final class Frames {
     this.books = new Codebooks(env, live.window());
     this.vouchers = new Vouchers(live.window());
     this.live = live;
+    this.offered = offered;
     this.rooted = rooted;
     this.draining = draining;
     this.isFullFor = isFullFor;
@@ -262,7 +266,7 @@ final class Frames {
   }
 
   void sendCatalog(Child child) {
-    Catalog catalog = live.catalog();
+    Catalog catalog = offered.get();
     if (catalog == null || child.sentCatalog == catalog) {
       return;
     }

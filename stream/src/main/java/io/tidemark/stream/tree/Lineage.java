@@ -51,6 +51,7 @@ final class Lineage {
   }
 
   private final Env env;
+  private final Role role;
   private final Live live;
   private final BatchLog log;
   private final History history;
@@ -63,6 +64,7 @@ final class Lineage {
   /** The directory's last answer, if this node could not take it as its catalog. */
   private @Nullable Catalog hint;
 
+  private @Nullable Catalog compared;
   private boolean lookingUp;
   private boolean doubting = true;
   private int lookups;
@@ -88,6 +90,7 @@ final class Lineage {
       Directory directory,
       Listener listener) {
     this.env = env;
+    this.role = role;
     this.live = live;
     this.log = log;
     this.history = history;
@@ -98,16 +101,19 @@ final class Lineage {
     this.mostLookupDoublings = role == Role.RELAY ? 1 : 4;
   }
 
-  /** Takes up the catalog and the log that the disk holds, if it holds any. Never fails. */
+  /** Takes up the catalog and the log that the disk holds, unless the node has started without them meanwhile. Never fails. */
   CompletableFuture<Void> restore() {
     return file.load()
         .thenCompose(catalog -> {
-          if (catalog.isEmpty()) {
+          if (catalog.isEmpty() || live.catalog() != null) {
             return CompletableFuture.<Void>completedFuture(null);
           }
           log.become(catalog.get().logId().toString(), true);
           return env.offload(log::lastBlocking)
               .<Void>handle((last, failure) -> {
+                if (live.catalog() != null) {
+                  return null;
+                }
                 if (failure == null) {
                   last.ifPresent(batch -> live.window().jump(batch.through(), batch.chain()));
                   restoredHead = live.head();
@@ -210,6 +216,11 @@ final class Lineage {
     resumeDiskIfDue();
     long now = env.clock().nanos();
     boolean fresh = isFresh(live.newestTickNanos());
+    if (fresh && hint != null && isOfThisLog(hint)) {
+      // Its own history goes on, so the hint came from an origin that was behind.
+      hint = null;
+      listener.onTree(Objects.requireNonNull(live.catalog()));
+    }
     if (!doubting && (rooted || fresh)) {
       // Origins that come and go without a tick are struggling, so the gaps stay long.
       lookups = fresh ? 0 : lookups;
@@ -247,6 +258,25 @@ final class Lineage {
    */
   void onCatalog(Catalog theirs) {
     if (CatalogOrder.isLater(theirs, Objects.requireNonNull(live.catalog()))) {
+      adopt(theirs);
+    }
+  }
+
+  /**
+   * Takes the primary's form of the catalog that this node has: see {@link RelayOffer}. A relay makes
+   * its own offer, so it takes only the origins' form.
+   */
+  @SuppressWarnings("ReferenceEquality") // It runs for every frame.
+  void onPrimary(Parent primary) {
+    Catalog theirs = primary.catalog();
+    if (theirs == compared || (role == Role.RELAY && !primary.isRooted())) {
+      return;
+    }
+    compared = theirs;
+    Catalog own = Objects.requireNonNull(live.catalog());
+    if (theirs.revision() == own.revision()
+        && theirs.history().index() == own.history().index()
+        && !theirs.hasSourcesOf(own)) {
       adopt(theirs);
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import java.util.function.BooleanSupplier;
 import io.tidemark.core.Features;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
@@ -27,6 +28,7 @@ final class Parents implements Parent.Owner {
   private static final long IDLE_GAP_NANOS = Duration.ofSeconds(15).toNanos();
 
   private final Env env;
+  private final Node self;
   private final Live live;
   private final FrameIntake intake;
   private final Runnable onNewPrimary;
@@ -43,6 +45,7 @@ final class Parents implements Parent.Owner {
   private long readNanos;
 
   private IntSupplier askedMillis;
+  private BooleanSupplier lacksLog = () -> false;
   private boolean awaitingSilence;
   private long nextLeadNanos;
   private long chosenNanos = Live.NEVER;
@@ -59,6 +62,7 @@ final class Parents implements Parent.Owner {
       Consumer<Assembly> onUnfinished,
       StreamSettings settings) {
     this.env = env;
+    this.self = self;
     this.live = live;
     this.intake = intake;
     this.onNewPrimary = onNewPrimary;
@@ -82,6 +86,10 @@ final class Parents implements Parent.Owner {
   /** Sets what it asks of the parents that it follows: see {@link Up.Pace}. */
   void paceBy(IntSupplier intervalMillis) {
     askedMillis = intervalMillis;
+  }
+
+  void refillWhile(BooleanSupplier lacking) {
+    lacksLog = lacking;
   }
 
   /** The parents that answer, the primary first. */
@@ -190,6 +198,10 @@ final class Parents implements Parent.Owner {
       }
       return;
     }
+    if (hasServedOutOfOrder(parent)) {
+      onLost(parent, "it ranks below this relay, and has nothing more for it", Duration.ZERO);
+      return;
+    }
     long now = env.clock().nanos();
     parent.compare(live, now);
     if (!habits.takesEveryCopy()) {
@@ -248,6 +260,15 @@ final class Parents implements Parent.Owner {
     if (assembly.after() >= live.head()) {
       onUnfinished.accept(assembly);
     }
+  }
+
+  /** Such a link is kept only while it is of use, as the other relay may follow this one too. */
+  private boolean hasServedOutOfOrder(Parent parent) {
+    return !parent.isRooted()
+        && parent.head() <= live.head()
+        && !Candidates.mayFeed(parent.node, self)
+        && Candidates.isListed(self, parent.catalog())
+        && !lacksLog.getAsBoolean();
   }
 
   /** Such a parent is left, and afterwards kept only as a way for this node's reports. */

@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import java.util.function.BooleanSupplier;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Features;
@@ -32,6 +33,7 @@ public final class Uplink {
   private static final Duration REVIEW_EVERY = Duration.ofMillis(200);
   private static final Duration SUBSCRIBER_SAVE_DELAY = Duration.ofSeconds(10);
   private static final Duration LAST_WORDS = Duration.ofMillis(100);
+  private static final Duration HUNG_DISK = Duration.ofSeconds(10);
   private static final long LEFT_OUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final String NO_ROOM =
       "no relay or stand-in feeds it, and the origins have no room for it";
@@ -71,7 +73,7 @@ public final class Uplink {
     log = new BatchLog(env, disk, settings.segmentBytes(), false);
     history = new History(env, role, live, log, bulk, this::sources, settings);
     catalogFile =
-        new CatalogFile(env, disk, role == Role.RELAY ? Duration.ZERO : SUBSCRIBER_SAVE_DELAY);
+        new CatalogFile(env, disk, "catalog", role == Role.RELAY ? Duration.ZERO : SUBSCRIBER_SAVE_DELAY);
     lineage = new Lineage(env, role, live, log, history, catalogFile, directory, new Changes());
     reporter = new Reporter(env.clock(), self, disk.place());
     parents =
@@ -86,9 +88,14 @@ public final class Uplink {
     roster = parents.roster();
   }
 
-  /** Reads the disk, then finds parents. */
+  /** Reads the disk, then finds parents. A subscriber's may hold the last copy of a lost log. */
   public void start() {
     lineage.restore().thenRun(this::review);
+  }
+
+  /** The same for a node that can do without what its disk holds, if that hangs. */
+  public void startEvenWithoutDisk() {
+    CompletableFuture.anyOf(lineage.restore(), env.after(HUNG_DISK)).thenRun(this::review);
   }
 
   public Live live() {
@@ -179,6 +186,11 @@ public final class Uplink {
     children = served::following;
     onReplaced = served::dropAll;
     parents.paceBy(served::askedMillis);
+  }
+
+  /** Sets what tells whether a relay still needs older log from its parents. */
+  public void refillWhile(BooleanSupplier lacksLog) {
+    parents.refillWhile(lacksLog);
   }
 
   /** Passes reports from below on. */

@@ -1,6 +1,5 @@
 package io.tidemark.bulk;
 
-import java.util.Set;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;

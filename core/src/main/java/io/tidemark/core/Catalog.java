@@ -273,7 +273,22 @@ public record Catalog(
 
   /** The same revision, with other ways to the same versions. */
   public Catalog withSources(List<Node> tree, List<Version> offered, long heldAfter) {
-    return new Catalog(logId, revision, tree, offered, live, rollout, heldAfter, adoptShare, states, history, invitation, features, coming, policy, unknown);
+    return new Catalog(
+        logId,
+        revision,
+        tree,
+        offered,
+        live,
+        rollout,
+        heldAfter,
+        adoptShare,
+        states,
+        history,
+        invitation,
+        features,
+        coming,
+        policy,
+        unknown);
   }
 
   /** Whether both name the same nodes, and the same ways to their versions. */

@@ -1,6 +1,5 @@
 package io.tidemark.stream;
 
-import io.tidemark.stream.tree.RelayOffer;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
@@ -16,6 +15,7 @@ import io.tidemark.stream.history.Sealer;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.tree.Children;
+import io.tidemark.stream.tree.RelayOffer;
 import io.tidemark.stream.tree.Uplink;
 import java.time.Duration;
 import java.util.List;
@@ -222,14 +222,14 @@ public final class Relay {
   /** Where the log begins that a newcomer would replay. */
   private long neededAfter(Catalog catalog) {
     return Math.max(
-            catalog.logAfter(),
-            catalog.versions().stream()
-                .filter(version -> version.number() >= catalog.live())
-                .map(Catalog.Version::chain)
-                .filter(Objects::nonNull)
-                .mapToLong(chain -> chain.snapshot().position())
-                .min()
-                .orElse(live.head()));
+        catalog.logAfter(),
+        catalog.versions().stream()
+            .filter(version -> version.number() >= catalog.live())
+            .map(Catalog.Version::chain)
+            .filter(Objects::nonNull)
+            .mapToLong(chain -> chain.snapshot().position())
+            .min()
+            .orElse(live.head()));
   }
 
   /** Keeps what a newcomer would replay, whatever its size, and older log while there is room. */

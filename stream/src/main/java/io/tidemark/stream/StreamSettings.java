@@ -70,7 +70,8 @@ public record StreamSettings(
         sealedChanges,
         Duration.ZERO,
         () -> Long.MAX_VALUE,
-        () -> askBudget(askedBytesPerSecond), () -> new Pace(historyBytesPerSecond, Duration.ZERO));
+        () -> askBudget(askedBytesPerSecond),
+        () -> new Pace(historyBytesPerSecond, Duration.ZERO));
   }
 
   /** The same for the tables of one node, which share an eighth of the heap and one link. */
@@ -85,7 +86,8 @@ public record StreamSettings(
     return sharing(() -> tables, heapBytes, largeAnswers, catchUp);
   }
 
-  private StreamSettings sharing(IntSupplier tables, long heapBytes, Supplier<Pace> answers, Supplier<Pace> history) {
+  private StreamSettings sharing(
+      IntSupplier tables, long heapBytes, Supplier<Pace> answers, Supplier<Pace> history) {
     return new StreamSettings(
         windowBytes,
         segmentBytes,
@@ -101,7 +103,8 @@ public record StreamSettings(
           int count = tables.getAsInt();
           return count > 1 ? heapBytes / HEAP_PARTS / count : Long.MAX_VALUE;
         },
-        answers, history);
+        answers,
+        history);
   }
 
   public static StreamSettings defaults() {
@@ -131,7 +134,8 @@ public record StreamSettings(
         sealedChanges,
         askedInterval,
         heapShareBytes,
-        largeAnswers, catchUp);
+        largeAnswers,
+        catchUp);
   }
 
   /** The longest {@link #frameInterval} that may be set. */
@@ -152,7 +156,8 @@ public record StreamSettings(
         sealedChanges,
         askedInterval,
         heapShareBytes,
-        largeAnswers, catchUp);
+        largeAnswers,
+        catchUp);
   }
 
   /** The same, for a subscriber that asks for frames this often. */
@@ -175,7 +180,8 @@ public record StreamSettings(
         sealedChanges,
         interval,
         heapShareBytes,
-        largeAnswers, catchUp);
+        largeAnswers,
+        catchUp);
   }
 
   public Pace newAskBudget() {

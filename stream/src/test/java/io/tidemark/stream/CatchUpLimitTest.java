@@ -2,8 +2,8 @@ package io.tidemark.stream;
 
 import static io.tidemark.stream.Tree.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.simkit.SimHost;
-import io.tidemark.simkit.Seed;
 import org.junit.jupiter.api.Test;
 
 /** Catching up never takes the link from those who are current. */

@@ -1,6 +1,5 @@
 package io.tidemark.stream;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Batch;
@@ -33,6 +32,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /** Stands in for Raft and the control state: saves batches, ticks, and keeps the catalog. */
 final class FakeOrigins implements Directory {
@@ -146,7 +146,8 @@ final class FakeOrigins implements Directory {
   }
 
   void snapshotAtHead(ChunkId manifest) {
-    versions = List.of(new Catalog.Version(1, new Catalog.Transfer(manifest, 0, head(), 0), List.of()));
+    versions =
+        List.of(new Catalog.Version(1, new Catalog.Transfer(manifest, 0, head(), 0), List.of()));
     publish();
   }
 

@@ -56,5 +56,4 @@ class NoOriginTest {
         () -> added.stream().allMatch(it -> String.valueOf(it.upstream()).startsWith("origin")),
         seconds(20));
   }
-
 }

@@ -2,6 +2,7 @@ package io.tidemark.stream;
 
 import static io.tidemark.stream.Tree.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -29,7 +30,8 @@ class RelayOutageTest {
     Relay relay = tree.startRelay(name);
 
     tree.await(() -> relay.position() == tree.origins.head(), seconds(30));
-    tree.await(() -> tree.relays.values().stream().anyMatch(it -> it.upstream() == null), seconds(30));
+    tree.await(
+        () -> tree.relays.values().stream().anyMatch(it -> it.upstream() == null), seconds(30));
   }
 
   @Test
@@ -74,7 +76,8 @@ class RelayOutageTest {
     tree.hosts("origin").forEach(SimHost::resume);
     tree.origins.paused = false;
 
-    tree.await(() -> child.catalog().manifests().equals(tree.origins.catalog().manifests()), seconds(60));
+    tree.await(
+        () -> child.catalog().manifests().equals(tree.origins.catalog().manifests()), seconds(60));
   }
 
   @Test
@@ -91,8 +94,16 @@ class RelayOutageTest {
     tree.stopOrigins();
     tree.hosts("relay").forEach(SimHost::kill);
     Catalog listed = tree.origins.catalog();
-    List<Node> elsewhere = listed.nodes().stream().map(it -> it.role() == Role.RELAY ? new Node(it.name(), it.role(), it.zone(), tree.sim.host("relay-1").address(), "") : it).toList();
-    Catalog old = new Catalog(listed.logId(), listed.revision() + 1, elsewhere, List.of(), 0, null, 0, 0);
+    List<Node> elsewhere =
+        listed.nodes().stream()
+            .map(it ->
+                it.role() == Role.RELAY
+                    ? new Node(
+                        it.name(), it.role(), it.zone(), tree.sim.host("relay-1").address(), "")
+                    : it)
+            .toList();
+    Catalog old =
+        new Catalog(listed.logId(), listed.revision() + 1, elsewhere, List.of(), 0, null, 0, 0);
     tree.origins.lookedUp = () -> old;
     Relay relay = tree.startRelay("relay-0");
     tree.sim.runFor(seconds(3));
@@ -126,7 +137,8 @@ class RelayOutageTest {
   }
 
   private boolean isOnDisk(ChunkId manifest) {
-    return tree.sim.host("relay-0").disk().copy().keySet().stream().anyMatch(file -> file.contains(manifest.toString()));
+    return tree.sim.host("relay-0").disk().copy().keySet().stream()
+        .anyMatch(file -> file.contains(manifest.toString()));
   }
 
   private ChunkId giveRelaySnapshot(int content) throws IOException {

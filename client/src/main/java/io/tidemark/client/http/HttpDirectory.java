@@ -30,8 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class HttpDirectory implements Directory {
   private static final Logger LOG = LoggerFactory.getLogger(HttpDirectory.class);
-  private static final Call LOOKUP =
-      once("/v1/catalog");
+  private static final Call LOOKUP = once("/v1/catalog");
 
   /** Followed by a log id, and answered with {@code true} or {@code false}. */
   public static final String DROPPED_PATH = "/v1/dropped-logs/";

@@ -1,18 +1,18 @@
 package io.tidemark.origin.control;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.Collectors;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** Enrols the nodes that report, and lets go of those that leave. */
 final class RosterKeeper implements Decider {
@@ -67,9 +67,16 @@ final class RosterKeeper implements Decider {
    * likely cut off, and without its relays each of its nodes would then fetch from afar.
    */
   private Set<String> regionsInTouch(Survey survey) {
-    Set<String> heard = survey.sightings().values().stream().filter(survey::present).map(sighting -> sighting.report().node().region()).collect(Collectors.toCollection(HashSet::new));
+    Set<String> heard =
+        survey.sightings().values().stream()
+            .filter(survey::present)
+            .map(sighting -> sighting.report().node().region())
+            .collect(Collectors.toCollection(HashSet::new));
     regions.keySet().retainAll(heard);
-    heard.removeIf(region -> !regions.computeIfAbsent(region, _ -> new Stopwatch()).lasted(region, settings.relaySilence(), survey.nowNanos()));
+    heard.removeIf(region ->
+        !regions
+            .computeIfAbsent(region, _ -> new Stopwatch())
+            .lasted(region, settings.relaySilence(), survey.nowNanos()));
     return heard;
   }
 

@@ -1,8 +1,5 @@
 package io.tidemark.server.relay;
 
-import io.tidemark.node.http.Request;
-import io.tidemark.net.tls.Permission;
-import io.tidemark.node.http.Response;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
@@ -17,10 +14,13 @@ import io.tidemark.formats.Json;
 import io.tidemark.net.NodeFiles;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
+import io.tidemark.net.tls.Permission;
 import io.tidemark.node.NodeHost;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.node.RunningNode;
 import io.tidemark.node.http.ApiException;
+import io.tidemark.node.http.Request;
+import io.tidemark.node.http.Response;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.util.List;
@@ -171,7 +171,11 @@ public final class RelayNode implements RunningNode {
    */
   private @Nullable String whyNotReady() {
     if (named.isEmpty()) {
-      List<TableName> published = tables.entrySet().stream().filter(table -> table.getValue().hasVersion()).map(Map.Entry::getKey).toList();
+      List<TableName> published =
+          tables.entrySet().stream()
+              .filter(table -> table.getValue().hasVersion())
+              .map(Map.Entry::getKey)
+              .toList();
       String reason = "no origin has answered yet";
       for (TableName name : published.isEmpty() ? tables.keySet() : published) {
         String lack = whyNotReady(name);
@@ -193,7 +197,9 @@ public final class RelayNode implements RunningNode {
     if (table == null || table.logId() == null) {
       return "no origin has given the table " + name;
     }
-    return table.relay().canServe() ? null : "it reaches no origin, and lacks part of the table " + name;
+    return table.relay().canServe()
+        ? null
+        : "it reaches no origin, and lacks part of the table " + name;
   }
 
   private long sum(ToLongFunction<Bulk> count) {

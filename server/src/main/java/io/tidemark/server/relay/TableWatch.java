@@ -1,7 +1,5 @@
 package io.tidemark.server.relay;
 
-import java.util.HashSet;
-import java.util.concurrent.CompletableFuture;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
@@ -12,10 +10,12 @@ import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +67,7 @@ final class TableWatch implements AutoCloseable {
       cluster.getFromEachRelay(CARRIED_PATH).forEach(this::takeCarried);
       throw e;
     }
-    list.tables()
-        .forEach(table -> listed.put(new TableName(table.name()), table.logId()));
+    list.tables().forEach(table -> listed.put(new TableName(table.name()), table.logId()));
     listed.keySet().forEach(relay::take);
     dropped.removeAll(listed.keySet());
     for (Map.Entry<TableName, RelayedTable> held : relay.tables().entrySet()) {
@@ -84,8 +83,8 @@ final class TableWatch implements AutoCloseable {
     try {
       for (String name : Json.mapper().readValue(answer.join(), String[].class)) {
         if (!dropped.contains(new TableName(name))) {
-relay.take(new TableName(name));
-}
+          relay.take(new TableName(name));
+        }
       }
     } catch (RuntimeException e) {
       LOG.debug("a relay did not list its tables: {}", Failures.describe(e));

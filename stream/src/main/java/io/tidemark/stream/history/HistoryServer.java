@@ -1,6 +1,5 @@
 package io.tidemark.stream.history;
 
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.core.Batch;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -286,7 +286,9 @@ public final class HistoryServer {
 
     private void serve(HistoryRequest request) {
       active = true;
-      if (open >= MAX_OPEN_PER_LINK || link.queuedBytes() > MAX_QUEUED_BYTES || scarceFor(request.role()).filter(SpareLink::isCrowded).isPresent()) {
+      if (open >= MAX_OPEN_PER_LINK
+          || link.queuedBytes() > MAX_QUEUED_BYTES
+          || scarceFor(request.role()).filter(SpareLink::isCrowded).isPresent()) {
         link.send(new HistoryResponse(request.id(), BUSY).toBytes());
         return;
       }
@@ -305,7 +307,12 @@ public final class HistoryServer {
                     ? asked.following(answer)
                     : null;
             Runnable send = () -> send(request, bytes, next);
-            env.loop().schedule(charge(bytes.length), () -> scarceFor(request.role()).ifPresentOrElse(room -> room.whenFree(bytes.length, send), send));
+            env.loop()
+                .schedule(
+                    charge(bytes.length),
+                    () ->
+                        scarceFor(request.role())
+                            .ifPresentOrElse(room -> room.whenFree(bytes.length, send), send));
           });
     }
 

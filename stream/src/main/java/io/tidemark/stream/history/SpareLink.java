@@ -1,6 +1,5 @@
 package io.tidemark.stream.history;
 
-
 /** What the live stream leaves of a parent's link, for subscribers that fetch older log. */
 public interface SpareLink {
   /** Whether the link is too small for all who want it, so that answers must take turns. */

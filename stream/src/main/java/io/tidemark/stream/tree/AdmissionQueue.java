@@ -171,7 +171,8 @@ final class AdmissionQueue {
   }
 
   private void lookSoon() {
-    if (!looking && (fed.size() >= Overload.ALWAYS_FED || !line.isEmpty() || delayed || gaps.isScarce())) {
+    if (!looking
+        && (fed.size() >= Overload.ALWAYS_FED || !line.isEmpty() || delayed || gaps.isScarce())) {
       looking = true;
       long dueNanos = env.clock().nanos() + LOOK_EVERY.toNanos();
       // As a task it waits behind the frames that are still to be written.

@@ -1,8 +1,5 @@
 package io.tidemark.stream.tree;
 
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.stream.history.SpareLink;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -10,6 +7,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Plane;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.StreamSettings;
+import io.tidemark.stream.history.SpareLink;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.Collection;
@@ -19,6 +17,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the live stream to children. Each has only a cursor into the shared window, so a slow one
@@ -73,7 +73,15 @@ public final class Children {
     admission = new AdmissionQueue(env, new Feeder());
     lanes = new Lanes(env, self.role(), live, settings, this::serveRound);
     offered = live::catalog;
-    frames = new Frames(env, live, () -> offered.get(), rooted, () -> draining, this::isFullFor, lanes::usualMillis);
+    frames =
+        new Frames(
+            env,
+            live,
+            () -> offered.get(),
+            rooted,
+            () -> draining,
+            this::isFullFor,
+            lanes::usualMillis);
     asks = new Asks(env, live.window(), frames, settings);
     backlog = new Backlog(env.loop(), frames);
   }

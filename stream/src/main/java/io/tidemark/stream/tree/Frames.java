@@ -1,6 +1,5 @@
 package io.tidemark.stream.tree;
 
-import java.util.function.Supplier;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,9 +5,9 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * An origin's answers to subscribers that fetch what they have skipped. While any wait in line, these
- * get only what the stream leaves of the link. Otherwise the line would take as history all that it
- * was refused as frames.
+ * An origin's answers to subscribers that fetch what they have skipped. While any wait in line,
+ * these get only what the stream leaves of the link. Otherwise the line would take as history all
+ * that it was refused as frames.
  */
 final class GapAnswers implements SpareLink {
   private static final int MAX_WAITING = 16;

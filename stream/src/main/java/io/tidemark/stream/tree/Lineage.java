@@ -101,7 +101,10 @@ final class Lineage {
     this.mostLookupDoublings = role == Role.RELAY ? 1 : 4;
   }
 
-  /** Takes up the catalog and the log that the disk holds, unless the node has started without them meanwhile. Never fails. */
+  /**
+   * Takes up the catalog and the log that the disk holds, unless the node has started without them
+   * meanwhile. Never fails.
+   */
   CompletableFuture<Void> restore() {
     return file.load()
         .thenCompose(catalog -> {
@@ -263,21 +266,25 @@ final class Lineage {
   }
 
   /**
-   * Takes the primary's form of the catalog that this node has: see {@link RelayOffer}. A relay makes
-   * its own offer, so it takes only the origins' form.
+   * Takes the primary's form of the catalog that this node has: see {@link RelayOffer}. A relay
+   * makes its own offer, so of another's it takes only the addresses.
    */
   @SuppressWarnings("ReferenceEquality") // It runs for every frame.
   void onPrimary(Parent primary) {
     Catalog theirs = primary.catalog();
-    if (theirs == compared || (role == Role.RELAY && !primary.isRooted())) {
+    if (theirs == compared) {
       return;
     }
     compared = theirs;
     Catalog own = Objects.requireNonNull(live.catalog());
+    Catalog next =
+        role == Role.RELAY && !primary.isRooted()
+            ? own.withSources(theirs.nodes(), own.versions(), own.logAfter())
+            : theirs;
     if (theirs.revision() == own.revision()
         && theirs.history().index() == own.history().index()
-        && !theirs.hasSourcesOf(own)) {
-      adopt(theirs);
+        && !next.hasSourcesOf(own)) {
+      adopt(next);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.stream.tree;
 
-import java.util.function.BooleanSupplier;
 import io.tidemark.core.Features;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;

@@ -4,8 +4,8 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.VersionChain;
-import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,10 +38,11 @@ public final class RelayOffer {
 
   /** Reads what an earlier process kept. */
   public void start() {
-    file.load().thenAccept(found -> {
-      found.ifPresent(this::keep);
-      loaded = true;
-    });
+    file.load()
+        .thenAccept(found -> {
+          found.ifPresent(this::keep);
+          loaded = true;
+        });
   }
 
   /** Whether it is known yet what is kept. */
@@ -56,7 +57,9 @@ public final class RelayOffer {
       return;
     }
     if (hasChainOf(newest)) {
-      if (before == null || !liveChain(before).equals(liveChain(newest)) || !hasSameLive(before, newest)) {
+      if (before == null
+          || !liveChain(before).equals(liveChain(newest))
+          || !hasSameLive(before, newest)) {
         keep(newest);
         file.save(newest);
       }
@@ -68,10 +71,11 @@ public final class RelayOffer {
   }
 
   private void keep(Catalog catalog) {
-    liveChain(catalog).ifPresent(chain -> {
-      whole = catalog;
-      bulk.retain(OWNER, Set.copyOf(chain.manifests()));
-    });
+    liveChain(catalog)
+        .ifPresent(chain -> {
+          whole = catalog;
+          bulk.retain(OWNER, Set.copyOf(chain.manifests()));
+        });
   }
 
   /** Whether it has some chain to the live version, if there is one. Safe on any thread. */
@@ -91,8 +95,12 @@ public final class RelayOffer {
       return newest.withSources(nodes, newest.versions(), newest.logAfter());
     }
     var versions = new ArrayList<>(newest.versions());
-    versions.replaceAll(it -> it.number() == newest.live() ? new Catalog.Version(it.number(), former, it.deltas(), it.commit(), it.restores()) : it);
-    return newest.withSources(nodes, versions, Math.min(newest.logAfter(), former.snapshot().position()));
+    versions.replaceAll(it ->
+        it.number() == newest.live()
+            ? new Catalog.Version(it.number(), former, it.deltas(), it.commit(), it.restores())
+            : it);
+    return newest.withSources(
+        nodes, versions, Math.min(newest.logAfter(), former.snapshot().position()));
   }
 
   private Optional<VersionChain> formerChain(Catalog newest) {
@@ -102,12 +110,16 @@ public final class RelayOffer {
   }
 
   private boolean hasChainOf(Catalog catalog) {
-    return liveChain(catalog).stream().flatMap(chain -> chain.manifests().stream()).allMatch(bulk::isWhole);
+    return liveChain(catalog).stream()
+        .flatMap(chain -> chain.manifests().stream())
+        .allMatch(bulk::isWhole);
   }
 
   private static boolean hasSameLive(Catalog one, Catalog other) {
     return !CatalogOrder.haveForked(one, 0, other, 0)
-        && one.version(one.live()).map(Catalog.Version::id).equals(other.version(other.live()).map(Catalog.Version::id));
+        && one.version(one.live())
+            .map(Catalog.Version::id)
+            .equals(other.version(other.live()).map(Catalog.Version::id));
   }
 
   private static Optional<VersionChain> liveChain(Catalog catalog) {

@@ -1,6 +1,5 @@
 package io.tidemark.stream.tree;
 
-import java.util.function.BooleanSupplier;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Features;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -73,7 +73,8 @@ public final class Uplink {
     log = new BatchLog(env, disk, settings.segmentBytes(), false);
     history = new History(env, role, live, log, bulk, this::sources, settings);
     catalogFile =
-        new CatalogFile(env, disk, "catalog", role == Role.RELAY ? Duration.ZERO : SUBSCRIBER_SAVE_DELAY);
+        new CatalogFile(
+            env, disk, "catalog", role == Role.RELAY ? Duration.ZERO : SUBSCRIBER_SAVE_DELAY);
     lineage = new Lineage(env, role, live, log, history, catalogFile, directory, new Changes());
     reporter = new Reporter(env.clock(), self, disk.place());
     parents =

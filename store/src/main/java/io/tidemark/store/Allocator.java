@@ -350,6 +350,15 @@ final class Allocator {
     draining = null;
   }
 
+  /** Gives back the free cells at the ends of slabs, and says whether there were any. */
+  boolean trim() {
+    long before = residentBytes;
+    for (SizeClass sizeClass : classes) {
+      sizeClass.withRoom.forEach(slab -> residentBytes -= slab.trim());
+    }
+    return residentBytes < before;
+  }
+
   /** What a block takes. */
   int cellBytesOf(long block) {
     return slabOf(block).cellBytes;

@@ -285,7 +285,7 @@ final class Engine {
       if (sharing != null) {
         sharing.floor.press();
       }
-      more = reclaimer.reclaim(1000, viewLifetimeNanos) <= 0;
+      more = reclaimer.reclaim(1000, viewLifetimeNanos) <= 0 || allocator.trim();
     }
     return true;
   }

@@ -130,8 +130,9 @@ final class Reclaimer {
     return !queue.isEmpty() && Math.max(horizon, pins.oldest(step - 1)) < queue.getLast().step;
   }
 
-  boolean isScanned() {
-    return holds.stream().anyMatch(hold -> !hold.scan.finished());
+  /** How many have yet to finish. */
+  long scans() {
+    return holds.isEmpty() ? 0 : holds.stream().filter(hold -> !hold.scan.finished()).count();
   }
 
   /** Ends the scans that keep memory from being freed. */

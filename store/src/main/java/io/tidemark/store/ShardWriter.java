@@ -316,7 +316,10 @@ final class ShardWriter {
     draftIndexes(drafts, indexes, false);
   }
 
-  /** With {@code endsScans}, a scan ends if all fits but the copy of an index that it holds. */
+  /**
+   * With {@code endsScans}, a scan ends if all fits but the copy of an index that it holds. The
+   * step is then worth another try.
+   */
   void draftIndexes(List<Draft> drafts, Map<Shard, Long> indexes, boolean endsScans) {
     var frozen = new LinkedHashSet<Shard>();
     try {
@@ -346,14 +349,12 @@ final class ShardWriter {
     }
     for (Shard shard : frozen) {
       try {
-        if (reclaimer.frozen(shard)) {
-          indexes.put(shard, copyOfIndex(shard));
-        }
+        indexes.put(shard, copyOfIndex(shard));
       } catch (TableFullException e) {
-        if (!endsScans) {
-          throw e;
+        if (endsScans) {
+          reclaimer.expireScansOf(shard);
         }
-        reclaimer.expireScansOf(shard);
+        throw e;
       }
     }
   }

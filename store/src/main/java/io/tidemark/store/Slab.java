@@ -57,6 +57,24 @@ final class Slab {
     return Math.max(0, wholePages((used + 1L) * cellBytes) - residentBytes);
   }
 
+  /** Gives back the small pages after its last taken cell, and returns their bytes. */
+  long trim() {
+    if (whole || wastedBytes() < PAGE_BYTES) {
+      return 0;
+    }
+    int end = used;
+    for (int cell; end < cells && (cell = books.nextTaken(end)) >= 0; ) {
+      end = cell + 1;
+    }
+    long kept = wholePages((long) end * cellBytes);
+    long trimmed = residentBytes - kept;
+    if (trimmed > 0) {
+      Libc.attempt("madvise", Space.pointer(address + kept), trimmed, Libc.MADV_DONTNEED);
+      residentBytes = kept;
+    }
+    return trimmed;
+  }
+
   static long wholePages(long bytes) {
     return (bytes + PAGE_BYTES - 1) & -PAGE_BYTES;
   }

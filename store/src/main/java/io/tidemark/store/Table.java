@@ -300,11 +300,17 @@ public final class Table implements AutoCloseable {
         }
       }
     }
-    try {
-      apply(RowChanges.group(keyed, groups()), through, true);
-    } catch (TableFullException e) {
-      expireScans(); // A shared file can be full short of the cap.
-      throw e;
+    while (true) {
+      long scans = engine.reclaimer.scans();
+      try {
+        apply(RowChanges.group(keyed, groups()), through, true);
+        return;
+      } catch (TableFullException e) {
+        expireScans(); // A shared file can be full short of the cap.
+        if (engine.reclaimer.scans() == scans) {
+          throw e;
+        }
+      }
     }
   }
 
@@ -670,7 +676,7 @@ public final class Table implements AutoCloseable {
 
   /** Whether any scan has yet to finish. */
   public boolean isScanned() {
-    return engine.reclaimer.isScanned();
+    return engine.reclaimer.scans() > 0;
   }
 
   /** Whether the view is one of this table's. Safe on any thread. */

@@ -145,6 +145,7 @@ class ScansGiveWayTest {
 
       apply(table, rewrite(4000));
       assertThatThrownBy(scan::next).isInstanceOf(ViewExpiredException.class);
+      apply(table, put("of another size", 20_000));
     }
   }
 }

@@ -67,7 +67,7 @@ public final class OriginFeed extends LocalFeed {
     this.self = self;
     this.bulk = bulk;
     live = new Live(settings.newWindow(env.clock(), Role.ORIGIN));
-    log = new BatchLog(env, disk, settings.segmentBytes(), true);
+    log = new BatchLog(env, disk, settings, true);
     log.become("saved", true);
     log.lastBlocking();
     history = new History(env, Role.ORIGIN, live, log, bulk, this::otherOrigins, settings);

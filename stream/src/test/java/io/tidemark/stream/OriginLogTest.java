@@ -222,7 +222,8 @@ class OriginLogTest {
 
   /** Reads the files as a new process would, so neither memory nor peers can help. */
   private void assertHoldsTheWholeLog() {
-    var onDisk = new BatchLog(host.env(), host.disk().folder("log"), 1 << 20, true);
+    var onDisk =
+        new BatchLog(host.env(), host.disk().folder("log"), StreamSettings.defaults(), true);
     onDisk.become("saved", true);
     var chains = new ArrayList<Long>();
     new BlockingReader(

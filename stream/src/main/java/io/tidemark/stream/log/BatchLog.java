@@ -4,6 +4,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Failures;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ public final class BatchLog {
   // Guarded by this.
   private @Nullable String interimName;
   private List<Batch> waiting = new ArrayList<>();
-  private long waitingBytes;
+  private final Backlog backlog;
   private int jobs;
   private long movedNanos;
   private boolean timerSet;
@@ -73,10 +74,13 @@ public final class BatchLog {
   private boolean closed;
 
   /** A durable log keeps batches that it failed to write, and tries them again. */
-  public BatchLog(Env env, Disk disk, long segmentBytes, boolean durable) {
+  public BatchLog(Env env, Disk disk, StreamSettings settings, boolean durable) {
     this.env = env;
     this.disk = disk;
-    this.segmentBytes = segmentBytes;
+    this.segmentBytes = settings.segmentBytes();
+    this.backlog =
+        new Backlog(
+            durable ? MAX_WAITING_DURABLE_BYTES : MAX_WAITING_BYTES, settings.heapShareBytes());
     this.durable = durable;
     this.current = target("none", _ -> {});
     this.opened = current.segments();
@@ -136,7 +140,7 @@ public final class BatchLog {
   private synchronized void start(Target empty) {
     current = empty;
     waiting = new ArrayList<>();
-    waitingBytes = 0;
+    backlog.set(0);
   }
 
   /** The positions that are written. */
@@ -193,11 +197,11 @@ public final class BatchLog {
 
   /** Queues batches to be written. If the disk is too far behind they are left as a gap. */
   public synchronized void add(List<Batch> batches) {
-    if (closed || waitingBytes > (durable ? MAX_WAITING_DURABLE_BYTES : MAX_WAITING_BYTES)) {
+    if (closed || backlog.isFull()) {
       return;
     }
     waiting.addAll(batches);
-    waitingBytes += Batches.weight(batches);
+    backlog.set(backlog.bytes() + Batches.weight(batches));
     arrangeWrite();
   }
 
@@ -300,7 +304,7 @@ public final class BatchLog {
     if (!needsWriter()) {
       return;
     }
-    if (waitingBytes >= WRITE_AT_BYTES && problem == null) {
+    if (backlog.bytes() >= WRITE_AT_BYTES && problem == null) {
       sendWriter();
     } else if (!timerSet) {
       timerSet = true;
@@ -370,7 +374,7 @@ public final class BatchLog {
   private synchronized void dequeue(Target target, List<Batch> batches) {
     if (target.equals(current)) {
       waiting.subList(0, batches.size()).clear();
-      waitingBytes -= Batches.weight(batches);
+      backlog.set(backlog.bytes() - Batches.weight(batches));
     }
   }
 

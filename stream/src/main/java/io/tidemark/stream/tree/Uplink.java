@@ -70,7 +70,7 @@ public final class Uplink {
     // A relay passes reports on at each review.
     reviewWhenIdle = role == Role.RELAY ? REVIEW_EVERY : Duration.ofSeconds(1);
     live = new Live(settings.newWindow(env.clock(), role));
-    log = new BatchLog(env, disk, settings.segmentBytes(), false);
+    log = new BatchLog(env, disk, settings, false);
     history = new History(env, role, live, log, bulk, this::sources, settings);
     catalogFile =
         new CatalogFile(

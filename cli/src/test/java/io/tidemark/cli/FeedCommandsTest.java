@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,5 +101,15 @@ class FeedCommandsTest {
         var _ = Prover.start(origins, "segments", () -> Map.of("segments-2", -1L))) {
       assertThat(origin.run("write", erase, "--all-tables").code()).isZero();
     }
+  }
+
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "the origins cannot date a feed's records, and only `write` waits for them")
+  void aBacklogDoesNotUndoAnErasureOverHttp() throws IOException {
+    declare("segments");
+    origin.write(json("{'writer': 'clerk', 'seq': 1, 'changes': [{'op': 'erase', 'key': 'ann'}]}"));
+    origin.write(json("{'source': 'segments-2', 'after': -1, 'through': 0, 'changes': [{'op': 'put', 'key': 'ann', 'tags': {'a': '1'}, 'offset': 0}]}"));
+    assertThat(origin.rows()).isEmpty();
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.cli;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands on feeds and their records confirm only what they did. */
 class FeedCommandsTest {
@@ -103,13 +103,16 @@ class FeedCommandsTest {
     }
   }
 
-
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "the origins cannot date a feed's records, and only `write` waits for them")
+  @ExpectedToFail(
+      withExceptions = AssertionError.class,
+      value = "the origins cannot date a feed's records, and only `write` waits for them")
   void aBacklogDoesNotUndoAnErasureOverHttp() throws IOException {
     declare("segments");
     origin.write(json("{'writer': 'clerk', 'seq': 1, 'changes': [{'op': 'erase', 'key': 'ann'}]}"));
-    origin.write(json("{'source': 'segments-2', 'after': -1, 'through': 0, 'changes': [{'op': 'put', 'key': 'ann', 'tags': {'a': '1'}, 'offset': 0}]}"));
+    origin.write(
+        json(
+            "{'source': 'segments-2', 'after': -1, 'through': 0, 'changes': [{'op': 'put', 'key': 'ann', 'tags': {'a': '1'}, 'offset': 0}]}"));
     assertThat(origin.rows()).isEmpty();
   }
 }

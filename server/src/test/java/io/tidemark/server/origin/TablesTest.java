@@ -305,12 +305,15 @@ class TablesTest {
   @Test
   void aDropLeavesNoOpenFileAndNoJournalThatWasSetAside() throws Exception {
     Path damaged = Files.writeString(dir.resolve("o1/journal/damaged-log-0"), "rows");
-    create("ids?builds=false");
-    count(0, "ids", 1, 1);
-    awaitCount(subscribe("s1", "ids"), 1);
+    List<String> names = IntStream.range(0, 8).mapToObj(i -> "t" + i).toList();
+    names.forEach(name -> create(name + "?builds=false"));
     assertThat(openFilesOfOrigins()).isNotEmpty();
-    call(0, "DELETE", "/v1/tables/ids", "");
-    until(() -> openFilesOfOrigins().isEmpty());
+    names.forEach(name -> call(0, "DELETE", "/v1/tables/" + name, ""));
+    for (String origin : peers.keySet()) {
+      until(() -> tablesAt(origin).isEmpty());
+    }
+    // At once, as a collection of the heap would close them too.
+    assertThat(openFilesOfOrigins()).isEmpty();
     until(() -> Files.notExists(damaged));
   }
 

@@ -54,7 +54,7 @@ final class Leader implements Role {
   void dropUncommitted() {
     long kept = Math.max(first, self.commit());
     if (log.lastIndex() > kept && self.hasCommittedMembers()) {
-      self.storage.dropAfter(kept);
+      self.storage.forgetAfter(kept);
     }
   }
 

@@ -59,6 +59,12 @@ final class Storage {
   /** How far the write under way still agrees with the log. */
   private long writingThrough;
 
+  /** Whether the disk may hold entries that were forgotten, and that no write has replaced. */
+  private boolean holdsForgotten;
+
+  /** Whether the write under way replaces them. */
+  private boolean replacingForgotten;
+
   private long promptUntil;
   private long begunAt;
   private long endedAt;
@@ -116,6 +122,13 @@ final class Storage {
     distrustAfter(index);
   }
 
+  /** Drops entries that no others may come to replace, so the disk is told at once. */
+  void forgetAfter(long index) {
+    dropAfter(index);
+    holdsForgotten = true;
+    replacingForgotten = false;
+  }
+
   /** Takes a snapshot of this log. Entries since the last stay, for followers a little behind. */
   void compact(Snapshot next) {
     log.dropThrough(snapshot.last().index());
@@ -143,7 +156,9 @@ final class Storage {
       if (!isBallotSynced()) {
         return begin(ballots, 0) ? new Write.OfBallot(ballot) : null;
       }
-      if (synced < log.lastIndex() && synced >= log.base().index() && isDue(entries)) {
+      boolean differs = synced < log.lastIndex() || holdsForgotten;
+      if (differs && synced >= log.base().index() && isDue(entries)) {
+        replacingForgotten = holdsForgotten;
         List<LogEntry> next = log.after(synced, sizes.segmentBytes());
         writingThrough = synced + next.size();
         begin(entries, log.bytes(synced, writingThrough));
@@ -175,7 +190,10 @@ final class Storage {
     end(write, null);
     switch (write) {
       case Write.OfBallot saved -> savedBallot = saved.ballot();
-      case Write.OfEntries _ -> synced = Math.max(synced, writingThrough);
+      case Write.OfEntries _ -> {
+        synced = Math.max(synced, writingThrough);
+        holdsForgotten &= !replacingForgotten;
+      }
       case Write.OfSnapshot saved -> {
         savedSnapshot = saved.snapshot().last().index();
         if (synced < savedSnapshot) {

@@ -272,6 +272,21 @@ class ReplicationScriptsTest {
   }
 
   @Test
+  void whatALeaderForgotInAnOutageDoesNotReturnWithItsRestart() {
+    var s = new Script(3);
+    s.b.kill();
+    s.c.kill();
+    EntryId id = s.propose(s.a);
+    s.pass(10_000);
+    s.a.kill();
+    s.a.start();
+    s.b.start();
+    s.c.start();
+    s.saveEverywhere();
+    assertThat(s.isCommitted(id)).isFalse();
+  }
+
+  @Test
   void whatALeaderTookAsAnOutageBeganIsNotCommittedAfterIt() {
     var s = new Script(3);
     s.b.kill();

@@ -101,11 +101,30 @@ class OldCopiesTest extends ForkedOrigins {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "both histories have that position and chain, so a right stamp is the same",
-      withExceptions = AssertionError.class)
   void norDoesOneWithNeitherCutNorPoint() throws IOException {
     assertThat(rowsAfterABuildFromALostVersion("cut", "point")).contains(row("dora").strip());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "both histories have that position, so a right stamp is the same",
+      withExceptions = AssertionError.class)
+  void norDoesABarePosition() throws IOException {
+    assertThat(rowsAfterABuildFromALostVersion("cut", "point", "log_id", "chain"))
+        .contains(row("dora").strip());
+  }
+
+  @Test
+  void aStampWithNeitherCutNorPointCountsWhereNoLeaderHasChanged() throws IOException {
+    try (var steady = new OneOrigin(Files.createDirectory(dir.resolve("steady")), row("ann"))) {
+      Path input = dir.resolve("input");
+      ok(steady.run("cut", "--stamp", input));
+      ok(steady.run("export", "--stamp", input, "--output", input.resolve("rows.jsonl")));
+      Path stamp = input.resolve("_stamp.json");
+      var fields = (ObjectNode) Json.mapper().readTree(stamp);
+      Files.write(stamp, Json.bytes(fields.remove(List.of("cut", "point"))));
+      ok(steady.run("publish", input));
+    }
   }
 
   @ParameterizedTest

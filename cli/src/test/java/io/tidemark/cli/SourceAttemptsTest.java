@@ -86,7 +86,12 @@ class SourceAttemptsTest {
       } catch (RefusedException refusal) {
         assertThat(refusal.code()).isEqualTo("wrong_offset");
       }
-      return origin.head() - before;
+      long saved = origin.head() - before;
+      if (saved == 0) {
+        origin.write(write(0, "'generation':1,", ADD));
+        assertThat(origin.head()).as("after the new record").isEqualTo(before + 1);
+      }
+      return saved;
     }
   }
 
@@ -96,9 +101,6 @@ class SourceAttemptsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new record that reuses the offset can be the very same request",
-      withExceptions = AssertionError.class)
   void soIsOneThatNamesNone(@TempDir Path dir) throws IOException {
     assertThat(savedAfterARewind(dir, "")).isZero();
   }

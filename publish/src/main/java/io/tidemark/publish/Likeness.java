@@ -1,5 +1,7 @@
 package io.tidemark.publish;
 
+import io.tidemark.origin.control.Basis;
+import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.origin.control.RefusedException;
@@ -20,6 +22,7 @@ record Likeness(Measures draft, long base) {
   /** A smaller table may well be replaced whole. */
   private static final int MIN_ROWS = 100;
 
+  private static final int MIN_ROWS_OF_A_PART = 20;
   private static final int SAMPLED_ROWS = 1_000;
 
   /** {@code lapsed} has expired since the last change, so the version has it and no reader will. */
@@ -42,6 +45,28 @@ record Likeness(Measures draft, long base) {
                   base,
                   old,
                   Guess.SIZE.flag()));
+    }
+  }
+
+  /**
+   * A lost last part leaves no gap in the names. It shows as fewer parts than the last whole build
+   * had, together with at least half of the rows that so many parts would hold.
+   */
+  void checkParts(int parts, VersionHistory history, Weight lapsed) {
+    int before =
+        history.ancestry(base).stream()
+            .map(version -> version.terms().basis())
+            .filter(basis -> basis != null && !basis.isChangedOnly())
+            .findFirst()
+            .map(Basis::parts)
+            .orElse(0);
+    long old = draft.base().rows();
+    long fewer = old - (draft.totals().rows() - lapsed.rows());
+    if (parts < before && fewer >= MIN_ROWS_OF_A_PART && 2.0 * fewer / old >= 1 - (double) parts / before) {
+      throw new RefusedException(
+          "unexpected_rows",
+          "a part may be missing: the build has %d parts where the last had %d, and %d rows fewer than version %d. If the table is whole, give its rows in the stamp or with --expect-rows, or add %s"
+              .formatted(parts, before, fewer, base, Guess.PARTS.flag()));
     }
   }
 

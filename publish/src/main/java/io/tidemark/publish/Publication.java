@@ -213,7 +213,8 @@ public final class Publication implements Closeable {
             request.at(),
             request.offsets(),
             request.changedOnly() ? Basis.CHANGED_ONLY : seam.first(),
-            files);
+            files,
+            request.ageMs() == null ? request.files().size() : 0);
     VersionHistory history = site.versions().history();
     Hold read = new Lineage(request, history, site.versions().holds()).kept();
     // A stamp is rightly behind those of the builds whose changes are kept.
@@ -325,6 +326,9 @@ public final class Publication implements Closeable {
       lineage.check(basis);
       if (base != 0 && !request.forces(Guess.SIZE)) {
         likeness.checkSize(draft.findings().lapsed());
+      }
+      if (!request.changedOnly() && request.checksParts()) {
+        likeness.checkParts(basis.parts(), history, draft.findings().lapsed());
       }
       if (request.dryRun()) {
         application.trial(draft.measures().position(), basis.files(), job);

@@ -151,6 +151,11 @@ public record PublishRequest(
     return Objects.equals(partial, true);
   }
 
+  /** The right number of rows says more than the parts can. */
+  public boolean checksParts() {
+    return expectRows == null && !forces(Guess.PARTS);
+  }
+
   public boolean forces(Guess guess) {
     return guess.passedBy(force);
   }

@@ -177,7 +177,7 @@ public final class PublishCommand extends Action {
     try (Origins origins = cluster.connect()) {
       List<TableFile> files = TableFile.find(paths, format);
       PublishRequest request = request(stamp, files);
-      if (NumberedParts.areChecked(request)) {
+      if (request.checksParts()) {
         LostParts.check(paths, files.stream().map(TableFile::path).toList());
       }
       String advice = "Run it again with --id " + id + ", which publishes it at most once";

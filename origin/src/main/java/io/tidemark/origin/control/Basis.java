@@ -18,13 +18,18 @@ import org.jspecify.annotations.Nullable;
  * @param first the build reflected every change up to this position; {@link #CHANGED_ONLY} for a
  *     build of changed rows
  * @param files the digest of the rows as they were given
+ * @param parts how many files its job wrote; 0 if that is not known
  */
-public record Basis(long at, @Nullable Map<String, Long> offsets, long first, String files) {
+public record Basis(long at, @Nullable Map<String, Long> offsets, long first, String files, int parts) {
   /** As {@link #first}, where release 0.4.0 keeps it and takes no harm from it. */
   public static final long CHANGED_ONLY = -1;
 
   /** No source has this name. Folded offsets keep under it the hash of all that they were. */
   private static final String HASH = "";
+
+  public Basis(long at, @Nullable Map<String, Long> offsets, long first, String files) {
+    this(at, offsets, first, files, 0);
+  }
 
   /** False also for one that release 0.4.0 took. */
   public boolean isChangedOnly() {
@@ -51,7 +56,7 @@ public record Basis(long at, @Nullable Map<String, Long> offsets, long first, St
     var rest = new TreeMap<>(offsets);
     rest.entrySet().removeIf(own -> own.getValue() <= later.getOrDefault(own.getKey(), -1L));
     rest.put(HASH, offsets.containsKey(HASH) ? offsets.get(HASH) : hash(offsets));
-    return new Basis(at, rest, first, files);
+    return new Basis(at, rest, first, files, parts);
   }
 
   private static long hash(Map<String, Long> offsets) {
@@ -66,7 +71,7 @@ public record Basis(long at, @Nullable Map<String, Long> offsets, long first, St
             2,
             offsets,
             (all, to) -> to.map(1, new TreeMap<>(all), (offset, into) -> into.uint(2, offset)));
-    out.uint(3, first).string(4, files);
+    out.uint(3, first).string(4, files).uint(5, parts);
   }
 
   static Basis read(FieldReader in) {
@@ -74,7 +79,8 @@ public record Basis(long at, @Nullable Map<String, Long> offsets, long first, St
         in.uint(1),
         in.optionalMessage(2, all -> all.map(1, each -> each.uint(2))),
         in.uint(3),
-        in.string(4));
+        in.string(4),
+ in.upTo(5, Integer.MAX_VALUE));
   }
 
   private static void encode(Map<String, Long> offsets, Encoder out) {

@@ -248,6 +248,7 @@ public final class Ledger {
     Outcome strict =
         switch (save.claim()) {
           case IdempotencyKey.Numbered numbered -> writers.settleRestart(numbered);
+          case IdempotencyKey.Offsets offsets -> sources.requireGeneration(offsets);
           case IdempotencyKey.Copied copied -> {
             Outcome forked = bookmarks.settle(copied, /* strict= */ true);
             yield forked != null ? forked : writers.settleCopy(copied, /* uncounted= */ false);
@@ -270,7 +271,10 @@ public final class Ledger {
       case IdempotencyKey.Numbered numbered ->
           writers.settle(
               numbered, entry.namedWriters(), logId, new Copies(sources).lackWriters(), isStrict());
-      case IdempotencyKey.Offsets offsets -> sources.settle(offsets);
+      case IdempotencyKey.Offsets offsets -> {
+        Outcome settled = sources.settle(offsets);
+        yield settled == null && isStrict() ? sources.requireGeneration(offsets) : settled;
+      }
       case IdempotencyKey.Marked marked -> bookmarks.settle(marked, index);
       case IdempotencyKey.Copied copied -> {
         var copies = new Copies(sources);

@@ -189,6 +189,18 @@ final class Sources {
             source.offset());
   }
 
+  /** A write from before a rewind looks the same as new records at its offsets. */
+  @Nullable Outcome requireGeneration(IdempotencyKey.Offsets claim) {
+    long generation = generation(claim.source());
+    return generation == 0 || claim.notes().generation() != null
+        ? null
+        : new Outcome.Refused(
+            Reason.WRONG_OFFSET,
+            "the source has been rewound, so each write must name its generation, which is now "
+                + generation,
+            offset(claim.source()));
+  }
+
   private @Nullable Outcome settleNew(IdempotencyKey.Offsets claim) {
     if (byName.size() >= CAP) {
       return new Outcome.Refused(

@@ -44,11 +44,6 @@ public final class NumberedParts {
 
   private NumberedParts() {}
 
-  /** The right number of rows says more than the parts' names can. */
-  public static boolean areChecked(PublishRequest request) {
-    return request.expectRows() == null && !request.forces(Guess.PARTS);
-  }
-
   /** Refuses the first gap that emptiness does not explain. {@code rows} go by index of file. */
   static void check(List<Path> files, IntToLongFunction rows) {
     var all = new HashMap<Series, TreeMap<Long, Long>>();

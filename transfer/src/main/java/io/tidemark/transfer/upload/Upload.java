@@ -40,7 +40,7 @@ public final class Upload {
   public JsonNode publish(PublishRequest request, List<TableFile> files, TableOptions options)
       throws IOException {
     List<Path> parts =
-        NumberedParts.areChecked(request)
+        request.checksParts()
             ? files.stream().map(TableFile::path).toList()
             : List.of();
     UUID series = UUID.randomUUID();

@@ -1,0 +1,76 @@
+package io.tidemark.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Last night's build had 800 rows in eight parts. */
+class LostPartTest {
+  @TempDir Path dir;
+  private OneOrigin origin;
+
+  @BeforeEach
+  void publishLastNight() throws IOException {
+    origin = new OneOrigin(dir.resolve("origin"));
+    assertPublished(publish(8, 100));
+  }
+
+  @AfterEach
+  void stop() {
+    origin.close();
+  }
+
+  private Outcome publish(int parts, int rowsEach, Object... flags) throws IOException {
+    Path build = Files.createTempDirectory(dir, "build");
+    for (int part = 0; part < parts; part++) {
+      Files.writeString(
+          build.resolve("part-%d.jsonl".formatted(part)),
+          IntStream.range(part * rowsEach, (part + 1) * rowsEach)
+              .mapToObj(row -> "{\"key\":\"u%d\",\"tags\":{\"a\":\"1\"}}\n".formatted(row))
+              .collect(joining()));
+    }
+    return origin.run(
+        Stream.concat(Stream.of("publish", build, "--at", 0, "--wait"), Stream.of(flags))
+            .toArray());
+  }
+
+  private static void assertPublished(Outcome outcome) {
+    assertThat(outcome.code()).as(outcome.err()).isZero();
+  }
+
+  @Test
+  void aBuildWithoutItsLastPartIsRefused() throws IOException {
+    assertThat(publish(7, 100).err()).contains("7 parts", "had 8", "--force=parts");
+    assertThat(origin.rows()).hasSize(800);
+  }
+
+  @Test
+  void alsoAfterABuildOfChangedRows() throws IOException {
+    assertPublished(publish(1, 5, "--changed-only"));
+    assertThat(publish(7, 100).err()).contains("7 parts", "had 8");
+  }
+
+  @Test
+  void fewerPartsWithAboutAsManyRowsPass() throws IOException {
+    assertPublished(publish(7, 112));
+  }
+
+  @Test
+  void soDoFewerRowsInAsManyParts() throws IOException {
+    assertPublished(publish(8, 80));
+  }
+
+  @Test
+  void andBothIfTheJobHasCountedItsRows() throws IOException {
+    assertPublished(publish(7, 100, "--expect-rows", 700));
+  }
+}

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.store.Stage;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
@@ -59,6 +60,7 @@ final class Integrity {
   private int nextShard;
   private long passes;
   private long scrubCreditBytes;
+  private volatile long othersAnomalies;
 
   Integrity(Env env, Feed feed, Table table, Served served, Runnable wake) {
     this.env = env;
@@ -66,6 +68,16 @@ final class Integrity {
     this.table = table;
     this.served = served;
     this.wake = wake;
+  }
+
+  /** A stage is about to be served. */
+  void switching(Stage staged) {
+    othersAnomalies = table.anomalies() - staged.anomalies();
+  }
+
+  /** As {@link Table#anomalies}, for the served version alone, and from when it was staged. */
+  long anomalies() {
+    return Math.max(0, table.anomalies() - othersAnomalies);
   }
 
   /** Compares with the newest agreed digest, and goes on with any search. */

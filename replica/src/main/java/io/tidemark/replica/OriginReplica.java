@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.OptionalLong;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.GroupDigests;
@@ -109,6 +110,20 @@ public final class OriginReplica {
     return endsAt(replica.parts().served().trail(), version)
         || endsAt(replica.parts().previous().trail(), version)
         || (staging != null && endsAt(staging.trail(), version));
+  }
+
+  /**
+   * How many logged changes did not fit their rows in a version; empty until it has been loaded.
+   * Safe on any thread.
+   */
+  public OptionalLong anomalies(long version) {
+    Staging staging = replica.planner().staging();
+    if (endsAt(replica.parts().served().trail(), version)) {
+      return OptionalLong.of(replica.parts().integrity().anomalies());
+    }
+    return staging != null && endsAt(staging.trail(), version)
+        ? OptionalLong.of(staging.anomalies())
+        : OptionalLong.empty();
   }
 
   private static boolean endsAt(Trail trail, long version) {

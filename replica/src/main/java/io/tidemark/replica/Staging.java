@@ -94,7 +94,7 @@ final class Staging implements StageBuilder.Owner {
   private Manifest.@Nullable Table target;
   private @Nullable Cursors cursors;
 
-  private @Nullable Stage stage;
+  private volatile @Nullable Stage stage;
   private @Nullable CompletableFuture<Optional<String>> review;
   private @Nullable CompletableFuture<Void> noted;
   private boolean begun;
@@ -383,6 +383,7 @@ final class Staging implements StageBuilder.Owner {
   private void switchTo(Stage staged, Manifest.Table to) {
     boolean level = sameHistory && staged.position() == table.position();
     long chain = level ? parts.served().chain() : builder.chain();
+    parts.integrity().switching(staged);
     parts.served().switching(chain, new Resumption(to.logId(), step.commit(), cursors));
     if (level && to.version() > table.version() && !parts.integrity().diverged()) {
       parts.previous().switchTo(staged);
@@ -634,6 +635,12 @@ final class Staging implements StageBuilder.Owner {
     return merged && stage != null && !stage.ended() && stage.position() == table.position()
         ? stage
         : null;
+  }
+
+  /** See {@link Stage#anomalies}. */
+  long anomalies() {
+    Stage staged = stage;
+    return staged == null ? 0 : staged.anomalies();
   }
 
   /** How many changes a loaded stage has yet to replay to reach the table. */

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static io.tidemark.store.Table.require;
 
 import io.tidemark.core.Change;
@@ -45,6 +46,7 @@ public final class Stage {
   private final State.Source published = new State.Source();
   private long version;
   private long position;
+  private final AtomicLong anomalies = new AtomicLong();
   private boolean overlaid;
   private boolean awaitsDeltas;
   private boolean kept;
@@ -75,6 +77,11 @@ public final class Stage {
 
   public long position() {
     return position;
+  }
+
+  /** As {@link Table#anomalies}, in the rows that it does not share. Safe on any thread. */
+  public long anomalies() {
+    return anomalies.get();
   }
 
   /** Takes a snapshot's chunk and places all its rows. */
@@ -143,6 +150,7 @@ public final class Stage {
     phase = phase == Phase.SEALED ? Phase.LOADING : phase;
     requireBetweenChunks();
     totals = null;
+    anomalies.set(0);
     formerExcess = Digest.ZERO;
     overlaid = replaced.isEmpty();
     if (overlaid) {
@@ -374,7 +382,12 @@ public final class Stage {
 
   /** Takes drafts that are the stage's alone. */
   void link(List<Draft> drafts) {
-    drafts.forEach(draft -> count(draft.shard().number, engine.rows.link(draft)));
+    for (Draft draft : drafts) {
+      count(draft.shard().number, engine.rows.link(draft));
+      if (draft.anomalies() > 0) {
+        anomalies.addAndGet(draft.anomalies());
+      }
+    }
   }
 
   /** A view of the staged state, which opens only while the stage is {@link #whole}. */

@@ -1,5 +1,7 @@
 package io.tidemark.origin.control;
 
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.fleet.Survey;
@@ -24,10 +26,11 @@ interface Decider {
       LongSupplier wallMillis,
       LongUnaryOperator positionAt,
       Predicate<ChunkId> isWhole,
+      LongFunction<OptionalLong> anomalies,
       Supplier<EpochHistory> history) {
     return List.of(
         new RosterKeeper(settings),
-        new RolloutPilot(settings, isWhole),
+        new RolloutPilot(settings, isWhole, anomalies),
         new EarlyStaging(settings),
         new AdoptionPilot(settings, history),
         new Housekeeper(settings, wallMillis, positionAt));

@@ -1,5 +1,7 @@
 package io.tidemark.origin.control;
 
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.origin.fleet.FleetWatch;
@@ -34,12 +36,12 @@ public final class DeciderRunner {
       ControlSettings settings,
       LongSupplier wallMillis,
       LongUnaryOperator positionAt,
-      Predicate<ChunkId> isWhole) {
+      Predicate<ChunkId> isWhole, LongFunction<OptionalLong> anomalies) {
     this.state = state;
     this.proposer = proposer;
     this.watch = watch;
     this.fresh =
-        () -> Decider.all(settings, wallMillis, positionAt, isWhole, state::catalogHistory);
+        () -> Decider.all(settings, wallMillis, positionAt, isWhole, anomalies, state::catalogHistory);
   }
 
   /** Makes the decisions that are due. They may read the disk, so this is not for a loop. */

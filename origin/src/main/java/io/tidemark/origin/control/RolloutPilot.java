@@ -1,5 +1,8 @@
 package io.tidemark.origin.control;
 
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+import io.tidemark.api.write.Copy;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
@@ -35,13 +38,21 @@ final class RolloutPilot implements Decider {
 
   private static final int NAMED = 5;
 
+  private static final String MISFIT =
+      "a change that was saved since the publish does not fit its row in this build: it increments a value that is not a whole number, overflows a counter, or passes the row limit";
+
   private final ControlSettings settings;
   private final Predicate<ChunkId> isWhole;
+  private final LongFunction<OptionalLong> anomalies;
   private final Stopwatch inWave = new Stopwatch();
   private final Stopwatch soak = new Stopwatch();
 
-  /** {@code isWhole} tells whether some origin has all of a manifest on disk. */
-  RolloutPilot(ControlSettings settings, Predicate<ChunkId> isWhole) {
+  /**
+   * @param isWhole whether some origin has all of a manifest on disk
+   * @param anomalies how many changes did not fit a version; empty until this origin has loaded it
+   */
+  RolloutPilot(ControlSettings settings, Predicate<ChunkId> isWhole, LongFunction<OptionalLong> anomalies) {
+    this.anomalies = anomalies;
     this.settings = settings;
     this.isWhole = isWhole;
   }
@@ -59,6 +70,10 @@ final class RolloutPilot implements Decider {
       if (halt.isPresent()) {
         return halt;
       }
+    }
+    OptionalLong misfits = misfits(rolling);
+    if (misfits.orElse(0) > 0) {
+      return Optional.of(new Command.Halt(wave.version(), MISFIT));
     }
     List<Node> counted = counted(control, survey);
     if (!survey.settled(counted)) {
@@ -92,7 +107,7 @@ final class RolloutPilot implements Decider {
     } else {
       done = false;
     }
-    return done && !wave.held() && canBeLoaded(control)
+    return done && !wave.held() && canBeLoaded(control) && (misfits.isPresent() || wave.step() < Wave.LAST_STEP)
         ? Optional.of(new Command.Advance(wave.version(), wave.step()))
         : Optional.empty();
   }
@@ -102,6 +117,17 @@ final class RolloutPilot implements Decider {
     return control.roster().nodes(Role.SUBSCRIBER).stream()
         .filter(node -> !survey.hasLeft(node.name()))
         .toList();
+  }
+
+  /**
+   * Writes are checked against the live version, so one that does not fit a build shows a fault of
+   * that build. A rollback must go through, and a followed cluster judges its own builds.
+   */
+  private OptionalLong misfits(Published version) {
+    Terms terms = version.terms();
+    return terms.rollbackOf() != 0 || terms.id().startsWith(Copy.SEED + "-v")
+        ? OptionalLong.of(0)
+        : anomalies.apply(version.number());
   }
 
   /** Subscribers can switch by a delta, but origins and newcomers need its whole chain. */

@@ -269,7 +269,8 @@ public final class Origin {
             settings.control,
             consensus::wallMillis,
             feed::positionAt,
-            peers::anyHasWhole);
+            peers::anyHasWhole,
+ tables::anomalies);
     chores.repeat(OFTEN, "join the roster", this::enrol);
     chores.repeat(
         OFTEN,

@@ -1,5 +1,6 @@
 package io.tidemark.origin.tables;
 
+import java.util.OptionalLong;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
@@ -227,6 +228,13 @@ public final class OriginTables implements TableChecks {
 
   boolean hasLoaded(long version) {
     return placement.replicas().stream().anyMatch(replica -> replica.hasLoaded(version));
+  }
+
+  /** See {@link OriginReplica#anomalies}. */
+  public OptionalLong anomalies(long version) {
+    return published(version, control.get())
+        ? placement.replicas().stream().flatMapToLong(replica -> replica.anomalies(version).stream()).max()
+        : OptionalLong.empty();
   }
 
   /** Whether what is held under this number is what was published under it. */

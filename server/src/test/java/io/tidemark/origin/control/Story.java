@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.status.FleetStatus;
@@ -142,7 +143,7 @@ public final class Story implements Clock {
             settings,
             () -> millis,
             at -> headByMillis.floorEntry(at).getValue(),
-            _ -> true,
+            _ -> true, _ -> OptionalLong.of(0),
             state::catalogHistory);
   }
 

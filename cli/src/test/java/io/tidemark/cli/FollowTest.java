@@ -25,7 +25,7 @@ class FollowTest {
   @TempDir Path dir;
 
   private static void count(OneOrigin origin, long offset) {
-    origin.write(
+    origin.feed(
         """
         {"source": "t-0", "after": %d, "through": %d, "identity": "topic",
          "changes": [{"op": "increment", "key": "u", "name": "n", "by": 1, "offset": %2$d}]}\

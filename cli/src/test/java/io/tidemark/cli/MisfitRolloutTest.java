@@ -46,7 +46,9 @@ class MisfitRolloutTest {
   }
 
   private void awaitHalt() {
-    await().untilAsserted(() -> assertThat(origin.run("versions", "--json").out()).contains("does not fit"));
+    await()
+        .untilAsserted(
+            () -> assertThat(origin.run("versions", "--json").out()).contains("does not fit"));
   }
 
   @Test
@@ -74,9 +76,10 @@ class MisfitRolloutTest {
     holdAndWrite("100.0", COUNT);
     awaitHalt();
     holdAndWrite("500", COUNT);
-    await().untilAsserted(() -> {
-      origin.run("rollout", "resume");
-      assertThat(origin.rows()).containsExactly(row("501"));
-    });
+    await()
+        .untilAsserted(() -> {
+          origin.run("rollout", "resume");
+          assertThat(origin.rows()).containsExactly(row("501"));
+        });
   }
 }

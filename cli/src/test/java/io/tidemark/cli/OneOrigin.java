@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A real one-member cluster in this process, and the commands that talk to it. */
 public final class OneOrigin implements AutoCloseable {
@@ -110,6 +111,18 @@ public final class OneOrigin implements AutoCloseable {
 
   public void write(String json) {
     http.call(Call.post("/v1/changes").json(json.getBytes(UTF_8)));
+  }
+
+  /** Sends a source's write as its feed must: with the generation, once it has been rewound. */
+  public void feed(String json) {
+    var write = (ObjectNode) Json.mapper().readTree(json);
+    for (JsonNode source : call(Call.get("/v1/sources")).path("sources")) {
+      if (source.path("name").equals(write.path("source"))
+          && source.path("generation").asLong() > 0) {
+        write.putIfAbsent("generation", source.path("generation"));
+      }
+    }
+    write(write.toString());
   }
 
   public long head() {

@@ -748,7 +748,7 @@ class ReloadTest {
         """);
     primary.write(
         """
-        {"source": "t-0", "after": 0, "through": 3,
+        {"source": "t-0", "after": 0, "through": 3, "generation": 1,
          "changes": [{%s, "offset": 1}, {%1$s, "offset": 2}, {%1$s, "offset": 3}]}\
         """
             .formatted(ADD));
@@ -1004,7 +1004,7 @@ class ReloadTest {
   }
 
   private static void count(OneOrigin origin, long offset) {
-    origin.write(
+    origin.feed(
         "{\"source\": \"t-0\", \"after\": %d, \"through\": %d, \"changes\": [{%s, \"offset\": %d}]}"
             .formatted(offset - 1, offset, ADD, offset));
   }

@@ -58,7 +58,7 @@ class RewindBacklogTest {
   }
 
   private void move(long after, long through, String mark, String rest) {
-    primary.write(
+    primary.feed(
         "{\"source\": \"t-0\", \"after\": %d, \"through\": %d, \"mark\": \"%s\", %s}"
             .formatted(after, through, mark, rest));
   }

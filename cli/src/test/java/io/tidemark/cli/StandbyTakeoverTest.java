@@ -59,10 +59,10 @@ class StandbyTakeoverTest {
   }
 
   private void feed(long after, long through, String rest) {
-    post(
-        primary,
-        Call.post("/v1/changes"),
-        "{'source': 't', 'after': %d, 'through': %d, %s}".formatted(after, through, rest));
+    primary.feed(
+        "{'source': 't', 'after': %d, 'through': %d, %s}"
+            .formatted(after, through, rest)
+            .replace('\'', '"'));
   }
 
   private void count(long offset) {

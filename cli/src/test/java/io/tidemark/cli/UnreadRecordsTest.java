@@ -43,7 +43,7 @@ class UnreadRecordsTest {
   }
 
   private void move(long after, long through, String rest) {
-    origin.write(
+    origin.feed(
         "{\"source\": \"t\", \"after\": %d, \"through\": %d, %s}".formatted(after, through, rest));
   }
 

@@ -1,10 +1,10 @@
 package io.tidemark.publish;
 
-import io.tidemark.origin.control.Basis;
-import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.Partitions;
+import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
@@ -62,7 +62,9 @@ record Likeness(Measures draft, long base) {
             .orElse(0);
     long old = draft.base().rows();
     long fewer = old - (draft.totals().rows() - lapsed.rows());
-    if (parts < before && fewer >= MIN_ROWS_OF_A_PART && 2.0 * fewer / old >= 1 - (double) parts / before) {
+    if (parts < before
+        && fewer >= MIN_ROWS_OF_A_PART
+        && 2.0 * fewer / old >= 1 - (double) parts / before) {
       throw new RefusedException(
           "unexpected_rows",
           "a part may be missing: the build has %d parts where the last had %d, and %d rows fewer than version %d. If the table is whole, give its rows in the stamp or with --expect-rows, or add %s"

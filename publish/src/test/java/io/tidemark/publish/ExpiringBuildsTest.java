@@ -19,6 +19,7 @@ import io.tidemark.core.Write;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowBuilder;
 import io.tidemark.formats.RowJson;
+import io.tidemark.origin.control.Hold;
 import io.tidemark.publish.audit.WrongStampException;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Stamp;
@@ -459,6 +460,56 @@ class ExpiringBuildsTest {
     write(Change.increment("u", "cap", 3));
     publish(Map.of("u", Tags.EMPTY), Stamp.at(0));
     assertThat(live(now).get("u")).isEqualTo(cap(-2));
+  }
+
+  private void hourly(Map<String, Tags> changed) throws IOException {
+    publish(changed, TestOrigin.changedOnly(origin.log.head(), Set.of(Guess.values())));
+  }
+
+  @Test
+  void aCounterThatAnHourlyBuildWipedComesBackFromTheLog() throws IOException {
+    publishPlain(300);
+    Map<String, Tags> built = live(now);
+    feed("slow", count(100, 1000));
+    hourly(Map.of("u", Tags.EMPTY));
+    var stamp = new Stamp(0, Map.of("slow", -1L));
+    publish(built, TestOrigin.request(stamp, Set.of(Guess.SEAM)));
+    assertThat(live(now).get("u")).isEqualTo(cap(100).withDeadline(now + 1000));
+  }
+
+  @Test
+  void anHourlyBuildOfOtherRowsRevivesNoCounter() throws IOException {
+    publishPlain(300);
+    Map<String, Tags> built = live(now);
+    write(count(4, 10));
+    Stamp cut = Stamp.at(origin.log.head());
+    write(count(1, 1000));
+    hourly(Map.of("other", Tags.EMPTY));
+    origin.nowMillis = 1000 * (now + 20);
+    publish(built, TestOrigin.request(cut, Set.of(Guess.SEAM)));
+    assertThat(live(now + 20)).doesNotContainKey("u");
+  }
+
+  @Test
+  void aTagThatTheJobRemovedStaysRemovedThoughItsOthersExpire() throws IOException {
+    publishPlain(300);
+    write(Change.setTags("u", Map.of("health", "1")));
+    Hold cut = origin.hold("cut", Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ZERO).join();
+    origin.hold(cut.readMark(), Hold.Kind.READ, cut.position(), Hold.LIVE, Duration.ZERO).join();
+    Map<String, Tags> built = live(now);
+    built.put("u", Tags.of(Map.of("segment", "1")).withDeadline(now + 10));
+    hourly(Map.of("u", Tags.of(Map.of("health", "1", "score", "9"))));
+    now += 20;
+    write(Change.delete("other"));
+    publish(built, Stamp.at(cut.position()));
+    assertThat(live(now).get("u")).isEqualTo(Tags.of(Map.of("score", "9")));
+  }
+
+  @Test
+  void aCapKeepsACorrectionThatLooksLikeASum() throws IOException {
+    publishPlain(10);
+    List.of("slow", "fast", "fast", "fast").forEach(source -> feed(source, count(1, 1000)));
+    assertThat(lagging(cap(2).withDeadline(now + 1000))).isEqualTo(cap(3).withDeadline(now + 1000));
   }
 
   @Test

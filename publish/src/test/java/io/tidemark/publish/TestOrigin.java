@@ -189,24 +189,28 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
     return publish(
         changed,
         read.rows().keySet().stream().filter(key -> !build.rows().containsKey(key)).toList(),
-        new PublishRequest(
-            "",
-            at,
-            null,
-            null,
-            List.of("t.jsonl line"),
-            null,
-            force,
-            false,
-            false,
-            false,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            true));
+        changedOnly(at, force));
+  }
+
+  static PublishRequest changedOnly(long at, Set<Guess> force) {
+    return new PublishRequest(
+        "",
+        at,
+        null,
+        null,
+        List.of("t.jsonl line"),
+        null,
+        force,
+        false,
+        false,
+        false,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        true);
   }
 
   PublishResult publish(Model build, PublishRequest request) throws IOException {

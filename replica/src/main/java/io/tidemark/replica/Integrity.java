@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import io.tidemark.store.Stage;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
@@ -8,6 +7,7 @@ import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Env;
+import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.stream.Feed;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.OptionalLong;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.GroupDigests;
@@ -15,6 +14,7 @@ import io.tidemark.stream.Feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

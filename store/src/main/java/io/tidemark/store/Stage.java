@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static io.tidemark.store.Table.require;
 
 import io.tidemark.core.Change;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 

@@ -14,7 +14,6 @@ import io.tidemark.formats.table.TableOptions;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.upload.LostParts;
-import io.tidemark.transfer.upload.NumberedParts;
 import io.tidemark.transfer.upload.StampFile;
 import io.tidemark.transfer.upload.Upload;
 import java.io.IOException;

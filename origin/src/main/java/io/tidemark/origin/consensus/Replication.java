@@ -184,6 +184,7 @@ final class Replication implements Machine {
 
   /** Lets this member lead, if it only waited for the clocks that have now been heard. */
   void setClock() {
+    clock.follow(defaultTable().wallMillis());
     long lastMillis = defaultTable().unixMillis();
     var down = Duration.ofMillis(env.clock().wallMillis() - lastMillis);
     if (awaitsClocks() && wasDown && lastMillis > 0 && down.compareTo(maxDowntime) > 0) {

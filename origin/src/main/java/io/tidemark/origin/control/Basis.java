@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param files the digest of the rows as they were given
  * @param parts how many files its job wrote; 0 if that is not known
  */
-public record Basis(long at, @Nullable Map<String, Long> offsets, long first, String files, int parts) {
+public record Basis(
+    long at, @Nullable Map<String, Long> offsets, long first, String files, int parts) {
   /** As {@link #first}, where release 0.4.0 keeps it and takes no harm from it. */
   public static final long CHANGED_ONLY = -1;
 
@@ -80,7 +81,7 @@ public record Basis(long at, @Nullable Map<String, Long> offsets, long first, St
         in.optionalMessage(2, all -> all.map(1, each -> each.uint(2))),
         in.uint(3),
         in.string(4),
- in.upTo(5, Integer.MAX_VALUE));
+        in.upTo(5, Integer.MAX_VALUE));
   }
 
   private static void encode(Map<String, Long> offsets, Encoder out) {

@@ -1,13 +1,13 @@
 package io.tidemark.origin.control;
 
-import java.util.OptionalLong;
-import java.util.function.LongFunction;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.fleet.Survey;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;

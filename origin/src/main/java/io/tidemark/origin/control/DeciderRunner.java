@@ -1,13 +1,13 @@
 package io.tidemark.origin.control;
 
-import java.util.OptionalLong;
-import java.util.function.LongFunction;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.origin.fleet.FleetWatch;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -36,12 +36,15 @@ public final class DeciderRunner {
       ControlSettings settings,
       LongSupplier wallMillis,
       LongUnaryOperator positionAt,
-      Predicate<ChunkId> isWhole, LongFunction<OptionalLong> anomalies) {
+      Predicate<ChunkId> isWhole,
+      LongFunction<OptionalLong> anomalies) {
     this.state = state;
     this.proposer = proposer;
     this.watch = watch;
     this.fresh =
-        () -> Decider.all(settings, wallMillis, positionAt, isWhole, anomalies, state::catalogHistory);
+        () ->
+            Decider.all(
+                settings, wallMillis, positionAt, isWhole, anomalies, state::catalogHistory);
   }
 
   /** Makes the decisions that are due. They may read the disk, so this is not for a loop. */

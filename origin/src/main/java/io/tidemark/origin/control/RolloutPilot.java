@@ -1,7 +1,5 @@
 package io.tidemark.origin.control;
 
-import java.util.OptionalLong;
-import java.util.function.LongFunction;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
@@ -20,8 +18,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,7 +51,8 @@ final class RolloutPilot implements Decider {
    * @param isWhole whether some origin has all of a manifest on disk
    * @param anomalies how many changes did not fit a version; empty until this origin has loaded it
    */
-  RolloutPilot(ControlSettings settings, Predicate<ChunkId> isWhole, LongFunction<OptionalLong> anomalies) {
+  RolloutPilot(
+      ControlSettings settings, Predicate<ChunkId> isWhole, LongFunction<OptionalLong> anomalies) {
     this.anomalies = anomalies;
     this.settings = settings;
     this.isWhole = isWhole;
@@ -107,7 +108,10 @@ final class RolloutPilot implements Decider {
     } else {
       done = false;
     }
-    return done && !wave.held() && canBeLoaded(control) && (misfits.isPresent() || wave.step() < Wave.LAST_STEP)
+    return done
+            && !wave.held()
+            && canBeLoaded(control)
+            && (misfits.isPresent() || wave.step() < Wave.LAST_STEP)
         ? Optional.of(new Command.Advance(wave.version(), wave.step()))
         : Optional.empty();
   }

@@ -270,7 +270,7 @@ public final class Origin {
             consensus::wallMillis,
             feed::positionAt,
             peers::anyHasWhole,
- tables::anomalies);
+            tables::anomalies);
     chores.repeat(OFTEN, "join the roster", this::enrol);
     chores.repeat(
         OFTEN,

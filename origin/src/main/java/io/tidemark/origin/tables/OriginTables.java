@@ -1,6 +1,5 @@
 package io.tidemark.origin.tables;
 
-import java.util.OptionalLong;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -233,7 +233,9 @@ public final class OriginTables implements TableChecks {
   /** See {@link OriginReplica#anomalies}. */
   public OptionalLong anomalies(long version) {
     return published(version, control.get())
-        ? placement.replicas().stream().flatMapToLong(replica -> replica.anomalies(version).stream()).max()
+        ? placement.replicas().stream()
+            .flatMapToLong(replica -> replica.anomalies(version).stream())
+            .max()
         : OptionalLong.empty();
   }
 

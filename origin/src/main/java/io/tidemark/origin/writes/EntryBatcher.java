@@ -54,6 +54,11 @@ public final class EntryBatcher {
   private static final Outcome NOT_LEADER =
       new Outcome.Refused(Reason.NO_LEADER, "there is no leader; send the same again");
 
+  private static final Outcome NO_TIME =
+      new Outcome.Refused(
+          Router.BUSY.reason(),
+          "a ttl cannot be counted, because the clocks of the origins that have started disagree. Set their clocks, or start another origin, and send the same write again");
+
   /** Where entries go. */
   public interface Log {
     /** Whether this member leads, and has applied all of earlier terms. Safe on any thread. */
@@ -132,6 +137,9 @@ public final class EntryBatcher {
     if (!log.isLeader()) {
       return CompletableFuture.completedFuture(NOT_LEADER);
     }
+    if (clock.isInDoubt() && hasTtl(proposal)) {
+      return CompletableFuture.completedFuture(NO_TIME);
+    }
     int weight = proposal.weight();
     if (queuedBytes.get() + weight
         > (proposal instanceof Proposal.Save ? QUEUE_BYTES : 2 * QUEUE_BYTES)) {
@@ -146,6 +154,13 @@ public final class EntryBatcher {
       env.loop().execute(this::look);
     }
     return waiting.result;
+  }
+
+  private static boolean hasTtl(Proposal proposal) {
+    return proposal instanceof Proposal.Save save
+        && save.parts().stream()
+            .flatMap(part -> part.changes().stream())
+            .anyMatch(change -> change.ttl() != 0);
   }
 
   /** A full entry would gain nothing by waiting for the beat. */

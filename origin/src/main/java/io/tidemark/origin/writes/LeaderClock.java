@@ -20,6 +20,8 @@ public final class LeaderClock {
   /** Clocks this close agree, given the time that a report takes. */
   private static final long AGREED_MILLIS = 10_000;
 
+  private static final long DOUBTFUL_NANOS = MILLISECONDS.toNanos(2_000);
+
   private final Clock clock;
   private final IntSupplier voters;
   private final Supplier<long[]> peerClocks;
@@ -29,6 +31,16 @@ public final class LeaderClock {
   private long atNanos;
 
   private long downMillis;
+
+  /** The ledger's time, and what it comes to when the monotonic clock is added. */
+  private long seenMillis;
+
+  private long carriedOffsetNanos = Long.MIN_VALUE / 2;
+
+  /** Whether this process has known the log's time, and so can tell how long any outage took. */
+  private boolean isSure;
+
+  private volatile boolean isInDoubt;
 
   public LeaderClock(Clock clock, IntSupplier voters, Supplier<long[]> peerClocks) {
     this.clock = clock;
@@ -74,6 +86,44 @@ public final class LeaderClock {
     }
   }
 
+  /**
+   * Is shown the ledger's time often, on every member. Carried on by the monotonic clock, that
+   * vouches for a wall clock after an outage.
+   */
+  public void follow(long ledgerMillis) {
+    if (ledgerMillis > seenMillis) {
+      // A time that runs slow takes ten seconds for nine.
+      long slowed = MILLISECONDS.toNanos(ledgerMillis - seenMillis) / 9;
+      carriedOffsetNanos =
+          Math.max(MILLISECONDS.toNanos(ledgerMillis) - clock.nanos(), carriedOffsetNanos - slowed);
+      seenMillis = ledgerMillis;
+    }
+    long[] walls = walls(peerClocks.get());
+    isSure |=
+        walls.length >= witnesses()
+            && notPassedNanos(walls) - (carriedOffsetNanos + clock.nanos()) < DOUBTFUL_NANOS;
+  }
+
+  private long[] walls(long[] peers) {
+    long[] walls = Arrays.copyOf(peers, peers.length + 1);
+    walls[peers.length] = clock.wallMillis();
+    Arrays.sort(walls);
+    return walls;
+  }
+
+  /** The earliest time that a majority of the clocks has not passed. */
+  private long notPassedNanos(long[] walls) {
+    return MILLISECONDS.toNanos(walls[witnesses() - 1] - downMillis);
+  }
+
+  /**
+   * Whether the time may lack part of an outage, as only clocks that disagree can tell its length.
+   * Safe on any thread.
+   */
+  boolean isInDoubt() {
+    return isInDoubt;
+  }
+
   private int witnesses() {
     return Math.max(2, Majority.of(voters.getAsInt()));
   }
@@ -86,9 +136,7 @@ public final class LeaderClock {
   private long millis(long ledgerMillis, long[] peers) {
     long now = clock.nanos();
     long own = clock.wallMillis();
-    long[] walls = Arrays.copyOf(peers, peers.length + 1);
-    walls[peers.length] = own;
-    Arrays.sort(walls);
+    long[] walls = walls(peers);
     int witnesses = witnesses();
     boolean witnessed = walls.length >= witnesses;
     if (ledgerMillis > NANOSECONDS.toMillis(timeNanos)) {
@@ -102,9 +150,13 @@ public final class LeaderClock {
     if (witnessed) {
       long slowest = timeNanos - elapsed / 10;
       long reached = MILLISECONDS.toNanos(walls[walls.length - witnesses] - downMillis);
-      long notPassed = MILLISECONDS.toNanos(walls[witnesses - 1] - downMillis);
-      timeNanos = Math.max(Math.max(reached, slowest), Math.min(timeNanos, notPassed));
+      long notPassed = notPassedNanos(walls);
+      long counted = Math.max(timeNanos, carriedOffsetNanos + now);
+      timeNanos = Math.max(Math.max(reached, slowest), Math.min(counted, notPassed));
+      isSure |= notPassed - timeNanos < DOUBTFUL_NANOS;
     }
+    isSure |= voters.getAsInt() == 1;
+    isInDoubt = !isSure;
     return NANOSECONDS.toMillis(timeNanos);
   }
 

@@ -58,6 +58,37 @@ class LeaderClockTest implements Clock {
   }
 
   @Test
+  void anOutageThatAMemberLivedThroughCountsBesideOneWrongClock() {
+    for (long skew : new long[] {DAYS, -DAYS}) {
+      elapsed = Duration.ofDays(100);
+      long last = elapsed.toMillis();
+      ownSkewMillis = 0;
+      var leader = leader(0);
+      leader.follow(last);
+      ownSkewMillis = skew;
+      elapsed = elapsed.plusSeconds(20);
+      leader.follow(last + 9); // An entry from before the outage is committed after it.
+      assertThat(leader.millis(last + 9)).isBetween(last + 19_990, last + 20_000);
+      assertThat(leader.isInDoubt()).isFalse();
+    }
+  }
+
+  @Test
+  void afterARestartTwoClocksThatDisagreeLeaveTheTimeInDoubt() {
+    elapsed = Duration.ofDays(100);
+    long last = elapsed.toMillis() - 20_000;
+    var leader = leader(0);
+    ownSkewMillis = -60_000;
+    leader.follow(last);
+    assertThat(leader.millis(last)).isEqualTo(last);
+    assertThat(leader.isInDoubt()).isTrue();
+
+    ownSkewMillis = 0;
+    assertThat(leader.millis(last)).isEqualTo(elapsed.toMillis());
+    assertThat(leader.isInDoubt()).isFalse();
+  }
+
+  @Test
   void aFormerLeaderGoesOnFromTheLedgerAndNotFromItsOwnLastEntry() {
     var leader = leader();
     leader.millis(1000);

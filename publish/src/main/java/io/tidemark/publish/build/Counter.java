@@ -82,6 +82,7 @@ final class Counter {
   private boolean builtHasTheirDeadline;
   private boolean mayHaveClosed;
   private long tracedTime;
+  private @Nullable Increment tracedHeld;
   private long firstHeldDeadline = Deadlines.NEVER;
 
   /** {@code takenLive} tells whether the live table applied the first increment itself. */
@@ -127,7 +128,7 @@ final class Counter {
       return;
     }
     if (built != null && next.held) {
-      builtIsSum |= built.value == total.held - traced.held;
+      builtIsSum |= built.value == total.held - traced.held && mayOpenForJob(next);
       builtHasTheirDeadline |= built.deadline == next.deadline;
     }
     // A counter can pass through 0 with no window closing, and none closes within a second.
@@ -141,6 +142,18 @@ final class Counter {
     }
     mayHaveClosed |= next.deadline <= time && (next.deadline > last.time || next.equals(last));
     traced.add(next);
+    if (next.held) {
+      tracedHeld = next;
+    }
+  }
+
+  /** Whether a job that counts only the held increments can have opened a window with this one. */
+  private boolean mayOpenForJob(Increment next) {
+    if (tracedHeld == null || firstHeldDeadline <= next.time) {
+      return true;
+    }
+    // Only a counter from before them all is left to close, unless it is known to have done so.
+    return tracedHeld.time < next.time && (shown == null || shown.position > tracedHeld.position);
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,12 @@ final class Counters {
   private final Stamp stamp;
   private final Rows next;
   private final LiveTable table;
+  private final Predicate<Logged> takenLive;
   private final Map<EncodedRow, Row> rows = new HashMap<>();
 
   /** {@code next} has yet to be rolled forward. */
-  Counters(Shortfall.Stretch stretch, Stamp stamp, Rows next, LiveTable table) {
+  Counters(Shortfall.Stretch stretch, Stamp stamp, Rows next, LiveTable table, int partition) {
+    takenLive = table.took(partition);
     this.stretch = stretch;
     this.stamp = stamp;
     this.next = next;
@@ -70,7 +73,7 @@ final class Counters {
         counter.survey(increment(logged, tag));
       } else if (lacking && !row.lacksOverwrite.getOrDefault(name, row.lacksReplace)) {
         Count built = Count.in(next.get(key), tag.name());
-        row.counters.put(name, new Counter(built, increment(logged, tag), table.took(logged)));
+        row.counters.put(name, new Counter(built, increment(logged, tag), takenLive.test(logged)));
       }
     }
   }

@@ -47,7 +47,8 @@ public final class Findings implements Closeable {
     List<EncodedRow> overfull = next.all().stream().filter(Misfits::isOverfull).toList();
     Counters counters =
         expiring
-            ? new Counters(log.stretch(partition, next.scope()), stamps.getFirst(), next, live)
+            ? new Counters(
+                log.stretch(partition, next.scope()), stamps.getFirst(), next, live, partition)
             : null;
     Keys built = Keys.of(later == null ? List.of() : next.all());
     Misfits misfits = log.apply(partition, tables, stamps);

@@ -110,7 +110,7 @@ final class LaterBuilds implements Closeable {
             key,
             edit.whole || !built.contains(key)
                 ? base.get(key)
-                : merged(next.at(key, time), base.at(key, time), edit.names));
+                : merged(key, next.at(key, time), base.at(key, time), edit.names));
       }
     });
   }
@@ -138,22 +138,22 @@ final class LaterBuilds implements Closeable {
 
   /** The job's row, with these tags as the later row has them. */
   private static @Nullable EncodedRow merged(
-      @Nullable EncodedRow own, @Nullable EncodedRow later, Set<ByteBuffer> names) {
+      EncodedRow key, @Nullable EncodedRow own, @Nullable EncodedRow later, Set<ByteBuffer> names) {
     Map<ByteBuffer, Value> tags = tags(own);
     tags.keySet().removeAll(names);
-    if (own == null || (later == null && tags.isEmpty())) {
-      return later;
-    }
     tags(later)
         .forEach((name, value) -> {
           if (names.contains(name)) {
             tags.put(name, value);
           }
         });
+    if (tags.isEmpty() && (own == null || later == null)) {
+      return tags(later).isEmpty() ? later : null;
+    }
     var merged = new Tags.Builder();
     tags.forEach((name, value) ->
         merged.put(Counters.bytes(name), Counters.bytes(value.bytes), value.deadline));
-    return EncodedRow.of(own.key(), merged.build());
+    return EncodedRow.of(key.key(), merged.build());
   }
 
   private static Map<ByteBuffer, Value> tags(@Nullable EncodedRow row) {

@@ -1,11 +1,12 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,13 @@ final class LiveTable implements Closeable {
   private final @Nullable StoredChain stored;
 
   /** That of its last whole build; null if no counter is to be judged by it alone. */
-  private final @Nullable Stamp stamp;
+  private final @Nullable Stamp whole;
+
+  /** Those of the builds of changed rows since. */
+  private final List<Stamp> partial;
+
+  /** The rows that those have changed; null if there are none. */
+  private final @Nullable Divergence edited;
 
   /** {@code base} is the version that the build is compared with, or 0. */
   LiveTable(BuildSite site, Plan plan, long base, long position, boolean expiring, Job job)
@@ -29,15 +36,15 @@ final class LiveTable implements Closeable {
     Published live = base == 0 ? null : history.live().orElse(null);
     exists = live != null;
     now = site.sources().builtMillis(0) / 1000;
-    Basis basis =
-        live == null || plan.descent().copied()
-            ? null
-            : history.ancestry(live.number()).stream()
-                .filter(build -> !build.isChangedOnly())
-                .findFirst()
-                .map(build -> build.terms().basis())
-                .orElse(null);
-    stamp = basis == null ? null : new Stamp(basis.at(), basis.offsets());
+    List<Published> builds =
+        live == null || plan.descent().copied() ? List.of() : history.ancestry(live.number());
+    partial =
+        builds.stream()
+            .takeWhile(Published::isChangedOnly)
+            .flatMap(build -> stamp(build).stream())
+            .toList();
+    Optional<Published> lastWhole = builds.stream().skip(partial.size()).findFirst();
+    whole = lastWhole.flatMap(LiveTable::stamp).orElse(null);
     // A new table may be the cure for a lost one, so it must not wait for that.
     stored =
         expiring
@@ -47,6 +54,15 @@ final class LiveTable implements Closeable {
                 && !site.versions().hasLostChain(live.number())
             ? StoredChain.at(site, live.chain(), position, job)
             : null;
+    edited =
+        expiring && live != null && lastWhole.isPresent() && !partial.isEmpty()
+            ? new Divergence(site, lastWhole.get().number(), live.number(), job)
+            : null;
+  }
+
+  private static Optional<Stamp> stamp(Published build) {
+    return Optional.ofNullable(build.terms().basis())
+        .map(basis -> new Stamp(basis.at(), basis.offsets()));
   }
 
   /** Before the first version there is only the log to go by. */
@@ -59,9 +75,16 @@ final class LiveTable implements Closeable {
     return now;
   }
 
-  /** Whether it applied this change itself, so that no job has had a say in what came of it. */
-  boolean took(Logged change) {
-    return stamp != null && stamp.lacks(change);
+  /**
+   * Whether it applied a change of this partition itself, so that no job had a say in the result.
+   */
+  Predicate<Logged> took(int partition) {
+    Keys keys = edited == null ? null : edited.in(partition);
+    return logged ->
+        whole != null
+            && whole.lacks(logged)
+            && (partial.stream().allMatch(stamp -> stamp.lacks(logged))
+                || (keys != null && !keys.contains(EncodedRow.ofKey(logged.change().key()))));
   }
 
   /** The rows of at least these keys. */
@@ -78,6 +101,9 @@ final class LiveTable implements Closeable {
 
   @Override
   public void close() throws IOException {
+    if (edited != null) {
+      edited.close();
+    }
     if (stored != null) {
       stored.close();
     }

@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.status.FleetStatus;
@@ -13,6 +12,7 @@ import io.tidemark.stream.Report;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,12 @@ class FleetCostBenchmark {
           story.watch.survey().sightings().values().stream().map(Sighting::report).toList();
       List<Decider> deciders =
           Decider.all(
-              Story.SETTINGS, story::wallMillis, _ -> 0, _ -> true, _ -> OptionalLong.of(0), story.state::catalogHistory);
+              Story.SETTINGS,
+              story::wallMillis,
+              _ -> 0,
+              _ -> true,
+              _ -> OptionalLong.of(0),
+              story.state::catalogHistory);
       var everyone = new StatusAssembler.Query(size, Duration.ofDays(1), Duration.ofDays(1));
       Supplier<FleetStatus> status = () -> story.observer().status(everyone).orElseThrow();
       assertThat(status.get().totals().live()).isEqualTo(size);

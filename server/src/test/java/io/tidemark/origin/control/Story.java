@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.status.FleetStatus;
@@ -29,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -143,7 +143,8 @@ public final class Story implements Clock {
             settings,
             () -> millis,
             at -> headByMillis.floorEntry(at).getValue(),
-            _ -> true, _ -> OptionalLong.of(0),
+            _ -> true,
+            _ -> OptionalLong.of(0),
             state::catalogHistory);
   }
 

@@ -1,7 +1,6 @@
 package io.tidemark.transfer.upload;
 
 import io.tidemark.api.publish.Guess;
-import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.transfer.Failure;
 import java.nio.file.Files;
 import java.nio.file.Path;

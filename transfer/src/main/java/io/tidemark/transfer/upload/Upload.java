@@ -40,9 +40,7 @@ public final class Upload {
   public JsonNode publish(PublishRequest request, List<TableFile> files, TableOptions options)
       throws IOException {
     List<Path> parts =
-        request.checksParts()
-            ? files.stream().map(TableFile::path).toList()
-            : List.of();
+        request.checksParts() ? files.stream().map(TableFile::path).toList() : List.of();
     UUID series = UUID.randomUUID();
     Attempt before = null;
     for (int number = 1; ; number++) {

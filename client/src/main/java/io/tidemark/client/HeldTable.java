@@ -105,7 +105,7 @@ final class HeldTable extends StoreSubscriber {
 
   @Override
   boolean followedOriginsAt(long nanos) {
-    return supervisor.shown().replica.provenAsOfNanos() >= nanos;
+    return supervisor.shown().subscription.followedOriginsAtNanos() >= nanos;
   }
 
   @Override

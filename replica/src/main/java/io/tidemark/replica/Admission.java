@@ -86,6 +86,11 @@ final class Admission {
     }
   }
 
+  /** Whether showing the table would take the readers of another file back. */
+  boolean takesReadersBack() {
+    return target.takesReadersBack(ownCatalog(), parts.table().version());
+  }
+
   /** Whether attached readers are on a version that the host may not start on. */
   boolean showsUnadmittedTable() {
     return tookOver && !serving && !admitsTable();
@@ -114,10 +119,10 @@ final class Admission {
     return last > parts.table().version() && permitsOwn(last);
   }
 
-  /** Whether the host may take an offered version. Only a table that it may not serve goes back. */
+  /** Whether the host may take an offered version. Only a table that nobody reads, and that it may not serve, goes back. */
   boolean admits(Catalog catalog, long version) {
     long oldest =
-        serving || admitsTable() || tookOverInRollout(catalog) ? held() : target.inherited(catalog);
+        hasReaders() || admitsTable() ? held() : target.inherited(catalog);
     return version >= oldest && permits(version, catalog, offeredNote(catalog));
   }
 
@@ -235,8 +240,8 @@ final class Admission {
     if (state.undone()) {
       String last =
           note.served() > version ? "it last served version %d, and ".formatted(note.served()) : "";
-      return "%sversion %d is %s, so it starts only on another"
-          .formatted(last, version, state.words());
+      return "%sversion %d is %s, so it starts only on %s"
+          .formatted(last, version, state.words(), tookOver ? "a later one, as its readers have that" : "another");
     }
     String unlessNamed = ", so it serves no other unless the origins name it";
     return switch (note.kind()) {

@@ -27,10 +27,12 @@ record Displaced(UUID logId, long version, EpochHistory commit, EpochHistory his
   }
 
   boolean awaitsAdoption(Catalog catalog, Target target) {
-    boolean foreign =
-        !catalog.logId().equals(logId)
-            || catalog.history().forksFrom(history)
-            || catalog.hasLost(version, commit);
-    return foreign && !target.adopts(catalog, logId, history);
+    return isForeignTo(catalog) && !target.adopts(catalog, logId, history);
+  }
+
+  boolean isForeignTo(Catalog catalog) {
+    return !catalog.logId().equals(logId)
+        || catalog.history().forksFrom(history)
+        || catalog.hasLost(version, commit);
   }
 }

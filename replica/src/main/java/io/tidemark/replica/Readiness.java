@@ -73,6 +73,7 @@ final class Readiness {
             && parts.table().position() >= parts.feed().head();
     if (!(current || hasAll || waitedOut)
         || !admission.admitsTable()
+        || admission.takesReadersBack()
         || parts.integrity().incomplete()) {
       return false;
     }

@@ -81,6 +81,7 @@ final class Served {
   /** That of the last tick that was accepted; 0 if it had none. */
   private long tickEpoch;
 
+  private volatile long aheadNanos = Table.UNKNOWN;
   private long switchedAtNanos;
   private long chain;
   private long markPeriod = NO_PERIOD;
@@ -221,6 +222,7 @@ final class Served {
     backlogSinceNanos = backlog ? Math.min(backlogSinceNanos, env.clock().nanos()) : Long.MAX_VALUE;
     int sliceChanges = isLate() ? LATE_SLICE_CHANGES : SLICE_CHANGES;
     long ranBefore = backlog ? env.clock().threadNanos() : 0;
+    long from = table.position();
     var limit = new UnpackLimit(sliceChanges);
     while (table.position() < end(through)) {
       if (limit.full()) {
@@ -244,6 +246,9 @@ final class Served {
     }
     mark();
     acceptTick();
+    if (table.position() > from || block == Block.MEMORY_FULL) {
+      noteTickAhead();
+    }
     return applied;
   }
 
@@ -410,6 +415,23 @@ final class Served {
       freshness.accept(tick);
       block = block == Block.FORKED && next == null ? Block.NONE : block;
     }
+  }
+
+  /** Once a batch has continued the table's chain, a tick further along that log vouches for it. */
+  private void noteTickAhead() {
+    Tick newest = feed.tickAt(Long.MAX_VALUE);
+    if (newest != null
+        && newest.position() > table.position()
+        && !lost()
+        && table.position() > unconfirmedThrough
+        && feed.heldThrough(table.position()) >= newest.position()) {
+      aheadNanos = newest.atNanos();
+    }
+  }
+
+  /** When its state was last known to be of the origins' history. Safe on any thread. */
+  long followedOriginsAtNanos() {
+    return Math.max(aheadNanos, freshness.logNanos());
   }
 
   /** Applies nothing past this position; {@link Long#MAX_VALUE} lifts the hold. */

@@ -120,13 +120,19 @@ public final class Subscription {
     Health own = replica.health();
     Displaced displaced = target.displaced();
     Catalog catalog = follower.catalog();
-    if (own.logId() == null
-        && displaced != null
-        && catalog != null
-        && displaced.awaitsAdoption(catalog, target)) {
-      own = own.with(Problem.Kind.TABLE.of(Reasons.FOREIGN_FILE));
+    if (displaced != null && catalog != null) {
+      if (own.logId() == null && displaced.awaitsAdoption(catalog, target)) {
+        own = own.with(Problem.Kind.TABLE.of(Reasons.FOREIGN_FILE));
+      } else if (!replica.ready() && target.takesReadersBack(catalog, target.wanted(catalog))) {
+        own = own.with(Problem.Kind.TABLE.of("its readers have version %d, so it starts on no earlier one".formatted(displaced.version())));
+      }
     }
     return own.with(Problem.Kind.DISK.of(bulk.problem())).with(follower.problems());
+  }
+
+  /** When its state was last known to be of the origins' history, if not yet their head. */
+  public long followedOriginsAtNanos() {
+    return replica.parts().served().followedOriginsAtNanos();
   }
 
   /** The log of a shared file that it could not take over; null if there was none. */

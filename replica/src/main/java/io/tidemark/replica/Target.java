@@ -37,6 +37,11 @@ sealed interface Target {
   /** Whether this log and history may be given up for the catalog's. */
   boolean adopts(Catalog catalog, UUID logId, EpochHistory held);
 
+  /** Whether readers of a file that was not taken over have a later version of this history. */
+  default boolean takesReadersBack(@Nullable Catalog catalog, long version) {
+    return false;
+  }
+
   /** Whether a replica with no table may load this version. */
   default boolean startsAt(Catalog catalog, long version) {
     return true;
@@ -58,6 +63,11 @@ sealed interface Target {
       return former == null
           || former.leadsTo(catalog, version)
           || (former.isForeignTo(catalog) && former.isInvited(catalog, this));
+    }
+
+    @Override
+    public boolean takesReadersBack(@Nullable Catalog catalog, long version) {
+      return displaced != null && catalog != null && !displaced.isForeignTo(catalog) && version < displaced.version();
     }
 
     @Override

@@ -97,9 +97,7 @@ final class AttachedReader implements AutoCloseable {
       Replica replica = agent.subscription().replica();
       require(
           view.position() >= position
-              && (view.version() >= version
-                  || era.isUndone(version, era.catalog())
-                  || era.isUndone(version, replica.catalog())),
+              && view.version() >= version,
           "NEVER_BACK: it is now at " + view.version() + "/" + view.position());
       require(
           replica.ready()

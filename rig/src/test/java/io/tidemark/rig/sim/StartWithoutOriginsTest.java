@@ -1,5 +1,10 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.origin.control.Command;
+import io.tidemark.replica.Observer;
+import io.tidemark.store.TableView;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +59,47 @@ class StartWithoutOriginsTest {
       assertThat(host.subscription().replica().ready())
           .as("seed %d, disk %d: %s", seed, disk, host.health())
           .isTrue();
+    } finally {
+      fleet.freeMemory();
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void anEmptyHostThatVetoesItsWavesVersionTakesTheLiveOne(int seed) {
+    var sim = new Simulation(seed);
+    var random = new SplittableRandom(seed);
+    var fleet = new Fleet(sim, 2, 2, 2);
+    try {
+      SimSubscriber host = fleet.subscribers().get(random.nextInt(2));
+      fleet.pipeline().chains = random.nextBoolean();
+      fleet.start();
+      sim.runUntil(() -> host.subscription().replica().ready(), ofSeconds(30));
+      sim.runFor(ofSeconds(5));
+      fleet.refresh(0.1, true);
+      sim.runUntil(() -> fleet.control().rollingVersion() == 2, ofSeconds(60));
+      fleet.command(new Command.Steer(2, true));
+      sim.runUntil(() -> host.health().version() == 2, ofSeconds(60));
+      sim.runFor(ofMillis(random.nextInt(20_000)));
+      fleet.origins().forEach(origin -> origin.host.pause());
+      sim.runFor(ofMillis(random.nextInt(8000)));
+
+      host.host.kill();
+      host.wipe();
+      host.observer =
+          new Observer() {
+            @Override
+            public CompletableFuture<Optional<String>> review(TableView staged) {
+              try (TableView view = staged.open()) {
+                return CompletableFuture.completedFuture(Optional.of("bad").filter(_ -> view.version() == 2));
+              }
+            }
+          };
+      fleet.nameRelay(fleet.relays().getFirst());
+      host.start();
+      sim.runFor(ofSeconds(25));
+      assertThat(host.subscription().replica().ready()).as("%s", host.health()).isTrue();
+      assertThat(host.health().version()).isOne();
     } finally {
       fleet.freeMemory();
     }

@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.tidemark.core.Health.State.CUT_OFF;
 import static io.tidemark.core.Health.State.LIVE;
 import static java.time.Duration.ofSeconds;
@@ -54,19 +55,31 @@ class TakeoverStoriesTest {
     assertThat(agent.host.disk().load("checkpoint")).isNotNull().isEqualTo(checkpoint);
   }
 
-  @ParameterizedTest(name = "its disk is emptied: {0}")
-  @ValueSource(booleans = {false, true})
-  void itLeavesAHaltedVersionForTheLiveOneBeforeItIsReady(boolean wiped) {
+  @ParameterizedTest(name = "its disk is emptied: {0}, it cannot take the file over: {1}")
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void itLeavesAHaltedVersionOnlyForALaterOne(boolean wiped, boolean displaced) {
     takeARollingVersion();
     agent.host.kill();
     if (wiped) {
       agent.wipe();
     }
+    if (displaced) {
+      agent.table = new TableSettings(8L << 30, ofSeconds(10));
+    }
     halt();
     agent.start();
-    until(this::isReady);
+    assertAwaitsTheNextVersion();
+  }
 
-    assertThat(view().version()).isEqualTo(1);
+  private void assertAwaitsTheNextVersion() {
+    sim.runFor(ofSeconds(40));
+    assertThat(view().version()).isEqualTo(2);
+    assertThat(isReady()).isFalse();
+    assertThat(agent.health().reason()).contains("its readers have");
+
+    fleet.command(new Command.Steer(3, false));
+    until(this::isReady);
+    assertThat(view().version()).isEqualTo(3);
   }
 
   @Test
@@ -81,8 +94,7 @@ class TakeoverStoriesTest {
     assertThat(agent.health().reason()).contains("version 2 is halted");
     assertThat(view().freshAsOfNanos()).isEqualTo(Table.UNKNOWN);
     fleet.healNetwork();
-    until(this::isReady);
-    assertThat(view().version()).isEqualTo(1);
+    assertAwaitsTheNextVersion();
     assertThat(view().freshAsOfNanos()).isNotEqualTo(Table.UNKNOWN);
   }
 

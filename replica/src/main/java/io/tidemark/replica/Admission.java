@@ -175,8 +175,14 @@ final class Admission {
 
   private Verdict verdict(long version, @Nullable Catalog catalog, Verdict.Note note) {
     boolean vetoed = catalog != null && vetoed(version);
+    // A new folder goes by any catalog for its wave's version, and so for the one in its place.
+    boolean standsIn =
+        catalog != null
+            && note.kind() == Verdict.Note.Kind.MISSING
+            && version == catalog.live()
+            && vetoed(target.wanted(catalog));
     return target.verdict(
-        version, host -> new Verdict.Evidence(host, catalog, confirmed(), note, vetoed));
+        version, host -> new Verdict.Evidence(host, catalog, standsIn || confirmed(), note, vetoed));
   }
 
   /** A tick comes after its catalog, so one from this process's time shows that to be recent. */

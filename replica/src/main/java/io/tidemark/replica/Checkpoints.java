@@ -134,6 +134,9 @@ final class Checkpoints implements Keeper {
   private long settledAtNanos;
   private long notBeforeNanos;
 
+  /** Until when a slow disk may keep a host that was widened from starting. */
+  private long newGroupsDueNanos = Long.MIN_VALUE;
+
   /** Every subscriber sees the same log, so without this factor all would write at once. */
   private double stagger = 1;
 
@@ -266,7 +269,25 @@ final class Checkpoints implements Keeper {
 
   @Override
   public boolean reaches(long version) {
-    return !busy && (keptVersion <= version || (former != null && former.leadsTo() == version));
+    return !busy && (stepsLeadTo(version) || (former != null && former.leadsTo() == version));
+  }
+
+  /** A rollback takes the steps that it undoes out of the note. */
+  private boolean stepsLeadTo(long version) {
+    long reached = keptVersion;
+    for (Step step : lastServed.steps()) {
+      if (step.version() <= version && (step.whole() || step.transfer().base() == reached)) {
+        reached = step.version();
+      }
+    }
+    return reached == version;
+  }
+
+  @Override
+  public boolean isSavingNewGroups() {
+    return !keptGroups.hasAll(table.groups())
+        && problem.isEmpty()
+        && parts.env().clock().nanos() < newGroupsDueNanos;
   }
 
   @Override
@@ -303,6 +324,11 @@ final class Checkpoints implements Keeper {
     urgent |= step.kind() == Step.Kind.ROLLBACK && !reaches(step.transfer().base());
     boolean partial = step.kind() == Step.Kind.SNAPSHOT && lastIsPartial.getAsBoolean();
     urgent |= partial;
+    if (step.kind() == Step.Kind.REPAIR && !keptGroups.hasAll(table.groups())) {
+      urgent = true;
+      newGroupsDueNanos =
+          parts.env().clock().nanos() + SETTLE.toNanos() + (long) (5 * WRITE_NANOS_A_BYTE * table.rowBytes());
+    }
     notBeforeNanos = urgent ? parts.env().clock().nanos() : notBeforeNanos;
     if (step.kind() == Step.Kind.CHECKPOINT) {
       position = loadedAt;

@@ -43,6 +43,11 @@ interface Keeper {
     return true;
   }
 
+  /** Whether a restart would lack groups that were just loaded, and soon will not. */
+  default boolean isSavingNewGroups() {
+    return false;
+  }
+
   /** Has a checkpoint written without the usual wait. False if none is to be expected. */
   default boolean checkpointSoon() {
     return false;

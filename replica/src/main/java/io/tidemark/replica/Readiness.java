@@ -14,17 +14,17 @@ final class Readiness {
   private static final long CAUGHT_UP_NANOS = Duration.ofMillis(250).toNanos();
 
   private final ReplicaParts parts;
-  private final LastServed lastServed;
+  private final Keeper keeper;
   private final Admission admission;
   private final Rebuilding rebuilding;
   private long sourceSeenAtNanos;
   private long replayedThrough = -1;
   private long replayedAtNanos;
 
-  Readiness(ReplicaParts parts, LastServed lastServed, Admission admission, Rebuilding rebuilding) {
+  Readiness(ReplicaParts parts, Keeper keeper, Admission admission, Rebuilding rebuilding) {
     this.admission = admission;
     this.rebuilding = rebuilding;
-    this.lastServed = lastServed;
+    this.keeper = keeper;
     this.parts = parts;
     this.sourceSeenAtNanos = parts.env().clock().nanos();
   }
@@ -40,7 +40,7 @@ final class Readiness {
       admission.startServing();
     }
     if (ready() && !refreshing) {
-      lastServed.serving();
+      keeper.lastServed().serving();
     }
   }
 
@@ -73,6 +73,7 @@ final class Readiness {
             && parts.table().position() >= parts.feed().head();
     if (!(current || hasAll || waitedOut)
         || !admission.admitsTable()
+        || keeper.isSavingNewGroups()
         || admission.takesReadersBack()
         || parts.integrity().incomplete()) {
       return false;

@@ -104,7 +104,7 @@ public final class Replica {
     this.planner = new Planner(parts, this.keeper, target, this::onSwitch);
     this.rebuilding = new Rebuilding(env.clock(), settings.behindAfter(), errands);
     this.readiness =
-        new Readiness(parts, this.keeper.lastServed(), planner.admission(), rebuilding);
+        new Readiness(parts, this.keeper, planner.admission(), rebuilding);
     this.standing =
         new ReplicaHealth(env.clock(), table, served.freshness(), settings.behindAfter());
     budget.lift(true);
@@ -461,11 +461,6 @@ public final class Replica {
   public @Nullable Predecessor asPredecessor() {
     Health health = health();
     return readiness.ready() && health.logId() != null ? new Predecessor(parts, health) : null;
-  }
-
-  /** When its position was last known to be the head of the origins' own history. */
-  public long provenAsOfNanos() {
-    return parts.served().freshAsOfNanos();
   }
 
   /** On the loop only: the catalog that it goes by. */

@@ -23,15 +23,19 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A host's shared file from one boot to the next, and a process that reads it through all the
- * agent's lives. It goes by what the manual promises to attached readers.
+ * A host's shared file from one boot to the next, and a busy and an idle process that read it through all the
+ * agent's lives, and all the tables of its name. They go by what the manual promises to attached readers.
  */
 final class AttachedReader implements AutoCloseable {
   private static final int SAMPLED_KEYS = 2;
 
-  private final SimSubscriber agent;
+  private static final long IDLE_NANOS = 20_000_000_000L;
+
+  private SimSubscriber agent;
   private final Path file;
   private final AttachedTable table;
+  private final AttachedTable idle;
+  private long idleUntilNanos;
   private boolean served;
   private long version;
   private long position;
@@ -45,6 +49,7 @@ final class AttachedReader implements AutoCloseable {
     try {
       file = Files.createTempDirectory(Path.of("/dev/shm"), "tidemark-sim").resolve("table");
       table = new AttachedTable(file, agent.host.clock());
+      idle = new AttachedTable(file, agent.host.clock());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -75,14 +80,51 @@ final class AttachedReader implements AutoCloseable {
           || view.freshAsOfNanos() != freshAsOfNanos) {
         inspect(view);
       }
+      if (agent.fleet.sim().nanos() >= idleUntilNanos) {
+        wakeIdleReader();
+      }
     } catch (NotReadyException e) {
       require(false, "SERVES: " + e.getMessage());
     }
   }
 
+  private void wakeIdleReader() {
+    idleUntilNanos = agent.fleet.sim().nanos() + IDLE_NANOS;
+    try (TableView view = idle.open(null)) {
+      require(
+          agent.fleet.eras().stream().anyMatch(era -> shows(view, era.truth, Traffic.KEYS)),
+          "RIGHT_ROWS: an idle reader wakes to others, at " + view.version() + "/" + view.position());
+    }
+  }
+
+  /** Does what the agent's supervisor does, once it has closed a table that was dropped. */
+  void drop() {
+    try {
+      SharedTables.drop(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    try (TableView _ = view()) {
+      require(false, "DROPPED: it still reads the table");
+    } catch (NotReadyException _) {
+      served = false;
+    }
+  }
+
+  /** Goes on with the next table of the name. The idle reader wakes as soon as that is served. */
+  void await(SimSubscriber next) {
+    agent = next;
+    version = 0;
+    position = 0;
+    freshAsOfNanos = Table.UNKNOWN;
+    idleUntilNanos = 0;
+    mayRefuse = false;
+  }
+
   private void inspect(TableView view) {
     List<Era> all = agent.fleet.eras();
-    List<Era> eras = all.stream().filter(era -> shows(view, era.truth)).toList();
+    int keys = view.version() == version ? SAMPLED_KEYS : Traffic.KEYS;
+    List<Era> eras = all.stream().filter(era -> shows(view, era.truth, keys)).toList();
     require(
         !eras.isEmpty(),
         "RIGHT_ROWS: no history has them at " + view.version() + "/" + view.position());
@@ -111,8 +153,7 @@ final class AttachedReader implements AutoCloseable {
     freshAsOfNanos = view.freshAsOfNanos();
   }
 
-  private boolean shows(TableView view, Truth truth) {
-    int keys = view.version() == version ? SAMPLED_KEYS : Traffic.KEYS;
+  private boolean shows(TableView view, Truth truth, int keys) {
     return truth.state(view.version(), view.position()) != null
         && IntStream.range(0, keys)
             .mapToObj(i -> Traffic.key((int) ((view.position() + i) % Traffic.KEYS)))

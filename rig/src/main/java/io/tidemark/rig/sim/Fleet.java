@@ -273,12 +273,17 @@ final class Fleet {
 
   /** Rolls back with no target, unless that is refused. */
   void rollBack(boolean oneWave) {
+    rollBackTo(0, oneWave);
+  }
+
+  /** The same, to this version; 0 stands for the one before. */
+  void rollBackTo(long version, boolean oneWave) {
     OriginHost.Incarnation life = servingOrigin().map(OriginHost::life).orElse(null);
     if (life == null) {
       return;
     }
     try {
-      long target = control().releases().rollbackTarget(0).number();
+      long target = control().releases().rollbackTarget(version).number();
       Published.Status status = control().history().get(target).orElseThrow().status();
       if (status != Published.Status.LIVE && status != Published.Status.RETIRED) {
         throw new AssertionError("ROLLS_BACK: the default is version " + target + ", " + status);

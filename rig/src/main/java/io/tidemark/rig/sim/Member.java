@@ -74,7 +74,10 @@ abstract sealed class Member permits OriginHost, SimRelay, SimSubscriber {
   final void retire() {
     original.twins.remove(this);
     scope.close();
+    onRetired();
   }
+
+  void onRetired() {}
 
   abstract void boot();
 

@@ -1,5 +1,8 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.core.TableName;
+import java.util.Map;
+import java.util.HashMap;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
@@ -58,12 +61,17 @@ final class SimSubscriber extends Member {
   private final Set<Slice> everHeld = new HashSet<>();
   private final Verdicts verdicts = new Verdicts();
 
+  /** The readers of its host's dropped tables, which wait for the next of each name. */
+  private final Map<TableName, AttachedReader> waiting;
+
   SimSubscriber(Fleet fleet, int number, String zone) {
     super(fleet, Role.SUBSCRIBER, number, zone);
+    waiting = new HashMap<>();
   }
 
   SimSubscriber(Fleet fleet, SimSubscriber original) {
     super(fleet, original);
+    waiting = original.waiting;
     drawsSlices = original.drawsSlices;
     shares = original.shares;
     watched = original.watched;
@@ -79,7 +87,8 @@ final class SimSubscriber extends Member {
       closeTable();
     }
     if (shares && attached == null) {
-      attached = new AttachedReader(this);
+      attached = Objects.requireNonNullElseGet(waiting.remove(fleet.table()), () -> new AttachedReader(this));
+      attached.await(this);
     }
     if (drawsSlices && (subscription == null || random.nextBoolean())) {
       int count = random.nextInt(8) == 0 ? random.nextInt(1, 65) : random.nextInt(1, 5);
@@ -144,8 +153,22 @@ final class SimSubscriber extends Member {
   }
 
   @Override
+  void onRetired() {
+    if (attached != null) {
+      closeTable();
+      attached.drop();
+      waiting.put(fleet.table(), attached);
+      attached = null;
+    }
+  }
+
+  @Override
   void freeMemory() {
     closeTable();
+    if (fleet.table().isDefault()) {
+      waiting.values().forEach(AttachedReader::close);
+      waiting.clear();
+    }
     if (attached != null) {
       attached.close();
       attached = null;

@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.tidemark.core.Health.State.LIVE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,14 +73,43 @@ class RollbackSwitchStoriesTest {
     fleet.rollBack(true);
     untilAllServe(3, 2);
 
+    assertRebuildsWithNoSource(3);
+  }
+
+  @Test
+  void soDoesOneWhoseRollbackOfADeltaWasUndone() {
+    sim.runFor(ofSeconds(20));
+    fleet.writing(false);
+    fleet.refresh(0.05, true);
+    untilAllServe(3, 60);
+    for (long version = 4; version <= 5; version++) {
+      sim.runUntil(fleet::isSettled, ofSeconds(60));
+      fleet.rollBackTo(version - 2, true);
+      untilAllServe(version, 10);
+    }
+    assertRebuildsWithNoSource(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the log has outgrown the former checkpoint, and the switch does not wait for a new one",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatHasTakenMuchLogSinceTheRewrite() {
+    sim.runFor(ofSeconds(120));
+    fleet.rollBack(true);
+    sim.runUntil(() -> host.health().version() == 3, ofSeconds(10));
+    assertRebuildsWithNoSource(3);
+  }
+
+  private void assertRebuildsWithNoSource(long version) {
     fleet.isolate(List.of(host));
     host.start();
     sim.runFor(ofSeconds(40));
     assertThat(host.subscription().replica().ready()).isTrue();
-    assertThat(host.health().version()).isEqualTo(3);
-    fleet.healNetwork();
+    assertThat(host.health().version()).isEqualTo(version);
 
-    untilAllServe(3, 60);
+    fleet.healNetwork();
+    untilAllServe(version, 60);
     assertExact();
   }
 

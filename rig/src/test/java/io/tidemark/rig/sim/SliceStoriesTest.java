@@ -206,4 +206,18 @@ class SliceStoriesTest {
     untilAllServe(2);
     assertThat(reviewed).containsExactly(2L);
   }
+
+  @Test
+  void aHostThatIsKilledAsSoonAsItServesAWiderSliceRebuildsItWithNoSource() {
+    sim.runFor(ofSeconds(5));
+    host.slice = new Slice(0, 2);
+    host.start();
+    untilAllServe(1);
+
+    fleet.isolate(List.of(host));
+    host.start();
+    sim.runUntil(() -> replica().ready(), ofSeconds(60));
+    fleet.healNetwork();
+    untilAllServe(1);
+  }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import java.util.List;
 import io.tidemark.origin.control.Command;
 import io.tidemark.replica.Observer;
 import io.tidemark.store.TableView;
@@ -100,6 +101,49 @@ class StartWithoutOriginsTest {
       sim.runFor(ofSeconds(25));
       assertThat(host.subscription().replica().ready()).as("%s", host.health()).isTrue();
       assertThat(host.health().version()).isOne();
+    } finally {
+      fleet.freeMemory();
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aHostThatMissedAVersionServesItWhateverTheOtherRelayHasBeenThrough(int seed) {
+    var sim = new Simulation(seed);
+    var random = new SplittableRandom(seed);
+    var fleet = new Fleet(sim, 2, 3, 2);
+    try {
+      SimSubscriber host = fleet.subscribers().get(random.nextInt(2));
+      SimRelay other = fleet.relays().get(1 + random.nextInt(2));
+      fleet.start();
+      sim.runUntil(() -> host.subscription().replica().ready(), ofSeconds(30));
+      sim.runFor(ofSeconds(3));
+      host.host.kill();
+      fleet.refresh(0.1, true);
+      sim.runUntil(() -> fleet.isSettled() && fleet.catalog().live() == 2, ofSeconds(120));
+      sim.runFor(ofSeconds(5));
+
+      int fault = seed % 4;
+      if (fault == 0) {
+        fleet.isolate(List.of(other));
+      } else if (fault == 1) {
+        other.host.pause();
+      } else if (fault == 2) {
+        other.start();
+      }
+      sim.runFor(ofMillis(random.nextInt(2000)));
+      fleet.origins().forEach(origin -> origin.host.pause());
+      fleet.healNetwork();
+      if (fault == 3) {
+        other.start();
+      }
+      sim.runFor(ofMillis(random.nextInt(5000)));
+
+      fleet.nameRelay(fleet.relays().getFirst());
+      host.start();
+      sim.runFor(ofSeconds(20));
+      assertThat(host.subscription().replica().ready()).as("%s", host.health()).isTrue();
+      assertThat(host.health().version()).isEqualTo(2);
     } finally {
       fleet.freeMemory();
     }

@@ -9,12 +9,10 @@ from ..check_time import FRESH_S, OF_ONE_NODE, ROUNDING_S
 from ..history import brief
 from ..model import MARK, Change
 from ..record import Event
-from ..scenarios import SCENARIOS
 from .fleet import WHOLE
 from .history import EARLY_S, History, log_of
 from .model import holds, row_of
 
-ATTACHED = ("java", "c", "go", "python")
 LATE_S = 2  # The manual gives no bound on how far the log's time may trail the true one. One second is rounding.
 
 
@@ -70,23 +68,8 @@ def whole_states(history: History) -> Iterator[str]:
             yield f"{len(wrong)} rows, as {wrong[0]} is {rows.get(wrong[0])} and not {right[wrong[0]]}: {show(read)}"
 
 
-def _left_halted_version(history: History, old: Event, new: Event) -> bool:
-    """Whether an attached reader's agent started anew after it had served that version, which was halted."""
-    log, node = history.logs[log_of(old)], old["node"]
-    shown = min(
-        (
-            read["t0"]
-            for read in log.events["read"]
-            if read["via"] in ATTACHED and (read["node"], read["version"]) == (node, old["version"])
-        ),
-        default=math.inf,
-    )
-    starts = [start["t1"] for start in history.events["holding"] if start["node"] == node]
-    return new["via"] in ATTACHED and old["version"] in log.halted and any(shown < time < new["t1"] for time in starts)
-
-
 def never_back(history: History) -> Iterator[str]:
-    """An attached reader is one process through all its agents, but a new one may take it back from a halted version."""
+    """An attached reader is one process through all its agents."""
     processes = defaultdict(list)
     for read in history.events["read"]:
         if read["life"] is not None and log_of(read) != "temp":
@@ -96,8 +79,7 @@ def never_back(history: History) -> Iterator[str]:
             if log_of(old) != log_of(new):
                 back = int(log_of(new).split("#")[1]) < int(log_of(old).split("#")[1])
             else:
-                back = new["version"] < old["version"] and not _left_halted_version(history, old, new)
-                back |= new["position"] < old["position"]
+                back = new["version"] < old["version"] or new["position"] < old["position"]
             if back:
                 yield f"{show(old)} and then {show(new)}"
 
@@ -215,13 +197,6 @@ def right_refusals(history: History) -> Iterator[str]:
                 yield f"the keys are held: {show(refusal)}"
 
 
-def _may_be_unready(history: History, refusal: Event) -> bool:
-    """The manual has two cases: a table that outgrew its cap, and an embedded agent's own views as it reloads."""
-    agents = SCENARIOS[history.events["run"][0]["scenario"]].traits.agents
-    reloads = refusal["via"] == "view" and refusal["node"] in agents and history.is_recovering("exhaust_heap", refusal)
-    return reloads or history.is_swollen(refusal)
-
-
 def stays_ready(history: History) -> Iterator[str]:
     """Attached readers go on through their agent's restart, unless it changes the slice."""
     since: dict[tuple[object, ...], float] = {}
@@ -231,7 +206,7 @@ def stays_ready(history: History) -> Iterator[str]:
             since.setdefault(tuple(map(read.get, fields)), read["t1"])
     for refusal in history.events["refusal"]:
         if since.get(tuple(map(refusal.get, fields)), math.inf) < refusal["t0"] and len({*history.slices(refusal)}) < 2:
-            if refusal["error"] == "not_ready" and not _may_be_unready(history, refusal):
+            if refusal["error"] == "not_ready" and not history.is_swollen(refusal):
                 yield f"it had been ready: {show(refusal)}"
             if refusal["error"] == "expired" and refusal["t1"] - refusal["t0"] < 0.9:
                 yield f"a view lasted under a second: {show(refusal)}"

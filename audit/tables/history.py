@@ -6,7 +6,6 @@ from collections import defaultdict
 
 from ..model import MARK, Change
 from ..record import Event, Events
-from ..scenarios import RECOVERY_S
 from .model import Row, changed, visible
 
 EARLY_S = 0.1
@@ -25,7 +24,6 @@ class Log:
         self.versions = {v["version"]: v for listing in events["versions"] for v in listing["versions"]}
         listed = [(listing["t1"], v) for listing in reversed(events["versions"]) for v in listing["versions"]]
         self.live_by = {v["version"]: time for time, v in listed if v["state"] == "live"}
-        self.halted = {v["version"] for _, v in listed if v["state"] in ("halted", "withdrawn")}
         self.builds = {build["id"]: build for build in events["build"]}
         self.keys = set(self.by_key).union(*(build["rows"] for build in events["build"]))
         self.timelines: dict[tuple[int | None, str], tuple[list[int], list[Row]]] = {}
@@ -105,9 +103,6 @@ class History:
     def has_had(self, fault: str, event: Event, since: float = 0) -> bool:
         faults = (each for each in self.events["fault"] if each["fault"] == fault)
         return any(each["node"] == event["node"] and since < each["t1"] < event["t1"] for each in faults)
-
-    def is_recovering(self, fault: str, event: Event) -> bool:
-        return self.has_had(fault, event, event["t0"] - RECOVERY_S)
 
     def is_swollen(self, event: Event) -> bool:
         """Whether its table has outgrown the caps since all hosts were last level."""

@@ -1,7 +1,9 @@
 // Tables and their views: which file, which state, and what time.
 #include <errno.h>
 #include <inttypes.h>
+#include <limits.h>
 #include <stdio.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -116,13 +118,30 @@ static void forget_if_dropped(tidemark_table *table, const mapping *next) {
   table->drops = drops;
 }
 
+// Whether no file will come to this path: the agent does not list it, or a mount has kept a deleted folder.
+static bool is_ruled_out(const char *path) {
+  const char *name = strrchr(path, '/') + 1;
+  char other[PATH_MAX], listed[80];
+  struct stat folder;
+  snprintf(other, sizeof other, "%.*s", (int)(name - path), path);
+  if (!stat(other, &folder) && !folder.st_nlink) return true;
+  snprintf(other, sizeof other, "%.*stables", (int)(name - path), path);
+  FILE *in = fopen(other, "re");
+  if (!in) return false;
+  bool found = false;
+  while (!found && fscanf(in, "%79s", listed) == 1) found = !strcmp(listed, name);
+  fclose(in);
+  return !found;
+}
+
 // Moves the table to the file that is at its path now. Needs its lock.
 static tidemark_status follow(tidemark_table *table) {
   if (table->detached) return TIDEMARK_NOT_READY;
   if (table->current && tdm_is_at(table->current, table->path)) return TIDEMARK_OK;
   mapping *next = NULL;
   tidemark_status status = tdm_map(table->path, &next);
-  if (status && !may_be_superseded(table->current)) return TIDEMARK_OK;
+  bool gone = status == TIDEMARK_NOT_READY && table->current && is_ruled_out(table->path);
+  if (status && !gone && !may_be_superseded(table->current)) return TIDEMARK_OK;
   if (status && status != TIDEMARK_NOT_READY) return status;
   if (table->current && !copy_newest_state(table->current, table->reached)) table->reached[STEP] = 0;
   if (next) forget_if_dropped(table, next);
@@ -296,6 +315,9 @@ int64_t tidemark_time(tidemark_view *view) {
   int64_t lead = view->state[LOG_LEAD], known = raise_to(&table->latest_time, view->state[LEAST_TIME]);
   if (lead != INT64_MIN) {
     int64_t now = (boot_nanos(table) / MILLION + lead) / 1000, guessed = atomic_load(&table->guessed_time);
+    // A time so far ahead of the state's comes from another history.
+    int64_t least = view->state[LEAST_TIME], own = least > now ? least : now;
+    if (known - own > MOST_SKEW_SECONDS) atomic_store(&table->latest_time, own);
     if (guessed != 0) {
       if (guessed - now <= MOST_SKEW_SECONDS) raise_to(&table->latest_time, guessed);
       atomic_store(&table->guessed_time, 0);

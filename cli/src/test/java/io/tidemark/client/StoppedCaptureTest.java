@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.cli.OneOrigin;
 import io.tidemark.core.Change;
 import io.tidemark.core.Shards;
-import io.tidemark.store.NotReadyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host that has failed when the origins are lost may have the last copy of the table. */
 class StoppedCaptureTest {
@@ -29,9 +27,6 @@ class StoppedCaptureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a scan reads each row's newest image, and a torn table has some of the next state",
-      withExceptions = NotReadyException.class)
   void soDoesOneThatFailedInTheMiddleOfAWrite() throws Exception {
     captureAfter(life ->
         life.transport

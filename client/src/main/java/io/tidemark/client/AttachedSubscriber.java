@@ -1,18 +1,13 @@
 package io.tidemark.client;
 
-import static io.tidemark.core.Health.NONE;
-
 import io.tidemark.client.scan.AgentScan;
 import io.tidemark.client.watch.Watch;
 import io.tidemark.client.watch.WatchOptions;
-import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Clock;
 import io.tidemark.net.SystemClock;
-import io.tidemark.replica.ReplicaSettings;
-import io.tidemark.replica.Staleness;
 import io.tidemark.store.AttachedTable;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
@@ -109,7 +104,7 @@ final class AttachedSubscriber extends TableSubscriber {
   @Override
   boolean followedOriginsAt(long nanos) {
     try (TableView view = table.open(null)) {
-      return view.freshAsOfNanos() >= nanos;
+      return Math.max(view.freshAsOfNanos(), table.logFreshAsOfNanos()) >= nanos;
     } catch (NotReadyException | DivergedException e) {
       return false;
     }
@@ -117,46 +112,8 @@ final class AttachedSubscriber extends TableSubscriber {
 
   @Override
   public Status status() {
-    try (View view = view()) {
-      Staleness staleness = view.staleness();
-      boolean behind = staleness.exceeds(ReplicaSettings.defaults().behindAfter());
-      String reason = behind ? "the agent has stopped, or is behind itself" : "";
-      return status(
-          new Health(
-              behind ? Health.State.BEHIND : Health.State.LIVE,
-              null,
-              view.version(),
-              view.position(),
-              staleness.known() ? staleness.millis() : NONE,
-              NONE,
-              false,
-              NONE,
-              NONE,
-              reason,
-              NONE),
-          view.rows());
-    } catch (NotReadyException | DivergedException e) {
-      Health.State state =
-          e instanceof DivergedException ? Health.State.DIVERGED : Health.State.LOADING;
-      return status(
-          new Health(
-              state,
-              null,
-              NONE,
-              NONE,
-              NONE,
-              NONE,
-              false,
-              NONE,
-              NONE,
-              String.valueOf(e.getMessage()),
-              NONE),
-          0);
-    }
-  }
-
-  private static Status status(Health health, long rows) {
-    return new Status(SELF, health.version() != NONE, health, null, 0, 0, 0, rows, 0, 0, 0, 0, 0);
+    AttachedHealth now = AttachedHealth.of(table, null);
+    return new Status(SELF, now.isReady(), now.health(), null, 0, 0, 0, now.rows(), 0, 0, 0, 0, 0);
   }
 
   @Override

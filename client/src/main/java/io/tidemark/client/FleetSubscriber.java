@@ -9,6 +9,7 @@ import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.FolderLock;
 import io.tidemark.net.Shutdown;
+import io.tidemark.net.SystemClock;
 import io.tidemark.net.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -121,9 +122,18 @@ final class FleetSubscriber extends TableSet<HeldTable> {
         if (scans != null) {
           scans.keepListening();
         }
+        SystemClock.INSTANCE.lookForPause();
+        listSharedTables();
       } catch (Throwable _) {
         // It is tried on the next look.
       }
+    }
+  }
+
+  private void listSharedTables() throws IOException {
+    SharedFolder share = options.share();
+    if (share != null && (tidied || supervisors.stream().anyMatch(Supervisor::isDropped))) {
+      share.promiseOnly(tables().stream().filter(name -> !table(name).isDropped()).toList());
     }
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.net.SystemClock;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.Subscription;
+import io.tidemark.store.AttachedTable;
 import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
@@ -86,7 +87,14 @@ final class HeldTable extends StoreSubscriber {
   @Override
   WatchSource.@Nullable Written written() {
     Incarnation life = supervisor.shown();
-    return life.isReady() ? new WatchSource.Written(life.table, life.loop) : null;
+    return life.isReady() && life.handedOver() == null
+        ? new WatchSource.Written(life.table, life.loop)
+        : null;
+  }
+
+  @Override
+  @Nullable AttachedTable handedOver() {
+    return supervisor.shown().handedOver();
   }
 
   Supervisor supervisor() {

@@ -13,15 +13,20 @@ import io.tidemark.core.io.Loop;
 import io.tidemark.core.io.TableScope;
 import io.tidemark.net.Address;
 import io.tidemark.net.Fuse;
+import io.tidemark.net.SystemClock;
 import io.tidemark.net.Transport;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.Predecessor;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.Subscription;
+import io.tidemark.store.AttachedTable;
 import io.tidemark.store.Table;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -54,6 +59,11 @@ final class Incarnation {
   private final Node self;
   private final @Nullable Status before;
   private volatile boolean hidden;
+
+  /** Its shared file, once that has been left to the next life. */
+  private volatile @Nullable AttachedTable handedOver;
+
+  private @Nullable UUID handedLog;
   private boolean withdrawn;
   private boolean freed;
 
@@ -143,7 +153,8 @@ final class Incarnation {
   }
 
   boolean isReady() {
-    return !hidden && replica.ready();
+    AttachedTable file = handedOver;
+    return !hidden && replica.ready() && (file == null || AttachedHealth.of(file, null).isReady());
   }
 
   /** From now on it is not ready. */
@@ -152,6 +163,10 @@ final class Incarnation {
   }
 
   synchronized Health health() {
+    AttachedTable file = handedOver;
+    if (file != null && !hidden) {
+      return AttachedHealth.of(file, handedLog).health();
+    }
     Health health = withdrawn ? WITHOUT_TABLE : subscription.health();
     return fullFolder == null
         ? health
@@ -185,11 +200,39 @@ final class Incarnation {
         catalog == null ? TablePolicy.DEFAULT : catalog.policy());
   }
 
+  /**
+   * Once its loops have ended: has new views read its shared file as other processes do, and closes
+   * its table, so that the next life can take that file over.
+   *
+   * @param patient whether to leave the table open, and say false, while it has views
+   */
+  synchronized boolean handOver(Path file, boolean patient) {
+    if (handedOver == null && isReady()) {
+      handedLog = health().logId();
+      try {
+        handedOver = new AttachedTable(file, SystemClock.INSTANCE);
+      } catch (IOException _) {
+        hide(); // The next life cannot use that file either.
+      }
+    }
+    withdrawn = true;
+    if (!freed && table.withdraw() && patient) {
+      return false;
+    }
+    closeTable();
+    return true;
+  }
+
+  /** Null unless views are to read the file that it has handed over. */
+  @Nullable AttachedTable handedOver() {
+    return handedOver;
+  }
+
   /** Once its loops have ended: lets no more views open, and says whether any is left. */
   synchronized boolean withdraw() {
     hide();
     withdrawn = true;
-    return !freed && table.withdraw();
+    return (!freed && table.withdraw()) || handedOver != null;
   }
 
   /** Once its loops have ended: pins the state that it stopped at. */
@@ -205,6 +248,11 @@ final class Incarnation {
   /** Once its loops have ended: gives the table's memory back. Its readers expire. */
   synchronized void free() {
     withdraw();
+    Optional.ofNullable(handedOver).ifPresent(AttachedTable::close);
+    closeTable();
+  }
+
+  private void closeTable() {
     if (!freed) {
       table.close();
       freed = true;

@@ -8,6 +8,7 @@ import io.tidemark.store.LeftState;
 import io.tidemark.store.SharedTables;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
+import io.tidemark.store.TableList;
 import io.tidemark.store.TableSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -74,6 +75,11 @@ record SharedFolder(Path path) {
         throw new UncheckedIOException(e.getMessage(), e);
       }
     };
+  }
+
+  /** Tells readers that no other table will have a file. */
+  void promiseOnly(List<String> tables) throws IOException {
+    TableList.keep(path, tables.stream().map(name -> name + SUFFIX).toList());
   }
 
   /** Those that can be read. */

@@ -4,6 +4,7 @@ import io.tidemark.client.watch.Watch;
 import io.tidemark.client.watch.WatchOptions;
 import io.tidemark.client.watch.WatchSource;
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.AttachedTable;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
@@ -15,6 +16,11 @@ abstract sealed class StoreSubscriber extends TableSubscriber permits HeldTable,
   private final UnaryOperator<TableView> reopening = this::reopen;
 
   abstract Table store();
+
+  /** The shared file that views read in its place, while an agent reloads. */
+  @Nullable AttachedTable handedOver() {
+    return null;
+  }
 
   /** The same table, with its writer; null while it is not ready. */
   abstract WatchSource.@Nullable Written written();
@@ -57,11 +63,17 @@ abstract sealed class StoreSubscriber extends TableSubscriber permits HeldTable,
     view.close();
     requireHeld();
     Table table = store();
+    AttachedTable file = handedOver();
+    if (file != null) {
+      TableView opened = file.open(view);
+      // The file can be a step ahead of a table that has been shown meanwhile.
+      return file.equals(handedOver()) ? opened : reopen(opened);
+    }
     try {
       return (table.owns(view) ? view : table.newView()).open();
     } catch (NotReadyException e) {
       requireHeld();
-      if (table.equals(store())) {
+      if (table.equals(store()) && handedOver() == null) {
         throw e;
       }
       return reopen(view);

@@ -54,6 +54,9 @@ final class Supervisor {
    */
   private static final Duration DISK_PATIENCE = Duration.ofSeconds(15);
 
+  /** How long its own open views may hold up the reload of an agent. */
+  private static final Duration VIEW_PATIENCE = Duration.ofSeconds(1);
+
   private static final Duration LOOKUP_TIME = Duration.ofSeconds(15);
   static final Duration LEAVE_TIME = Duration.ofSeconds(5);
 
@@ -103,6 +106,7 @@ final class Supervisor {
   private @Nullable Incarnation stopped;
   private @Nullable Predecessor predecessor;
   private long replacedNanos;
+  private long handOverNanos;
   private Stall stall;
   private @Nullable CompletableFuture<?> lookup;
   private long startedNanos = System.nanoTime();
@@ -408,10 +412,15 @@ final class Supervisor {
     }
     stall = new Stall(directory::lookup);
     startedNanos = nowNanos;
-    Runnable makeRoom = former::free;
+    Runnable makeRoom = host.share() == null ? former::free : null;
     Status before = former.status();
-    if (host.share() != null) {
-      former.free(); // The next life takes its file over.
+    SharedFolder share = host.share();
+    if (share != null) {
+      handOverNanos = former.handedOver() == null ? nowNanos : handOverNanos;
+      boolean patient = former.isReady() && nowNanos - handOverNanos < VIEW_PATIENCE.toNanos();
+      if (!former.handOver(share.fileOf(options.name()), patient)) {
+        return;
+      }
     }
     long formerBytes = former.table.memoryBytes();
     try {

@@ -9,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
 
 /**
  * The machine's clocks. {@link System#nanoTime} stands still while a machine is suspended, which
@@ -29,7 +30,20 @@ public final class SystemClock implements Clock {
   private static final ThreadLocal<MemorySegment> TIMESPEC =
       ThreadLocal.withInitial(() -> MemorySegment.ofArray(new long[2]));
 
+  private final HardwareClock hardware =
+      new HardwareClock(Path.of("/sys/class/rtc/rtc0/since_epoch"), this::nanos);
+
   private SystemClock() {}
+
+  /** Brings {@link #missedMillis} up to date. It may block for some milliseconds. */
+  public void lookForPause() {
+    hardware.read();
+  }
+
+  @Override
+  public long missedMillis() {
+    return hardware.missedMillis();
+  }
 
   @Override
   public long nanos() {

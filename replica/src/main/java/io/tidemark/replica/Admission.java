@@ -119,10 +119,12 @@ final class Admission {
     return last > parts.table().version() && permitsOwn(last);
   }
 
-  /** Whether the host may take an offered version. Only a table that nobody reads, and that it may not serve, goes back. */
+  /**
+   * Whether the host may take an offered version. Only a table that nobody reads, and that it may
+   * not serve, goes back.
+   */
   boolean admits(Catalog catalog, long version) {
-    long oldest =
-        hasReaders() || admitsTable() ? held() : target.inherited(catalog);
+    long oldest = hasReaders() || admitsTable() ? held() : target.inherited(catalog);
     return version >= oldest && permits(version, catalog, offeredNote(catalog));
   }
 
@@ -182,7 +184,8 @@ final class Admission {
             && version == catalog.live()
             && vetoed(target.wanted(catalog));
     return target.verdict(
-        version, host -> new Verdict.Evidence(host, catalog, standsIn || confirmed(), note, vetoed));
+        version,
+        host -> new Verdict.Evidence(host, catalog, standsIn || confirmed(), note, vetoed));
   }
 
   /** A tick comes after its catalog, so one from this process's time shows that to be recent. */
@@ -247,7 +250,11 @@ final class Admission {
       String last =
           note.served() > version ? "it last served version %d, and ".formatted(note.served()) : "";
       return "%sversion %d is %s, so it starts only on %s"
-          .formatted(last, version, state.words(), tookOver ? "a later one, as its readers have that" : "another");
+          .formatted(
+              last,
+              version,
+              state.words(),
+              tookOver ? "a later one, as its readers have that" : "another");
     }
     String unlessNamed = ", so it serves no other unless the origins name it";
     return switch (note.kind()) {

@@ -327,7 +327,9 @@ final class Checkpoints implements Keeper {
     if (step.kind() == Step.Kind.REPAIR && !keptGroups.hasAll(table.groups())) {
       urgent = true;
       newGroupsDueNanos =
-          parts.env().clock().nanos() + SETTLE.toNanos() + (long) (5 * WRITE_NANOS_A_BYTE * table.rowBytes());
+          parts.env().clock().nanos()
+              + SETTLE.toNanos()
+              + (long) (5 * WRITE_NANOS_A_BYTE * table.rowBytes());
     }
     notBeforeNanos = urgent ? parts.env().clock().nanos() : notBeforeNanos;
     if (step.kind() == Step.Kind.CHECKPOINT) {

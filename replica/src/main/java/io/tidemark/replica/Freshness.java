@@ -83,6 +83,7 @@ final class Freshness {
     boolean known = logNanos != Table.UNKNOWN && feedLagNanos != Tick.UNPROVED;
     long fedNanos = withheld ? Table.UNKNOWN : known ? logNanos - feedLagNanos : inheritedNanos;
     boolean lacksVersion = leftBehind || (versionInherited && outdated);
+    table.logFreshAsOf(withheld ? Table.UNKNOWN : logNanos);
     table.freshAsOf(lacksVersion ? Math.min(fedNanos, versionNanos) : fedNanos);
   }
 

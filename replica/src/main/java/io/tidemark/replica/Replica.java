@@ -103,8 +103,7 @@ public final class Replica {
     this.keeper = keeper.apply(parts);
     this.planner = new Planner(parts, this.keeper, target, this::onSwitch);
     this.rebuilding = new Rebuilding(env.clock(), settings.behindAfter(), errands);
-    this.readiness =
-        new Readiness(parts, this.keeper, planner.admission(), rebuilding);
+    this.readiness = new Readiness(parts, this.keeper, planner.admission(), rebuilding);
     this.standing =
         new ReplicaHealth(env.clock(), table, served.freshness(), settings.behindAfter());
     budget.lift(true);
@@ -498,10 +497,10 @@ public final class Replica {
 
   /** Once its loop has ended: as {@link #capture}, of the state at which it stopped. */
   public ExactState captureStopped() {
-    if (!table.loaded() || parts.integrity().diverged() || !parts.served().whole()) {
+    if (!table.loaded() || parts.integrity().diverged()) {
       throw new NotReadyException("the table stopped in a state that cannot be scanned");
     }
-    return parts.served().capture();
+    return parts.served().captureStopped();
   }
 
   private <T> CompletableFuture<T> ifSound(Supplier<T> pin, Function<T, Scan> scanOf) {

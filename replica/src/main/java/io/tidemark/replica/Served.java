@@ -12,6 +12,8 @@ import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.Bookmark;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Scan;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
@@ -59,7 +61,7 @@ final class Served {
   private final Runnable wake;
   private final Costs costs = new Costs();
   private final Trail trail = new Trail();
-  private final LogTime time = new LogTime();
+  private LogTime time = new LogTime();
 
   /** An origin holds versions that no catalog lists yet. */
   private final boolean goesByCatalog;
@@ -92,6 +94,10 @@ final class Served {
   private long appliedChanges;
   private long backlogSinceNanos = Long.MAX_VALUE;
   private boolean noting;
+
+  // Of the run that is being applied.
+  private long applyingThrough = -1;
+  private long applyingChain;
 
   // Of the cursors in the bookmark.
   private long markedEpoch;
@@ -178,6 +184,7 @@ final class Served {
       unconfirmedThrough = -1;
       stranded = EpochHistory.NONE;
       unreachable = null;
+      time = new LogTime();
     }
     switchedAtNanos = env.clock().nanos();
     trail.clear();
@@ -204,6 +211,7 @@ final class Served {
   /** The same, but not past the batch that reaches this position. */
   List<Change> follow(long through, Runnable afterEach) {
     var applied = new ArrayList<Change>();
+    keepOfferedTime();
     if (!onOfferedLog()) {
       return applied;
     }
@@ -341,9 +349,12 @@ final class Served {
     if (margin != null && hasLevelCursors()) {
       margin.add(run, contents, this::resumption);
     }
+    applyingThrough = last.through();
+    applyingChain = linked;
     try {
       table.apply(changes, last.through());
     } catch (TableFullException e) {
+      applyingThrough = -1;
       return Block.MEMORY_FULL;
     }
     noting = true;
@@ -363,6 +374,7 @@ final class Served {
     }
     appliedChanges += changes.size();
     noting = false;
+    applyingThrough = -1;
     changes.removeIf(change -> change.op() == Change.Op.SWEEP);
     applied.addAll(changes);
     return null;
@@ -388,6 +400,15 @@ final class Served {
       long wallMillis = env.clock().wallMillis();
       long now = env.clock().nanos();
       table.setTime(time.millis(newest, wallMillis, now), now);
+    }
+  }
+
+  private void keepOfferedTime() {
+    Tick newest = foreign() ? feed.tickAt(Long.MAX_VALUE) : null;
+    if (newest == null || newest.unixMillis() == 0) {
+      table.forgetOfferedTime();
+    } else {
+      table.setOfferedTime(newest.unixMillis(), newest.atNanos());
     }
   }
 
@@ -567,15 +588,26 @@ final class Served {
     return new ExactState(table.scan(), Objects.requireNonNull(logId), chain, cursors.cursors());
   }
 
-  /** Whether no failure has left the table, or what is known of it, half way through a step. */
-  boolean whole() {
+  /**
+   * The same after a failure. Refuses if that came in a switch, as the rows may be another log's.
+   */
+  ExactState captureStopped() {
+    Scan scan = table.scanLastState();
     Trail.Point last = trail.last();
-    return !table.torn()
-        && !noting
-        && last != null
-        && last.version() == table.version()
-        && last.position() == table.position()
-        && table.digest().equals(last.digest());
+    boolean known =
+        last != null
+            && last.version() == scan.version()
+            && last.position() == scan.position()
+            && scan.digest().equals(last.digest());
+    if (!known && scan.position() != applyingThrough) {
+      scan.close();
+      throw new NotReadyException("the table stopped in the middle of a switch");
+    }
+    return new ExactState(
+        scan,
+        Objects.requireNonNull(logId),
+        known ? chain : applyingChain,
+        noting ? null : cursors.cursors());
   }
 
   /** The state of a stage that is level with the table. */

@@ -124,7 +124,11 @@ public final class Subscription {
       if (own.logId() == null && displaced.awaitsAdoption(catalog, target)) {
         own = own.with(Problem.Kind.TABLE.of(Reasons.FOREIGN_FILE));
       } else if (!replica.ready() && target.takesReadersBack(catalog, target.wanted(catalog))) {
-        own = own.with(Problem.Kind.TABLE.of("its readers have version %d, so it starts on no earlier one".formatted(displaced.version())));
+        own =
+            own.with(
+                Problem.Kind.TABLE.of(
+                    "its readers have version %d, so it starts on no earlier one"
+                        .formatted(displaced.version())));
       }
     }
     return own.with(Problem.Kind.DISK.of(bulk.problem())).with(follower.problems());

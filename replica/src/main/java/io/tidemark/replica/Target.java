@@ -67,7 +67,10 @@ sealed interface Target {
 
     @Override
     public boolean takesReadersBack(@Nullable Catalog catalog, long version) {
-      return displaced != null && catalog != null && !displaced.isForeignTo(catalog) && version < displaced.version();
+      return displaced != null
+          && catalog != null
+          && !displaced.isForeignTo(catalog)
+          && version < displaced.version();
     }
 
     @Override

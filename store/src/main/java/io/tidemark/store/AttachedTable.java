@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ public final class AttachedTable implements AutoCloseable {
 
   private final Path path;
   private final Clock clock;
-  private final ViewClock viewClock;
+  private final AtomicReference<ViewClock> viewClock;
   private volatile @Nullable FileSource source;
   private volatile @Nullable FileSource former;
   private long replacedNanos;
@@ -49,7 +50,7 @@ public final class AttachedTable implements AutoCloseable {
   public AttachedTable(Path path, Clock clock) throws IOException {
     this.path = path;
     this.clock = clock;
-    viewClock = new ViewClock(clock);
+    viewClock = new AtomicReference<>(new ViewClock(clock));
     checkedNanos = clock.nanos();
     try {
       follow();
@@ -91,6 +92,15 @@ public final class AttachedTable implements AutoCloseable {
     return (reused != null && reused.isOf(current) ? reused : new TableView(current)).open();
   }
 
+  /**
+   * When the writer last knew its position to be the head, whatever feeds lag; {@link
+   * Table#UNKNOWN} if it does not say, as release 0.4.0 does not.
+   */
+  public long logFreshAsOfNanos() {
+    FileSource current = source;
+    return current == null ? Table.UNKNOWN : current.logFreshAsOfNanos();
+  }
+
   /** Moves to the file at the path now, if that is another. */
   public synchronized void check() {
     checkedNanos = clock.nanos();
@@ -99,7 +109,8 @@ public final class AttachedTable implements AutoCloseable {
     }
     try {
       FileSource current = source;
-      if (current != null && (current.mayBeSuperseded() || Files.exists(path))) {
+      if (current != null
+          && (current.mayBeSuperseded() || Files.exists(path) || TableList.rulesOut(path))) {
         follow();
       }
     } catch (IOException e) {

@@ -36,7 +36,6 @@ final class Engine {
   final Dictionary dictionary = new Dictionary();
   final Clock clock;
   final Pauses pauses;
-  final ViewClock viewClock;
   final Prefetch prefetch;
   final Reclaimer reclaimer;
   final Renewal renewal;
@@ -45,6 +44,12 @@ final class Engine {
   final RowWriter rows;
   final Upkeep upkeep;
   final @Nullable Sharing sharing;
+
+  /** The served history's. Another history brings its own. */
+  volatile ViewClock viewClock;
+
+  /** See {@link Table#setOfferedTime}. */
+  volatile @Nullable ViewClock offeredClock;
 
   /** Shards in which a reader has met damage, for the writer to scrub at once. */
   final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
@@ -116,7 +121,7 @@ final class Engine {
     renewal = new Renewal(allocator, reclaimer, dictionary);
     drafting = new Drafting(allocator, reclaimer, sharing);
     shards = new ShardWriter(allocator, drafting, reclaimer, renewal);
-    rows = new RowWriter(shards, drafting, dictionary, viewClock);
+    rows = new RowWriter(shards, drafting, dictionary, time -> viewClock.atLeast(time));
     upkeep = new Upkeep(this);
     Allocator memory = allocator;
     MemorySegment.NULL.reinterpret(lifetime, _ -> memory.close());
@@ -133,6 +138,10 @@ final class Engine {
     MemorySegment.NULL.reinterpret(lifetime, _ -> path.close());
   }
 
+  ViewClock stageClock() {
+    return Objects.requireNonNullElse(offeredClock, viewClock);
+  }
+
   Sharing shared() {
     return Objects.requireNonNull(sharing);
   }
@@ -147,7 +156,7 @@ final class Engine {
   }
 
   /** See {@link Table#awaitsAttachedViews}. */
-  boolean awaitsAttachedViews() {
+  boolean awaitsAttachedViews(boolean hurried) {
     if (sharing == null) {
       return false;
     }
@@ -157,7 +166,9 @@ final class Engine {
     if (sharing.floor.step() >= awaitedStep) {
       return canFreeAwaited();
     }
-    sharing.floor.press();
+    if (hurried || !sharing.isShown()) {
+      sharing.floor.press();
+    }
     return true;
   }
 
@@ -172,7 +183,7 @@ final class Engine {
     return spare != null
         ? spare
         : new Lookahead.Tools(
-            new RowWriter(shards, drafting, dictionary, viewClock),
+            new RowWriter(shards, drafting, dictionary, time -> viewClock.atLeast(time)),
             new Prefetch(allocator, dictionary),
             new EditMerger());
   }

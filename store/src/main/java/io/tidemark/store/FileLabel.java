@@ -22,7 +22,7 @@ record FileLabel(long limitBytes, long id, UUID boot) {
   private static final long MAGIC = 0x4B52414D45444954L;
 
   private static final long LAYOUT = 1;
-  private static final int BYTES = 56;
+  static final int BYTES = 56;
 
   static UUID thisBoot() throws IOException {
     return UUID.fromString(

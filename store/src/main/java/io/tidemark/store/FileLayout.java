@@ -21,6 +21,7 @@ final class FileLayout {
   static final int NAMES = 256;
   static final int NAMES_ERA = 264;
   static final int NAMES_STAMP = 272;
+  static final int LOG_FRESH = 320;
 
   static final int DIRECTORY_COUNT = 8;
   static final int SLABS = 1 << 20;

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The states of one shared file, for a process that only reads it. Safe on any thread. */
@@ -13,7 +14,7 @@ final class FileSource implements ViewSource {
   final long id;
 
   private final Clock clock;
-  private final ViewClock viewClock;
+  private final AtomicReference<ViewClock> viewClock;
   private final FileNames names;
   private volatile @Nullable FileState last;
 
@@ -21,7 +22,8 @@ final class FileSource implements ViewSource {
   @SuppressWarnings("FieldCanBeLocal")
   private final Arena lifetime = Arena.ofAuto();
 
-  FileSource(int descriptor, FileLabel label, Clock clock, ViewClock viewClock) throws IOException {
+  FileSource(int descriptor, FileLabel label, Clock clock, AtomicReference<ViewClock> viewClock)
+      throws IOException {
     MappedFile mapped = MappedFile.map(descriptor, false, label.limitBytes());
     file = mapped;
     id = label.id();
@@ -47,6 +49,16 @@ final class FileSource implements ViewSource {
     FileState known = last;
     long step = FileLayout.load(file.origin + FileLayout.STEP);
     return known != null && known.step() == step && !file.isClosed() ? known : read(step);
+  }
+
+  /** See {@link AttachedTable#logFreshAsOfNanos}. */
+  long logFreshAsOfNanos() {
+    FileState state = soundState();
+    long millis = FileLayout.load(file.origin + FileLayout.LOG_FRESH);
+    return state == null || millis == 0 || millis == FileLayout.DAMAGED
+        ? Table.UNKNOWN
+        : Pauses.earliest(
+            millis * 1_000_000 + TimeNamespace.OFFSET_NANOS, state.times().wallLeadMillis(), clock);
   }
 
   /** The newest state, unless it is damaged. */
@@ -108,8 +120,13 @@ final class FileSource implements ViewSource {
   @Override
   public long seconds(ViewState state) {
     FileState.Times times = ((FileState) state).times();
-    viewClock.atLeast(times.leastSeconds());
-    return viewClock.seconds(times.logLeadMillis());
+    ViewClock own = viewClock.get();
+    if (own.isFarAheadOf(times)) {
+      own = new ViewClock(clock);
+      viewClock.set(own);
+    }
+    own.atLeast(times.leastSeconds());
+    return own.seconds(times.logLeadMillis());
   }
 
   @Override

@@ -72,6 +72,26 @@ final class LocalScan extends Scan {
     refused = original.refused;
   }
 
+  /** Passes over what a failed step has left, and says whether the rest is the state's rows. */
+  boolean recount() {
+    var reader = new ImageReader(engine.dictionary);
+    Digest all = Digest.ZERO;
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      Totals[] sum = {Totals.NONE};
+      contents[shard] = contents[shard].asOf(state.step());
+      contents[shard].forEach(slot -> {
+        if (Slot.live(slot)) {
+          sum[0] = sum[0].plus(reader.totals(Slot.address(slot), engine.dictionary.names()));
+        }
+      });
+      rowCounts[shard] = Math.toIntExact(sum[0].rows());
+      sizes[shard] = sum[0].rowBytes() + sum[0].rows() * ENTRY_BYTES;
+      digests[shard] = sum[0].digest();
+      all = all.plus(digests[shard]);
+    }
+    return all.equals(totals.digest());
+  }
+
   /** Another scan of the same state, for a writer that has only just made this one. */
   LocalScan duplicate() {
     var other = new LocalScan(this);

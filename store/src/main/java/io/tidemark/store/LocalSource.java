@@ -31,7 +31,8 @@ record LocalSource(Engine engine, State.Source published, Pins pins, Dictionary 
 
   @Override
   public long seconds(ViewState state) {
-    return engine.viewClock.seconds();
+    boolean staged = ((State) state).directory() == null;
+    return (staged ? engine.stageClock() : engine.viewClock).seconds();
   }
 
   @Override

@@ -28,7 +28,7 @@ final class Pauses {
   }
 
   private long skewMillis() {
-    return skewMillis(clock);
+    return skewMillis(clock) + clock.missedMillis();
   }
 
   /** As {@link #earliest(long)}, for a reading from when the wall clock led by so much. */

@@ -8,6 +8,7 @@ import io.tidemark.core.RowLayout;
 import io.tidemark.core.RowSplicer;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagList;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns changes into new images, and keeps the shards' totals in step. */
@@ -16,7 +17,7 @@ final class RowWriter {
   private final RowEditor editor = new RowEditor();
   private final RowSplicer splicer = new RowSplicer();
   private final TagFinder finder = new TagFinder();
-  private final ViewClock viewClock;
+  private final LongConsumer onTime;
   private final Dictionary dictionary;
   private final ImageReader reader;
   private final ImagePacker packer;
@@ -25,9 +26,9 @@ final class RowWriter {
   private final TagList loadedParts = new TagList();
   private final Encoder packed = new Encoder(0);
 
-  RowWriter(ShardWriter shards, Drafting drafting, Dictionary dictionary, ViewClock viewClock) {
+  RowWriter(ShardWriter shards, Drafting drafting, Dictionary dictionary, LongConsumer onTime) {
     this.shards = shards;
-    this.viewClock = viewClock;
+    this.onTime = onTime;
     this.dictionary = dictionary;
     reader = new ImageReader(dictionary);
     packer = new ImagePacker(dictionary);
@@ -41,7 +42,7 @@ final class RowWriter {
    * @param sharer a twin that holds the same image, and is to get the same new one
    */
   Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer) {
-    viewClock.atLeast(row.changes.getLast().time());
+    onTime.accept(row.changes.getLast().time());
     try {
       NextImage seen = row.served;
       if (seen != null && isNewest(seen.previous(), shard) && row.after(seen.previous()) != null) {

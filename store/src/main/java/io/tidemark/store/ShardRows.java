@@ -4,10 +4,33 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;
 import java.util.function.LongConsumer;
 
-/** The rows of a shard, wherever they lie: the newest images in its index, over its buckets. */
-record ShardRows(int shard, long index, long buckets) {
+/**
+ * The rows of a shard, wherever they lie: the images in its index, over its buckets.
+ *
+ * @param step images that were made after it are passed over
+ */
+record ShardRows(int shard, long index, long buckets, long step) {
+  private static final long NEWEST = Long.MAX_VALUE;
+
   /** The images of this many slots are read ahead together. */
   private static final int GROUP = 32;
+
+  ShardRows(int shard, long index, long buckets) {
+    this(shard, index, buckets, NEWEST);
+  }
+
+  ShardRows asOf(long earlier) {
+    return new ShardRows(shard, index, buckets, earlier);
+  }
+
+  /** What a slot of the index held at the step; 0 if the key had no image then. */
+  private long then(long slot) {
+    if (step == NEWEST) {
+      return slot;
+    }
+    long earlier = Index.imageAt(step, slot, shard);
+    return Slot.hasAddress(earlier) ? earlier : 0;
+  }
 
   /**
    * The key's slot, whose row has passed its checks, or 0.
@@ -15,7 +38,7 @@ record ShardRows(int shard, long index, long buckets) {
    * @throws DivergedException if the search meets damage
    */
   long find(long keyHash, byte[] key, int offset, int length) {
-    long slot = Index.find(index, keyHash, key, offset, length);
+    long slot = then(Index.find(index, keyHash, key, offset, length));
     return slot != 0 ? slot : Buckets.find(buckets, keyHash, key, offset, length);
   }
 
@@ -37,7 +60,10 @@ record ShardRows(int shard, long index, long buckets) {
       if (!Seal.holdsFor(slot) || Index.positionOf(index, slot, block) != i) {
         throw Block.damaged(shard);
       }
-      visitor.accept(slot);
+      long held = then(slot);
+      if (held != 0) {
+        visitor.accept(held);
+      }
     }
     var key = new byte[1 << Byte.SIZE];
     Buckets.forEach(
@@ -88,6 +114,6 @@ record ShardRows(int shard, long index, long buckets) {
   private boolean hasImage(long smallRow, byte[] key) {
     int length = Block.u8(smallRow);
     Block.read(smallRow + 1, key, 0, length);
-    return Index.find(index, Shards.hash(key, 0, length), key, 0, length) != 0;
+    return then(Index.find(index, Shards.hash(key, 0, length), key, 0, length)) != 0;
   }
 }

@@ -37,7 +37,7 @@ final class SharedPath implements AutoCloseable {
   private static final long ENLARGED_BYTES = 8L << 30;
 
   /** Users outside the file's group get no rights, whatever the umask. */
-  private static final FileAttribute<Set<PosixFilePermission>> MOST_RIGHTS =
+  static final FileAttribute<Set<PosixFilePermission>> MOST_RIGHTS =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----"));
 
   private final Path path;

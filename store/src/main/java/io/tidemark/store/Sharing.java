@@ -24,6 +24,7 @@ final class Sharing {
   private final Engine engine;
   private final SharedPath path;
   private final Clock clock;
+  private final byte[] label;
 
   /** For each directory, the first step that no longer used it. */
   private final long[] leftAt = new long[FileLayout.DIRECTORY_COUNT];
@@ -41,9 +42,16 @@ final class Sharing {
     this.file = file;
     this.floor = floor;
     this.clock = clock;
+    label = storedLabel();
     names = new NamesMirror(file, engine.dictionary, engine.allocator, engine.reclaimer);
     totals = new StoredTotals(file);
     bookmark = new Bookmark(engine);
+  }
+
+  private byte[] storedLabel() {
+    var stored = new byte[FileLabel.BYTES];
+    Block.read(file.origin, stored, 0, stored.length);
+    return stored;
   }
 
   /** Goes on from the last state that another writer published. */
@@ -133,6 +141,15 @@ final class Sharing {
         .fill((byte) 0);
   }
 
+  void logFreshAsOf(long nanos) {
+    long millis = nanos == Table.UNKNOWN ? 0 : (nanos - TimeNamespace.OFFSET_NANOS) / 1_000_000;
+    FileLayout.store(file.origin + FileLayout.LOG_FRESH, Math.max(0, millis));
+  }
+
+  boolean isShown() {
+    return shown;
+  }
+
   void show() {
     shown = true;
   }
@@ -147,11 +164,14 @@ final class Sharing {
     names.scrub(shard.number, shares);
   }
 
-  /** Now and then makes sure that readers can still find the file, and that it still suits. */
+  /** Now and then makes sure that readers can still open the file, and that it still suits. */
   void checkPath() {
     if (clock.nanos() - checkedNanos > CHECK_NANOS) {
       checkedNanos = clock.nanos();
       path.requireInPlace();
+      if (!Arrays.equals(label, storedLabel())) {
+        Block.write(file.origin, label, 0, label.length);
+      }
       FileMove.stopWriterIfDue(engine, path);
     }
   }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class Table implements AutoCloseable {
   private Shard[] shards = new Shard[Shards.COUNT];
   private @Nullable AtomicLongArray directory;
   private Totals totals = Totals.NONE;
+  private Totals publishedTotals = Totals.NONE;
   private GroupDigests.Sums groupSums = new GroupDigests.Sums();
   private BitSet distrusted = new BitSet();
   private @Nullable Stage stage;
@@ -54,6 +56,7 @@ public final class Table implements AutoCloseable {
   private long position;
   private long freshAsOfNanos = UNKNOWN;
   private long anomalies;
+  private long missedMillis;
 
   public Table(TableSettings settings, Clock clock) {
     this(new Engine(settings, clock));
@@ -161,12 +164,12 @@ public final class Table implements AutoCloseable {
   }
 
   /**
-   * Whether the next stage should wait, for a second at most, until views in other processes have
-   * let go of what an earlier stage or writer left behind. A shared file that grew instead would
-   * never shrink. Asking cuts those views' lifetime to that second.
+   * Whether the next stage should wait until views in other processes have let go of what an
+   * earlier stage or writer left behind. A shared file that grew instead would never shrink. Those
+   * views last only a second if memory is short, reads are refused, or the host has yet to start.
    */
   public boolean awaitsAttachedViews() {
-    return engine.awaitsAttachedViews();
+    return engine.awaitsAttachedViews(!hasRoomToSpare() || !distrusted.isEmpty());
   }
 
   /** How many tag names have an id. */
@@ -277,7 +280,7 @@ public final class Table implements AutoCloseable {
     require(loaded, "the table is not loaded");
     require(through >= position, "the position would go back");
 
-    noteTime(changes);
+    engine.viewClock.atLeast(changes.isEmpty() ? 0 : changes.getLast().time());
     Shard[] staged = stage != null && stage.followsTable() ? stage.shards() : shards;
     List<Change> keyed = Sweep.expand(changes, shards, staged);
     if (taps.isEmpty()) {
@@ -402,7 +405,32 @@ public final class Table implements AutoCloseable {
 
   /** Keeps the time of views from lying before a Unix second that the log has reached. */
   public void timeIsAtLeast(long seconds) {
-    engine.viewClock.atLeast(seconds);
+    engine.stageClock().atLeast(seconds);
+  }
+
+  /**
+   * As {@link #setTime}, for another history that is on offer. Stages go by that time, and the
+   * table does once it switches to another log, even if it is earlier than its own.
+   */
+  public void setOfferedTime(long unixMillis, long atNanos) {
+    ViewClock offered =
+        Objects.requireNonNullElseGet(engine.offeredClock, () -> new ViewClock(engine.clock));
+    offered.set(unixMillis, atNanos);
+    engine.offeredClock = offered;
+  }
+
+  /** No other history is on offer. */
+  public void forgetOfferedTime() {
+    if (engine.offeredClock != null) {
+      engine.offeredClock = null;
+    }
+  }
+
+  /** Tells attached readers when the position was last known to be the head, whatever feeds lag. */
+  public void logFreshAsOf(long nanos) {
+    if (engine.sharing != null && !closed) {
+      engine.sharing.logFreshAsOf(engine.pauses.earliest(nanos));
+    }
   }
 
   /** What {@link #freshAsOf} was last told, also by the writer before. */
@@ -516,6 +544,20 @@ public final class Table implements AutoCloseable {
     return localScan();
   }
 
+  /** The same once the writer has stopped, even if that was in the middle of a step. */
+  public Scan scanLastState() {
+    State last = published.current;
+    if (!torn && totals.equals(publishedTotals)) {
+      return scan();
+    }
+    LocalScan scan = last == null ? null : new LocalScan(engine, last, publishedTotals);
+    if (scan == null || !scan.recount()) {
+      throw new NotReadyException("the table stopped in a state that cannot be scanned");
+    }
+    engine.reclaimer.hold(scan);
+    return scan;
+  }
+
   LocalScan localScan() {
     return scan(published, totals);
   }
@@ -590,6 +632,11 @@ public final class Table implements AutoCloseable {
     requireWhole();
     if (engine.sharing != null) {
       engine.sharing.checkPath();
+      if (missedMillis != engine.clock.missedMillis()) {
+        missedMillis = engine.clock.missedMillis();
+        logFreshAsOf(UNKNOWN);
+        publish(); // Attached readers see only a step of the wall clock by themselves.
+      }
     }
     for (var suspects = engine.suspects.iterator(); suspects.hasNext(); ) {
       scrub(shards[suspects.next()], true, false);
@@ -738,6 +785,10 @@ public final class Table implements AutoCloseable {
     requireWhole();
     taps.endRuns();
     torn = true;
+    if (otherLog) {
+      engine.viewClock = engine.stageClock();
+    }
+    forgetOfferedTime();
     if (otherLog || stagedPosition < position) {
       freshAsOfNanos = UNKNOWN;
     }
@@ -797,6 +848,7 @@ public final class Table implements AutoCloseable {
         engine.sharing.publish(state, totals.digest());
       }
       published.current = state;
+      publishedTotals = totals;
     }
     if (stage != null) {
       stage.publish(step, freshAsOfNanos);

@@ -73,6 +73,15 @@ final class ViewClock {
     return seconds;
   }
 
+  /** Whether it is so far ahead of a shared state's time that it must come from another history. */
+  boolean isFarAheadOf(FileState.Times times) {
+    long lead = times.logLeadMillis();
+    long limit = highestSeconds.get() - MOST_SKEW_SECONDS;
+    return lead != UNSET
+        && times.leastSeconds() < limit
+        && (clock.nanos() / 1_000_000 + lead) / 1000 < limit;
+  }
+
   /** The time, as far as it comes from the log. */
   long knownSeconds() {
     return leadMillis == UNSET ? atLeast(0) : seconds();

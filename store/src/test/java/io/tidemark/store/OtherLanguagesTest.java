@@ -5,6 +5,7 @@ import static io.tidemark.store.Model.bytes;
 import static io.tidemark.store.ReaderProcess.HEX;
 import static io.tidemark.store.ReaderProcess.show;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.core.Change;
@@ -446,5 +447,62 @@ class OtherLanguagesTest {
           .isEqualTo("system");
     }
     compareReads(openBoth(), KEYS);
+  }
+
+  @Test
+  void itLetsGoOfADeletedFileThatTheAgentDoesNotList() throws IOException {
+    long reached = openBoth().position();
+    table.close();
+    Files.delete(path);
+    Files.writeString(folder.resolve("tables"), "other.table\ndefault.table\n");
+    holdsForASecond(reached);
+
+    Files.writeString(folder.resolve("tables"), "other.table\n");
+    awaitNotReady();
+  }
+
+  @Test
+  void itLetsGoOfAFileWhoseDeletedFolderItsPathStillLeadsTo() throws Exception {
+    Path kept = Files.createTempDirectory(Path.of("/dev/shm"), "tidemark-test");
+    // As a mount does, a process's directory leads to a folder after its deletion.
+    Process keeper = new ProcessBuilder("cat").directory(kept.toFile()).start();
+    try {
+      close();
+      Path mounted = Path.of("/proc/" + keeper.pid() + "/cwd");
+      path = mounted.resolve("default.table");
+      openWriter();
+      Timeline.refreshBySnapshot(table);
+      attached = new AttachedTable(path, clock);
+      reader = new ReaderProcess(language, built, mounted);
+      reader.ask("attach", "default").ok();
+      openBoth();
+      table.close();
+      Files.delete(path);
+      Files.delete(SharedPath.lockOf(path));
+      Files.delete(kept);
+      awaitNotReady();
+    } finally {
+      keeper.destroy();
+    }
+  }
+
+  private void awaitNotReady() {
+    clock.advance(Duration.ofSeconds(2));
+    assertThatThrownBy(() -> attached.open(null)).isInstanceOf(NotReadyException.class);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> reader.ask("open").status().equals("not-ready"));
+  }
+
+  @Test
+  void itsTimeGoesBackWithAFileOfAnotherHistory() throws IOException {
+    table.timeIsAtLeast(100_000);
+    table.freshAsOf(0);
+    assertThat(openBoth().time()).isEqualTo(100_000);
+    table.close();
+    SharedTables.drop(path);
+    openWriter();
+    Timeline.refreshBySnapshot(table);
+    assertThat(openBoth().time()).isLessThan(1000);
   }
 }

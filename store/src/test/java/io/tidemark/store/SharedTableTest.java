@@ -147,7 +147,7 @@ class SharedTableTest {
   }
 
   @Test
-  void aStageThatWaitsASecondReusesTheMemoryOfTheLast() throws IOException {
+  void aStageThatWaitsOutTheViewsReusesTheMemoryOfTheLast() throws IOException {
     var large = new Model();
     Timeline.KEYS.forEach(key -> large.rows.put(key, Map.of("v", "x".repeat(10_000))));
     assertThat(table.awaitsAttachedViews()).isFalse();
@@ -157,7 +157,13 @@ class SharedTableTest {
     settle(table);
     long size = Files.size(path);
 
-    assertThat(table.awaitsAttachedViews()).isTrue();
+    TableView view = attached.open(null);
+    for (int second = 0; second < 9; second++) {
+      assertThat(table.awaitsAttachedViews()).isTrue();
+      clock.advance(Duration.ofSeconds(1));
+      Timeline.applyNext(table);
+    }
+    assertThat(view.expired()).isFalse();
     clock.advance(Duration.ofSeconds(1));
     Timeline.applyNext(table);
     settle(table);
@@ -338,5 +344,14 @@ class SharedTableTest {
       passALifetime();
     }
     assertThat(Files.readString(path, ISO_8859_1).contains("secret")).isFalse();
+  }
+
+  @Test
+  void aDamagedLabelIsWrittenAnew() throws IOException {
+    Files.write(path, new byte[] {'?'}, StandardOpenOption.WRITE);
+    passALifetime();
+    try (var late = new AttachedTable(path, clock)) {
+      Timeline.checkAll(late.open(null));
+    }
   }
 }

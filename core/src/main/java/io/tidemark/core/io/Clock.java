@@ -20,4 +20,9 @@ public interface Clock {
 
   /** Wall time, which may be wrong by any amount and may jump. It never lowers staleness. */
   long wallMillis();
+
+  /** The time that a hardware clock has shown {@link #nanos} to have missed, in all. */
+  default long missedMillis() {
+    return 0;
+  }
 }

@@ -23,8 +23,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A host's shared file from one boot to the next, and a busy and an idle process that read it through all the
- * agent's lives, and all the tables of its name. They go by what the manual promises to attached readers.
+ * A host's shared file from one boot to the next, and a busy and an idle process that read it
+ * through all the agent's lives, and all the tables of its name. They go by what the manual
+ * promises to attached readers.
  */
 final class AttachedReader implements AutoCloseable {
   private static final int SAMPLED_KEYS = 2;
@@ -93,7 +94,10 @@ final class AttachedReader implements AutoCloseable {
     try (TableView view = idle.open(null)) {
       require(
           agent.fleet.eras().stream().anyMatch(era -> shows(view, era.truth, Traffic.KEYS)),
-          "RIGHT_ROWS: an idle reader wakes to others, at " + view.version() + "/" + view.position());
+          "RIGHT_ROWS: an idle reader wakes to others, at "
+              + view.version()
+              + "/"
+              + view.position());
     }
   }
 
@@ -138,8 +142,7 @@ final class AttachedReader implements AutoCloseable {
       Era era = all.getFirst();
       Replica replica = agent.subscription().replica();
       require(
-          view.position() >= position
-              && view.version() >= version,
+          view.position() >= position && view.version() >= version,
           "NEVER_BACK: it is now at " + view.version() + "/" + view.position());
       require(
           replica.ready()

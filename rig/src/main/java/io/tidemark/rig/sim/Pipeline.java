@@ -59,6 +59,9 @@ final class Pipeline {
   /** Whether versions are stored as deltas wherever the origins allow it. */
   boolean chains;
 
+  /** Whether versions come with no delta, as when it would be too large. */
+  boolean withoutDeltas;
+
   /** Builds that a majority of the origins has staged as something else. */
   private final Set<String> misstaged = new HashSet<>();
 
@@ -124,7 +127,8 @@ final class Pipeline {
     drafts.put(terms.id(), new Draft(at.position(), rows));
     Versions versions = origin.versions();
     Cursors cursors = origin.consensus().cursors(1);
-    List<Long> bases = versions.history().bases(terms.rollbackOf() != 0);
+    List<Long> bases =
+        withoutDeltas ? List.of() : versions.history().bases(terms.rollbackOf() != 0);
     boolean byDelta =
         chains
             && terms.rollbackOf() == 0

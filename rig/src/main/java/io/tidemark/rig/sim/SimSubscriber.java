@@ -1,12 +1,10 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.core.TableName;
-import java.util.Map;
-import java.util.HashMap;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
+import io.tidemark.core.TableName;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.TableScope;
 import io.tidemark.replica.Observer;
@@ -15,7 +13,9 @@ import io.tidemark.replica.Subscription;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -87,7 +87,9 @@ final class SimSubscriber extends Member {
       closeTable();
     }
     if (shares && attached == null) {
-      attached = Objects.requireNonNullElseGet(waiting.remove(fleet.table()), () -> new AttachedReader(this));
+      attached =
+          Objects.requireNonNullElseGet(
+              waiting.remove(fleet.table()), () -> new AttachedReader(this));
       attached.await(this);
     }
     if (drawsSlices && (subscription == null || random.nextBoolean())) {

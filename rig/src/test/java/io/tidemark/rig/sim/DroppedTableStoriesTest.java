@@ -1,11 +1,11 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.simkit.Simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.TableName;
+import io.tidemark.simkit.Simulation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,13 +37,19 @@ class DroppedTableStoriesTest {
     cluster.subscribers().getFirst().shares = true;
     cluster.writing(false);
     cluster.start();
-    sim.afterEachEvent(() -> tables.fleets().forEach(each -> each.subscribers().getFirst().check()));
+    sim.afterEachEvent(
+        () -> tables.fleets().forEach(each -> each.subscribers().getFirst().check()));
     ads = tables.create(ADS);
     writeUntilLevel();
 
     var acts =
         new ArrayList<Runnable>(
-            List.of(this::recreate, this::recreateDuringACut, this::recreateWithTheAgentDown, this::replaceOrigins, this::restore));
+            List.of(
+                this::recreate,
+                this::recreateDuringACut,
+                this::recreateWithTheAgentDown,
+                this::replaceOrigins,
+                this::restore));
     Collections.shuffle(acts, sim.random());
     for (Runnable act : acts) {
       act.run();

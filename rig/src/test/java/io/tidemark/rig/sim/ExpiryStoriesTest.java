@@ -336,4 +336,25 @@ class ExpiryStoriesTest {
     sim.runUntil(() -> table().rows() == rows, ofSeconds(60));
     level();
   }
+
+  @Test
+  void anAdoptedLogBringsItsOwnTime() {
+    start(1);
+    OriginHost origin = fleet.origins().getFirst();
+    origin.host.clock().wallOffset(Duration.ofHours(2));
+    origin.start();
+    count(10);
+    level();
+    sim.runFor(ofSeconds(5));
+    assertThat(row()).isNotNull();
+
+    origin.host.clock().wallOffset(Duration.ZERO);
+    fleet.recreateLog();
+    sim.runFor(ofSeconds(30));
+    fleet.adopt();
+    count(3600);
+    sim.runUntil(() -> fleet.truth().isNamed(host.health().logId()), ofSeconds(90));
+    level();
+    assertThat(row()).isNotNull();
+  }
 }

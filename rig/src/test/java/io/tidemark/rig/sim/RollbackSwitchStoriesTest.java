@@ -1,6 +1,5 @@
 package io.tidemark.rig.sim;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.tidemark.core.Health.State.LIVE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rewrite has gone live under steady writes, and is rolled back. */
 class RollbackSwitchStoriesTest {
@@ -92,10 +92,12 @@ class RollbackSwitchStoriesTest {
 
   @Test
   @ExpectedToFail(
-      value = "the log has outgrown the former checkpoint, and the switch does not wait for a new one",
+      value =
+          "the log has outgrown the former checkpoint, and the switch does not wait for a new one",
       withExceptions = AssertionError.class)
   void soDoesOneThatHasTakenMuchLogSinceTheRewrite() {
     sim.runFor(ofSeconds(120));
+    fleet.pipeline().withoutDeltas = true;
     fleet.rollBack(true);
     sim.runUntil(() -> host.health().version() == 3, ofSeconds(10));
     assertRebuildsWithNoSource(3);

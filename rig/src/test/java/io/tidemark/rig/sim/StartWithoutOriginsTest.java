@@ -1,18 +1,18 @@
 package io.tidemark.rig.sim;
 
-import java.util.List;
-import io.tidemark.origin.control.Command;
-import io.tidemark.replica.Observer;
-import io.tidemark.store.TableView;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.origin.control.Command;
+import io.tidemark.replica.Observer;
 import io.tidemark.simkit.Simulation;
+import io.tidemark.store.TableView;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -92,7 +92,8 @@ class StartWithoutOriginsTest {
             @Override
             public CompletableFuture<Optional<String>> review(TableView staged) {
               try (TableView view = staged.open()) {
-                return CompletableFuture.completedFuture(Optional.of("bad").filter(_ -> view.version() == 2));
+                return CompletableFuture.completedFuture(
+                    Optional.of("bad").filter(_ -> view.version() == 2));
               }
             }
           };

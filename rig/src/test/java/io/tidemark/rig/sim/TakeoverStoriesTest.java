@@ -1,6 +1,5 @@
 package io.tidemark.rig.sim;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.tidemark.core.Health.State.CUT_OFF;
 import static io.tidemark.core.Health.State.LIVE;
 import static java.time.Duration.ofSeconds;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An agent takes over a shared table, under a reader none of whose reads may fail. */

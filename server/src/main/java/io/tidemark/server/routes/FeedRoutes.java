@@ -79,10 +79,8 @@ public record FeedRoutes(Consensus member) {
     byte[] bytes = request.bytes(BODY_BYTES);
     Body body = JsonStreams.whole(bytes, 0, bytes.length, FeedRoutes::read);
     Proofs proofs = proofs();
-    if (body.moment != null) {
-      // A rewind or a new source that this origin has yet to apply could make the proof false.
-      ControlAnswers.await(member.current());
-    }
+    // A rewind, a new source or a retirement that this origin lacks would make its answer false.
+    ControlAnswers.await(member.current());
     Optional<Feed> known = proofs.feed(body.feed);
     Set<String> declared = known.map(Feed::sources).orElse(Set.of());
     if (body.moment != null) {

@@ -21,6 +21,7 @@ import io.tidemark.origin.ledger.Feeds;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Ledger;
+import io.tidemark.origin.ledger.LedgerRoom;
 import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
@@ -69,7 +70,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> awaited =
       new ConcurrentSkipListMap<>();
   private volatile @Nullable RestorePoint seed;
-  private volatile long setAsideBytes;
+  private volatile LedgerRoom taken = LedgerRoom.NONE;
   private volatile Summary summary = new Summary(-1, null, 0, 0, 0, List.of(), List.of());
 
   /** The latest time on this member's clock as of which a followed cluster's log is copied. */
@@ -171,7 +172,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     T result = change.get();
     broken = false;
     seed = ledger.seed();
-    setAsideBytes = ledger.setAsideBytes();
+    taken = ledger.taken();
     summary =
         new Summary(
             ledger.index(),
@@ -345,7 +346,11 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   @Override
   public long setAsideBytes() {
-    return setAsideBytes;
+    return taken.setAsideBytes();
+  }
+
+  LedgerRoom taken() {
+    return taken;
   }
 
   synchronized Map<String, SourcePast> starts() {

@@ -16,6 +16,7 @@ import io.tidemark.origin.directory.TableCommand;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.directory.TableDirectory;
 import io.tidemark.origin.ledger.Entry;
+import io.tidemark.origin.ledger.LedgerRoom;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.writes.EntryBatcher;
@@ -404,6 +405,13 @@ final class Replication implements Machine {
     @Override
     public boolean isLeader() {
       return leads(table);
+    }
+
+    @Override
+    public LedgerRoom room() {
+      return slots.size() == 1
+          ? LedgerRoom.MOST
+          : LedgerRoom.beside(slots.values().stream().map(TableSlot::taken).toList());
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.tidemark.core.StateDigest;
 import io.tidemark.origin.directory.EntryPiece;
 import io.tidemark.origin.directory.Reassembly;
 import io.tidemark.origin.ledger.Entry;
+import io.tidemark.origin.ledger.LedgerRoom;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.writes.EntryBatcher;
@@ -52,6 +53,10 @@ final class TableSlot {
   /** The default table's log id is the cluster's, and is not given here. */
   TableSlot(@Nullable UUID logId) {
     this.logId = logId;
+  }
+
+  LedgerRoom taken() {
+    return opened == null ? LedgerRoom.NONE : opened.applier.taken();
   }
 
   @Nullable UUID logId() {

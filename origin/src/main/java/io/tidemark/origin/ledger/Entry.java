@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param level that of the release that wrote it
  * @param downMillis by how much Unix time leads {@code wallMillis}, which leaves out a lone
  *     origin's downtime
+ * @param room what the table's ledger may take, under the strict rules
  */
 public record Entry(
     @Nullable UUID logId,
@@ -23,7 +24,18 @@ public record Entry(
     int namedWriters,
     List<Proposal> proposals,
     FeatureLevel level,
-    long downMillis) {
+    long downMillis,
+    LedgerRoom room) {
+  public Entry(
+      @Nullable UUID logId,
+      long wallMillis,
+      int namedWriters,
+      List<Proposal> proposals,
+      FeatureLevel level,
+      long downMillis) {
+    this(logId, wallMillis, namedWriters, proposals, level, downMillis, LedgerRoom.MOST);
+  }
+
   public Entry(
       @Nullable UUID logId,
       long wallMillis,
@@ -52,6 +64,9 @@ public record Entry(
     out.uuid(1, logId).uint(2, wallMillis).uint(3, namedWriters);
     encoded.forEach(proposal -> out.bytes(4, proposal));
     out.uint(6, downMillis);
+    if (!room.equals(LedgerRoom.MOST)) {
+      out.message(7, room::write);
+    }
   }
 
   public static Entry decode(Decoder bytes) {
@@ -71,6 +86,7 @@ public record Entry(
         in.upTo(3, Integer.MAX_VALUE),
         in.messages(4, Proposal::read),
         level,
-        in.uint(6));
+        in.uint(6),
+        in.messages(7, LedgerRoom::read).stream().findAny().orElse(LedgerRoom.MOST));
   }
 }

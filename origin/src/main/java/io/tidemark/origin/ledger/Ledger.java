@@ -122,6 +122,9 @@ public final class Ledger {
     if (entry.level().has(FeatureLevel.NUMBERED_FIELDS)) {
       unixMillis = Math.max(unixMillis, entry.wallMillis() + entry.downMillis());
     }
+    LedgerRoom room = isStrict() ? entry.room() : LedgerRoom.MOST;
+    writers.limitTo(room);
+    sources.limitTo(room);
     writers.beginEntry(wallMillis, entry.level());
     boolean upgrades = sources.beginEntry(entry.level(), seed != null, control);
     if (upgrades) {
@@ -606,8 +609,8 @@ public final class Ledger {
     return sources.list();
   }
 
-  public long setAsideBytes() {
-    return sources.setAsideBytes();
+  public LedgerRoom taken() {
+    return new LedgerRoom(writers.faultBytes(), sources.count(), sources.setAsideBytes());
   }
 
   /** Every source's past, which says whether a build has started it. */

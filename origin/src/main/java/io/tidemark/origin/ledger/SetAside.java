@@ -43,11 +43,16 @@ public final class SetAside {
   private long lastId;
   private int count;
   private long bytes;
+  private long mostBytes = MAX_BYTES;
 
   SetAside() {}
 
   long bytes() {
     return bytes;
+  }
+
+  void limitTo(LedgerRoom room) {
+    mostBytes = room.setAsideBytes();
   }
 
   long lastId() {
@@ -77,7 +82,7 @@ public final class SetAside {
     var uncopied = new ArrayList<Unusable>();
     var gaps = new ArrayList<Unusable>();
     for (Unusable record : added) {
-      boolean fits = count < MAX_RECORDS && bytes + record.weight() <= MAX_BYTES;
+      boolean fits = count < MAX_RECORDS && bytes + record.weight() <= mostBytes;
       if (record.compacted()) {
         gaps.add(record);
       } else if (fits && !record.error().equals(Unusable.NOT_KEPT)) {

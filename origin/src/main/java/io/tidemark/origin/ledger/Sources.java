@@ -65,6 +65,7 @@ final class Sources {
   private boolean upgraded;
 
   private boolean seeded;
+  private long mostSources = CAP;
 
   /** Tells whether it is the first entry with {@link FeatureLevel#SENDER_HISTORY}. */
   boolean beginEntry(FeatureLevel level, boolean hasSeed, ReplicatedState control) {
@@ -78,6 +79,15 @@ final class Sources {
     coverages.clear();
     new Unnoted(this).upgrade(control.versions(), seeded);
     return true;
+  }
+
+  void limitTo(LedgerRoom room) {
+    mostSources = room.sources();
+    setAside.limitTo(room);
+  }
+
+  int count() {
+    return byName.size();
   }
 
   FeatureLevel level() {
@@ -205,6 +215,11 @@ final class Sources {
     if (byName.size() >= CAP) {
       return new Outcome.Refused(
           Reason.TOO_MANY_SOURCES, "the cap of " + CAP + " sources is reached");
+    }
+    if (byName.size() >= mostSources) {
+      return new Outcome.Refused(
+          Reason.TOO_MANY_SOURCES,
+          "the cap of " + LedgerRoom.ALL.sources() + " sources in all tables together is reached");
     }
     if (claim.notes().generation() != null) {
       return new Outcome.Refused(

@@ -55,6 +55,7 @@ final class Writers {
   private ExpiredIds expired = new ExpiredIds();
   private long opened;
   private long faultBytes;
+  private long mostFaultBytes = FAULT_BYTES;
 
   /** That of the entry that is being applied. */
   private FeatureLevel level = FeatureLevel.CURRENT;
@@ -79,6 +80,14 @@ final class Writers {
   private static long serial(String id) {
     Matcher serial = SERIAL.matcher(id);
     return serial.find() ? Long.parseLong(serial.group(1)) : 0;
+  }
+
+  long faultBytes() {
+    return faultBytes;
+  }
+
+  void limitTo(LedgerRoom room) {
+    mostFaultBytes = room.faultBytes();
   }
 
   void beginEntry(long nowMillis, FeatureLevel entryLevel) {
@@ -179,7 +188,7 @@ final class Writers {
     faultBytes -= history.faultBytes();
     history.add(claim.fingerprint(), receipt, nowMillis);
     faultBytes += history.faultBytes();
-    if (faultBytes > FAULT_BYTES) {
+    if (faultBytes > mostFaultBytes) {
       trimFaults();
     }
   }
@@ -187,7 +196,7 @@ final class Writers {
   /** Takes from the writers that have the most, until an eighth of the room is free. */
   private void trimFaults() {
     List<WriterHistory> holders = all().filter(history -> history.faultBytes() > 0).toList();
-    for (long each = FAULT_BYTES; faultBytes > FAULT_BYTES / 8 * 7; each = each * 7 / 8) {
+    for (long each = mostFaultBytes; faultBytes > mostFaultBytes / 8 * 7; each = each * 7 / 8) {
       for (WriterHistory history : holders) {
         faultBytes -= history.faultBytes();
         history.trimFaults(each);

@@ -8,6 +8,7 @@ import io.tidemark.core.io.Loop;
 import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.FeatureLevel;
+import io.tidemark.origin.ledger.LedgerRoom;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.origin.ledger.Proposal;
@@ -63,6 +64,10 @@ public final class EntryBatcher {
   public interface Log {
     /** Whether this member leads, and has applied all of earlier terms. Safe on any thread. */
     boolean isLeader();
+
+    default LedgerRoom room() {
+      return LedgerRoom.MOST;
+    }
 
     /** Returns null, with nothing added, if it cannot take the entry now. */
     @Nullable EntryId append(byte[] entry);
@@ -224,7 +229,7 @@ public final class EntryBatcher {
 
     long millis = clock.millis(log.wallMillis());
     long down = clock.downMillis();
-    new Entry(log.offer(), millis, maxWriters, List.of(), FeatureLevel.CURRENT, down)
+    new Entry(log.offer(), millis, maxWriters, List.of(), FeatureLevel.CURRENT, down, log.room())
         .encode(out, batch.stream().map(Waiting::encoded).toList());
     batch.replaceAll(Waiting::withoutBytes);
     if (appendPiece(new Unfinished(log.cut(out.toBytes()), batch)) && callers(batch) > 0) {

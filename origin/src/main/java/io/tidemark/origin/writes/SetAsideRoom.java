@@ -2,6 +2,7 @@ package io.tidemark.origin.writes;
 
 import io.tidemark.core.Unusable;
 import io.tidemark.origin.ledger.IdempotencyKey;
+import io.tidemark.origin.ledger.LedgerRoom;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.SetAside;
@@ -18,10 +19,10 @@ import java.util.function.LongSupplier;
  * Safe on any thread.
  */
 final class SetAsideRoom {
-  static final long ALL_BYTES = 4 * SetAside.MAX_BYTES;
+  static final long ALL_BYTES = LedgerRoom.ALL.setAsideBytes();
 
   /** What a table may keep whatever the others have taken. */
-  static final long OWN_BYTES = 256 << 10;
+  static final long OWN_BYTES = LedgerRoom.OWN.setAsideBytes();
 
   private final List<Part> parts = new CopyOnWriteArrayList<>();
 

@@ -1,0 +1,44 @@
+package io.tidemark.origin.ledger;
+
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * What one table's ledger takes of the heap for its senders, or may take. Tables apply their
+ * entries at their own pace, so only the leader can bound their total. It states the room in each
+ * entry.
+ */
+public record LedgerRoom(long faultBytes, long sources, long setAsideBytes) {
+  public static final LedgerRoom NONE = new LedgerRoom(0, 0, 0);
+  public static final LedgerRoom MOST =
+      new LedgerRoom(Writers.FAULT_BYTES, Sources.CAP, SetAside.MAX_BYTES);
+
+  /** For all tables together. */
+  public static final LedgerRoom ALL = new LedgerRoom(64 << 20, 100_000, 64 << 20);
+
+  /** What a table has whatever the others have taken. */
+  public static final LedgerRoom OWN = new LedgerRoom(512 << 10, 1000, 256 << 10);
+
+  /** Each table's room, while the tables take this much. */
+  public static LedgerRoom beside(List<LedgerRoom> taken) {
+    return new LedgerRoom(
+        limit(taken, LedgerRoom::faultBytes),
+        limit(taken, LedgerRoom::sources),
+        limit(taken, LedgerRoom::setAsideBytes));
+  }
+
+  private static long limit(List<LedgerRoom> taken, ToLongFunction<LedgerRoom> kind) {
+    return kind.applyAsLong(
+        taken.stream().mapToLong(kind).sum() < kind.applyAsLong(ALL) ? MOST : OWN);
+  }
+
+  void write(FieldWriter out) {
+    out.uint(1, faultBytes).uint(2, sources).uint(3, setAsideBytes);
+  }
+
+  static LedgerRoom read(FieldReader in) {
+    return new LedgerRoom(in.uint(1), in.uint(2), in.uint(3));
+  }
+}

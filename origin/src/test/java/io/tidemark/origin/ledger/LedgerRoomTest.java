@@ -1,0 +1,62 @@
+package io.tidemark.origin.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.write.Receipt;
+import io.tidemark.core.Features;
+import io.tidemark.core.RowEditor;
+import io.tidemark.core.Unusable;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LedgerRoomTest {
+  private static final LedgerRoom CROWDED =
+      LedgerRoom.beside(Collections.nCopies(10, LedgerRoom.MOST));
+
+  /** Gives a table more of everything than its own room, and returns what it then takes. */
+  private static LedgerRoom flood(LedgerRoom room, String... enabled) {
+    var member =
+        new TestLedger() {
+          @Override
+          public List<String> features() {
+            return List.of(enabled);
+          }
+        };
+    List<Receipt.Fault> faults =
+        IntStream.range(0, 200)
+            .mapToObj(part -> new Receipt.Fault(part, 0, RowEditor.Outcome.NOT_A_NUMBER))
+            .toList();
+    var notes =
+        FeedNotes.NONE.withUnusable(
+            List.of(new Unusable(1, 1, 1, Unusable.UNDECODABLE, "", null, new byte[1000])));
+    for (int i = 1; i <= 1500; i++) {
+      var writer = new IdempotencyKey.Numbered("w", i, i);
+      var source = new IdempotencyKey.Offsets("s" + i, -1, 1, 1, "", notes);
+      List<Proposal> writes =
+          List.of(
+              new Proposal.Save(writer, List.of(), true, faults),
+              new Proposal.Save(source, List.of(), false, List.of()));
+      member.apply(new Entry(TestLedger.LOG, 1, 5, writes, FeatureLevel.CURRENT, 0, room));
+    }
+    return member.ledger.taken();
+  }
+
+  @Test
+  void besideFullTablesOneKeepsToItsOwnRoom() {
+    LedgerRoom taken = flood(CROWDED, Features.STRICT_RULES);
+    assertThat(taken.faultBytes()).isBetween(1L, LedgerRoom.OWN.faultBytes());
+    assertThat(taken.sources()).isEqualTo(LedgerRoom.OWN.sources());
+    assertThat(taken.setAsideBytes()).isBetween(1L, 2 * LedgerRoom.OWN.setAsideBytes());
+  }
+
+  @Test
+  void itIsNotLimitedBesideOneFullTableOrBeforeTheStrictRules() {
+    LedgerRoom taken = flood(LedgerRoom.beside(List.of(LedgerRoom.MOST)), Features.STRICT_RULES);
+    assertThat(taken.sources()).isEqualTo(1500);
+    assertThat(taken.faultBytes()).isGreaterThan(LedgerRoom.OWN.faultBytes());
+    assertThat(taken.setAsideBytes()).isGreaterThan(1_500_000);
+    assertThat(flood(CROWDED)).isEqualTo(taken);
+  }
+}

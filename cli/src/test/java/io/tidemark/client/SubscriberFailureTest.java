@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.cli.OneOrigin;
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
-import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
 import io.tidemark.store.ViewExpiredException;
 import java.io.IOException;
@@ -128,7 +127,10 @@ class SubscriberFailureTest {
       await().atMost(LIMIT).until(() -> heard.contains("gap"));
       assertThat(subscriber.status().health().reason())
           .startsWith("reloading after java.lang.OutOfMemoryError: injected");
-      assertThatThrownBy(subscriber::scan).isInstanceOf(NotReadyException.class);
+      try (Scan stopped = subscriber.scan()) {
+        assertThat(stopped.position()).isEqualTo(last);
+        assertThat(stopped.shardDigests()).isEqualTo(scan.shardDigests());
+      }
       try (View view = subscriber.view()) {
         assertThat(view.position()).isEqualTo(last);
         assertRight(view);

@@ -158,6 +158,7 @@ class SharedTableTest {
     long size = Files.size(path);
 
     TableView view = attached.open(null);
+    Timeline.applyNext(table);
     for (int second = 0; second < 9; second++) {
       assertThat(table.awaitsAttachedViews()).isTrue();
       clock.advance(Duration.ofSeconds(1));

@@ -170,7 +170,7 @@ final class AttachedReader implements AutoCloseable {
           .equals(truth.row(view.version(), key, view.position(), view.time()));
     } catch (NotHeldException e) {
       return agent.hasHeldASlice();
-    } catch (DivergedException e) {
+    } catch (DivergedException | NotReadyException e) {
       require(mayRefuse, "SERVES: it refuses to read " + key);
       return true;
     }

@@ -3,6 +3,7 @@ package io.tidemark.origin.control;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
+import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;
@@ -19,6 +20,13 @@ public record Audience(List<Report> members) {
   public static Audience of(Survey survey, UUID logId) {
     return new Audience(survey.heard(Role.SUBSCRIBER))
         .where(report -> !awaitsAdoption(report.health(), logId));
+  }
+
+  /** Those that count, heard or not. A stopped agent is listed only for its readers' sake. */
+  public static List<Node> awaited(Control control, Survey survey) {
+    return control.roster().nodes(Role.SUBSCRIBER).stream()
+        .filter(node -> !survey.hasLeft(node.name()))
+        .toList();
   }
 
   /**

@@ -76,7 +76,7 @@ final class RolloutPilot implements Decider {
     if (misfits.orElse(0) > 0) {
       return Optional.of(new Command.Halt(wave.version(), MISFIT));
     }
-    List<Node> counted = counted(control, survey);
+    List<Node> counted = Audience.awaited(control, survey);
     if (!survey.settled(counted)) {
       return Optional.empty();
     }
@@ -114,13 +114,6 @@ final class RolloutPilot implements Decider {
             && (misfits.isPresent() || wave.step() < Wave.LAST_STEP)
         ? Optional.of(new Command.Advance(wave.version(), wave.step()))
         : Optional.empty();
-  }
-
-  /** A stopped agent is listed for its readers' sake, and no rollout waits for it. */
-  private static List<Node> counted(Control control, Survey survey) {
-    return control.roster().nodes(Role.SUBSCRIBER).stream()
-        .filter(node -> !survey.hasLeft(node.name()))
-        .toList();
   }
 
   /**
@@ -167,7 +160,7 @@ final class RolloutPilot implements Decider {
     long live = control.history().live().map(Published::number).orElse(0L);
     return survey.heard(Role.SUBSCRIBER).stream()
             .anyMatch(report -> report.health().rejected() == live)
-        && counted(control, survey).stream()
+        && Audience.awaited(control, survey).stream()
             .map(node -> survey.sightings().get(node.name()))
             .allMatch(
                 last -> last != null && Audience.awaitsAdoption(last.report().health(), logId));

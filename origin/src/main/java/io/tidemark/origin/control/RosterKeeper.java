@@ -1,9 +1,11 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Node;
+import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
+import io.tidemark.stream.Report;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Enrols the nodes that report, and lets go of those that leave. */
@@ -38,25 +41,29 @@ final class RosterKeeper implements Decider {
             .filter(roster::admits)
             .limit(Roster.MAX_PER_ENTRY)
             .toList();
+    boolean anyHeard = !survey.heard(Role.RELAY).isEmpty();
     List<String> left =
         roster.nodes().values().stream()
-            .filter(node -> node.role() != Role.ORIGIN && gone(node.name(), roster, survey))
+            .filter(node -> node.role() != Role.ORIGIN && gone(node, roster, survey, anyHeard))
             .map(Node::name)
             .limit(Roster.MAX_PER_ENTRY)
             .toList();
     // When no relay at all is heard, it is more likely the origins that are cut off, and once the
     // first is heard again the rest get the usual time to follow.
-    boolean anyHeard = !survey.heard(Role.RELAY).isEmpty();
     Set<String> reached = regionsInTouch(survey);
+    boolean judges =
+        inTouch.lasted(anyHeard, settings.relaySilence(), survey.nowNanos()) && anyHeard;
+    Predicate<Node> silent =
+        relay ->
+            judges
+                && reached.contains(relay.region())
+                && survey.silentFor(relay.name()).compareTo(settings.relaySilence()) > 0;
     List<String> benched =
-        !inTouch.lasted(anyHeard, settings.relaySilence(), survey.nowNanos()) || !anyHeard
-            ? List.of()
-            : roster.nodes(Role.RELAY).stream()
-                .filter(relay -> reached.contains(relay.region()))
-                .map(Node::name)
-                .filter(name -> !roster.benched().contains(name))
-                .filter(name -> survey.silentFor(name).compareTo(settings.relaySilence()) > 0)
-                .toList();
+        roster.nodes(Role.RELAY).stream()
+            .filter(silent.or(relay -> survey.hasLeft(relay.name())))
+            .map(Node::name)
+            .filter(name -> !roster.benched().contains(name))
+            .toList();
     return joined.isEmpty() && left.isEmpty() && benched.isEmpty()
         ? Optional.empty()
         : Optional.of(new Command.Enrol(joined, left, benched));
@@ -81,10 +88,20 @@ final class RosterKeeper implements Decider {
   }
 
   /** A silent node may still serve, so it gives up its place only when no other is left. */
-  private boolean gone(String name, Roster roster, Survey survey) {
-    Sighting sighting = survey.sightings().get(name);
-    return (sighting != null && sighting.report().leaving())
+  private boolean gone(Node node, Roster roster, Survey survey, boolean anyRelayHeard) {
+    String name = node.name();
+    Sighting last = survey.sightings().get(name);
+    return (last != null
+            && last.report().leaving()
+            && !isMissed(last.report(), roster, anyRelayHeard))
         || (roster.nodes().size() >= Roster.MAX_NODES
             && survey.silentFor(name).compareTo(settings.rosterExpiry()) > 0);
+  }
+
+  /** Whether others still depend on a node that has stopped, so that it stays listed. */
+  private static boolean isMissed(Report last, Roster roster, boolean anyRelayHeard) {
+    return last.node().role() == Role.RELAY
+        ? !anyRelayHeard && !roster.nodes(Role.SUBSCRIBER).isEmpty()
+        : last.health().has(Problem.Kind.STILL_READ);
   }
 }

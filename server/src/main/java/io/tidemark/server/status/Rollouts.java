@@ -4,7 +4,6 @@ import io.tidemark.api.status.RolloutStatus;
 import io.tidemark.api.status.RolloutStatus.Laggard;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
-import io.tidemark.core.Role;
 import io.tidemark.origin.control.Audience;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Losses;
@@ -40,7 +39,7 @@ public final class Rollouts {
       Published version, Control control, UUID logId, Survey survey, Duration waveInterval) {
     long number = version.number();
     Audience audience = Audience.of(survey, logId);
-    List<Node> counted = control.roster().nodes(Role.SUBSCRIBER);
+    List<Node> counted = Audience.awaited(control, survey);
     int away =
         (int)
             counted.stream()

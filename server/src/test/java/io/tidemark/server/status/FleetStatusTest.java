@@ -454,6 +454,36 @@ class FleetStatusTest {
   }
 
   @Test
+  void aStoppedAgentIsMissedOnceADeployWouldBeOverAndNoRolloutWaitsForIt() {
+    story.refresh();
+    story.actors.values().forEach(host -> host.leaving = true);
+    story.actors.get("sub-1").problems = Problem.Kind.STILL_READ.of("stopped");
+    story.run(Duration.ofSeconds(1));
+    story.actors.clear();
+    story.run(Duration.ofSeconds(30));
+    assertThat(status().problems()).isEmpty();
+    story.run(Duration.ofSeconds(40));
+    assertThat(status().subscribers()).extracting(Member::name).containsExactly("sub-1");
+    assertThat(status().problems()).anyMatch(problem -> problem.text().endsWith("silent: sub-1"));
+    story.refresh();
+  }
+
+  @Test
+  void theLastRelayIsMissedUntilAnotherComesAndIsNoParentMeanwhile() {
+    Story.Actor relay = story.add("old", Role.RELAY);
+    story.refresh();
+    relay.leaving = true;
+    story.run(Duration.ofSeconds(1));
+    relay.silent = true;
+    assertThat(story.catalog().nodes(Role.RELAY)).isEmpty();
+    story.run(Duration.ofMinutes(1));
+    assertThat(status().problems()).anyMatch(problem -> problem.text().endsWith("silent: old"));
+    story.add("new", Role.RELAY);
+    story.run(Duration.ofSeconds(3));
+    assertThat(status().problems()).isEmpty();
+  }
+
+  @Test
   void buildsOfChangedRowsDoNotMakeTheTableYounger() {
     story.refresh();
     story.run(Duration.ofMinutes(11));

@@ -20,6 +20,7 @@ final class DropWatch implements Directory {
   private static final Duration ASK_EVERY = Duration.ofSeconds(5);
 
   private final HttpDirectory origins;
+  private final String node;
   private final boolean droppable;
   private volatile @Nullable UUID followed;
   private volatile @Nullable UUID droppedLog;
@@ -32,7 +33,8 @@ final class DropWatch implements Directory {
   private CompletableFuture<?> question = CompletableFuture.completedFuture(null);
   private long askedNanos;
 
-  DropWatch(HttpDirectory origins, boolean droppable) {
+  DropWatch(HttpDirectory origins, String node, boolean droppable) {
+    this.node = node;
     this.origins = origins;
     this.droppable = droppable;
   }
@@ -59,8 +61,10 @@ final class DropWatch implements Directory {
       askedNanos = nowNanos;
       question =
           held == null
-              ? origins.isNameDropped().thenAccept(gone -> nameDropped = gone)
-              : origins.isDropped(held).thenAccept(gone -> droppedLog = gone ? held : droppedLog);
+              ? origins.isNameDropped(node).thenAccept(gone -> nameDropped = gone)
+              : origins
+                  .isDropped(held, node)
+                  .thenAccept(gone -> droppedLog = gone ? held : droppedLog);
     }
   }
 

@@ -138,7 +138,7 @@ final class Supervisor {
   private DropWatch newDirectory() {
     var origins =
         new HttpDirectory(host.origins(), host.relays(), host.credentials(), options.name());
-    return new DropWatch(origins, !options.name().isDefault());
+    return new DropWatch(origins, host.name(), !options.name().isDefault());
   }
 
   private Incarnation firstLife(Disk disk, @Nullable Status before) throws IOException {

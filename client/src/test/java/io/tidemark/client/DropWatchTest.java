@@ -82,7 +82,7 @@ class DropWatchTest {
   }
 
   private DropWatch watch(String... relays) {
-    return new DropWatch(new HttpDirectory(known, List.of(relays), null, IDS), true);
+    return new DropWatch(new HttpDirectory(known, List.of(relays), null, IDS), "bid-1", true);
   }
 
   /** Until the origin has answered three questions, or the table counts as dropped. */

@@ -594,6 +594,12 @@ final class Checkpoints implements Keeper {
       strandedAt = table.position();
       former = null;
       giveUp(catalog);
+      if (table.position() < catalog.policy().erasedThrough() && !parts.integrity().emptied()) {
+        log.warn(
+            "dropping the rows at position {}: the memory cap keeps them from an erasure that is due",
+            table.position());
+        Room.dropRows(parts);
+      }
     }
   }
 

@@ -237,6 +237,12 @@ final class Room {
         table.version(),
         table.position());
     table.reserveRoomFor(download.forecast());
+    dropRows(parts);
+  }
+
+  /** The table refuses reads until a snapshot has replaced it. */
+  static void dropRows(ReplicaParts parts) {
+    Table table = parts.table();
     parts.integrity().emptying();
     Stage nothing = table.stage(table.version(), table.position());
     nothing.replace(new RowChunk(0, Shards.COUNT, new byte[0]));

@@ -105,9 +105,9 @@ public final class BackupCommand extends TablesAction {
     } else if (reason.contains(Health.UNPUBLISHED) && !reason.contains("loading ")) {
       progress("leaving out %s, of which this subscriber has no version".formatted(name));
     } else {
-      specs.put(
-          new TableName(name),
-          TableSpec.of(name, Replies.as(TablePolicy.class, status.get("policy"))));
+      // Release 0.4.0 lacks this field, and a backup has no use for it.
+      JsonNode policy = status.withObjectProperty("policy").put("erased_through", 0);
+      specs.put(new TableName(name), TableSpec.of(name, Replies.as(TablePolicy.class, policy)));
     }
   }
 

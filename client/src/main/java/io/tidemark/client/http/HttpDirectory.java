@@ -157,7 +157,12 @@ public final class HttpDirectory implements Directory {
 
   /** Whether an operator dropped the table of this log. A cluster that never had it says no. */
   public CompletableFuture<Boolean> isDropped(UUID logId) {
-    return askWhether(DROPPED_PATH + logId)
+    return isDropped(logId, null);
+  }
+
+  /** The same for a node that holds it, which origins that lack the table then tell of. */
+  public CompletableFuture<Boolean> isDropped(UUID logId, @Nullable String node) {
+    return askWhether(askedBy(node, table, DROPPED_PATH + logId))
         .thenApply(gone -> {
           if (gone) {
             origins.droppedLogs().add(logId);
@@ -167,8 +172,13 @@ public final class HttpDirectory implements Directory {
   }
 
   /** Whether an operator dropped the last table that had this one's name. */
-  public CompletableFuture<Boolean> isNameDropped() {
-    return askWhether(DROPPED_NAME_PATH + table);
+  public CompletableFuture<Boolean> isNameDropped(@Nullable String node) {
+    return askWhether(askedBy(node, table, DROPPED_NAME_PATH + table));
+  }
+
+  /** The target of a question about a drop that says which node wants the table. */
+  public static String askedBy(@Nullable String node, TableName table, String path) {
+    return node == null ? path : Call.get(path).query("table", table).query("node", node).target();
   }
 
   private CompletableFuture<Boolean> askWhether(String path) {

@@ -50,6 +50,15 @@ public record Erasures(
         .findFirst();
   }
 
+  /** The end of the last stretch that the log has dropped and that began before a time; or 0. */
+  public long lastDue(long position, long beforeMillis) {
+    return spans.stream()
+        .filter(span -> span.through() <= position && span.sinceMillis() < beforeMillis)
+        .mapToLong(Span::through)
+        .max()
+        .orElse(0);
+  }
+
   /** The position after which the log must be kept for the list's sake. */
   long logAfter() {
     return unlisted() ? listedAt : Long.MAX_VALUE;
@@ -77,12 +86,7 @@ public record Erasures(
    * that lacks any of them lacks that one.
    */
   Erasures droppedThrough(long position, long beforeMillis) {
-    long lastDue =
-        spans.stream()
-            .filter(span -> span.through() <= position && span.sinceMillis() < beforeMillis)
-            .mapToLong(Span::through)
-            .max()
-            .orElse(0);
+    long lastDue = lastDue(position, beforeMillis);
     List<Span> left = spans.stream().filter(span -> span.through() >= lastDue).toList();
     return new Erasures(list, keys, listedAt, last, left);
   }

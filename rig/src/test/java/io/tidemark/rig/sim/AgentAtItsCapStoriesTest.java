@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
+import io.tidemark.core.TablePolicy;
+import io.tidemark.origin.control.Command;
 import io.tidemark.simkit.Simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +87,23 @@ class AgentAtItsCapStoriesTest {
     fleet.publish(rows("y", 100));
     until(() -> agent.health().version() == 3 && agent.health().state() == Health.State.LIVE);
     until(this::hasCheckpoint);
+  }
+
+  @Test
+  void itGivesUpItsRowsOnlyOnceAnErasureThatItLacksIsDue() {
+    fleet.retainLogFor(ofSeconds(10));
+    fillTheCap();
+    long stuckAt = agent.health().position();
+    fleet.cutSnapshot();
+    fleet.command(new Command.Announce(new TablePolicy(true, 0, 0, stuckAt)));
+    until(() -> fleet.catalog().logAfter() > stuckAt && !hasCheckpoint());
+    assertThat(isReady()).isTrue();
+
+    agent.attached().mayRefuse = true;
+    fleet.command(new Command.Announce(new TablePolicy(true, 0, 0, fleet.catalog().logAfter())));
+    until(() -> agent.subscription().replica().rows() == 0 && !isReady());
+    fleet.publish(rows("y", 100));
+    until(() -> agent.health().version() == 3 && agent.health().state() == Health.State.LIVE);
   }
 
   private boolean hasCheckpoint() {

@@ -3,6 +3,7 @@ package io.tidemark.server.origin;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Features;
 import io.tidemark.core.TableName;
 import io.tidemark.core.TablePolicy;
 import io.tidemark.net.SystemClock;
@@ -17,8 +18,10 @@ import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
+import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.ErasureTimes;
 import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.directory.RateLimits;
@@ -261,10 +264,21 @@ final class ServedTable {
 
   private void announce(boolean takesBuilds) {
     RateLimits limits = origin.consensus().limits();
-    var policy = new TablePolicy(takesBuilds, limits.table(), limits.writer());
+    var policy = new TablePolicy(takesBuilds, limits.table(), limits.writer(), erasedThrough());
     if (origin.consensus().isLeader() && !policy.equals(origin.state().policy())) {
       origin.proposer().propose(new Command.Announce(policy)).join();
     }
+  }
+
+  private long erasedThrough() {
+    if (!origin.state().features().contains(Features.STRICT_RULES)) {
+      return 0;
+    }
+    Control control = origin.state().control();
+    Duration due = new ErasureTimes(observer.settings().logRetention()).dropped();
+    return control
+        .erasures()
+        .lastDue(control.logAfter(), origin.consensus().wallMillis() - due.toMillis());
   }
 
   Rollbacks rollbacks() {

@@ -71,7 +71,8 @@ final class TableWatch implements AutoCloseable {
     listed.keySet().forEach(relay::take);
     dropped.removeAll(listed.keySet());
     for (Map.Entry<TableName, RelayedTable> held : relay.tables().entrySet()) {
-      if (!held.getKey().isDefault() && isDropped(held.getValue(), listed.get(held.getKey()))) {
+      if (!held.getKey().isDefault()
+          && isDropped(held.getKey(), held.getValue(), listed.get(held.getKey()))) {
         dropped.add(held.getKey());
         relay.drop(held.getKey());
       }
@@ -92,7 +93,7 @@ final class TableWatch implements AutoCloseable {
   }
 
   /** Origins that have lost their disks do not list it either, and children may still need it. */
-  private boolean isDropped(RelayedTable table, @Nullable UUID listed) {
+  private boolean isDropped(TableName name, RelayedTable table, @Nullable UUID listed) {
     if (!table.hasReadItsDisk()) {
       return false;
     }
@@ -100,8 +101,12 @@ final class TableWatch implements AutoCloseable {
     return logs.isEmpty()
         ? listed == null
         : logs.stream()
-            .anyMatch(
-                log -> !log.equals(listed) && ask(HttpDirectory.DROPPED_PATH + log, Boolean.class));
+            .anyMatch(log ->
+                !log.equals(listed)
+                    && ask(
+                        HttpDirectory.askedBy(
+                            relay.node().name(), name, HttpDirectory.DROPPED_PATH + log),
+                        Boolean.class));
   }
 
   /** On a connection that stays open, unless the origins that it knows are gone. */

@@ -18,6 +18,8 @@ enum {
   AT_STEP = 128,
   AT_SUPERSEDED = 144,
   AT_DROPS = 152,
+  AT_LOG = 160,
+  AT_UNDONE = 168,
   AT_FLOOR = 192,
   AT_DICTIONARY = 256,
   AT_ERA = 264,
@@ -56,12 +58,13 @@ struct tidemark_table {
   char *path;
   int64_t boot_offset_nanos;
   _Atomic int64_t latest_time, guessed_time;
+  _Atomic uint64_t time_log;
   _Atomic int64_t check_at_nanos;  // By the coarse clock, as is `former_until_nanos`.
   atomic_size_t holders;
   // `tables_lock` guards changes to the rest.
   mapping *_Atomic current, *_Atomic former;
   int64_t former_until_nanos;
-  uint64_t drops;
+  uint64_t drops, reached_log;
   _Atomic int64_t declined_nanos;  // An earlier state must have been the head after this time, to be taken.
   uint64_t reached[STATE_WORDS];   // The last state of the file that it has, or had until the writer removed that.
   bool detached;

@@ -16,6 +16,7 @@ static const int64_t LINGER_NANOS = 10000000000;
 static const int64_t CHECK_NANOS = 1000000000;
 static const int64_t LEAST_PAUSE_MS = 1000, LONGEST_PAUSE_MS = INT64_C(365) * 24 * 3600 * 1000;
 static const int64_t MOST_SKEW_SECONDS = 60;
+static const uint64_t UNSTATED = UINT64_MAX;
 
 static pthread_mutex_t tables_lock = PTHREAD_MUTEX_INITIALIZER;
 
@@ -84,6 +85,12 @@ static bool may_be_superseded(const mapping *file) { return !file || u8(file->ba
 
 static uint64_t newest_step(const mapping *file) { return unscramble(acquire64(file->base + AT_STEP)); }
 
+// Gives UNSTATED for a word that fails its check.
+static uint64_t header_word(const mapping *file, size_t at) {
+  uint64_t word = unscramble(acquire64(file->base + at));
+  return word >> CHECKED_BITS ? UNSTATED : word;
+}
+
 static bool copy_newest_state(const mapping *file, uint64_t state[STATE_WORDS]) {
   uint64_t step = newest_step(file), tried;
   do {
@@ -104,13 +111,17 @@ static bool would_go_back(const tidemark_table *table, const mapping *next) {
   uint64_t to[STATE_WORDS];
   if (!from[STEP]) return false;
   if (!copy_newest_state(next, to)) return true;
+  uint64_t undone = header_word(next, AT_UNDONE);
+  bool same_log = undone != UNSTATED && header_word(next, AT_LOG) == table->reached_log;
+  // The rollback of a halted version has a higher number.
+  if (same_log && to[VERSION] < from[VERSION] && from[VERSION] <= undone) return true;
   bool proved = (int64_t)to[FRESH_NANOS] > table->declined_nanos;
   return (to[POSITION] < from[POSITION] || to[VERSION] < from[VERSION]) && !proved;
 }
 
 static void forget_if_dropped(tidemark_table *table, const mapping *next) {
-  uint64_t drops = unscramble(acquire64(next->base + AT_DROPS));
-  if (drops >> CHECKED_BITS) drops = 0;
+  uint64_t drops = header_word(next, AT_DROPS);
+  if (drops == UNSTATED) drops = 0;
   if (drops > table->drops) {
     let_go(&table->current);
     table->reached[STEP] = 0;
@@ -144,6 +155,7 @@ static tidemark_status follow(tidemark_table *table) {
   if (status && !gone && !may_be_superseded(table->current)) return TIDEMARK_OK;
   if (status && status != TIDEMARK_NOT_READY) return status;
   if (table->current && !copy_newest_state(table->current, table->reached)) table->reached[STEP] = 0;
+  if (table->current) table->reached_log = header_word(table->current, AT_LOG);
   if (next) forget_if_dropped(table, next);
   if (next && would_go_back(table, next)) {
     tdm_release(next);
@@ -188,7 +200,7 @@ tidemark_status tidemark_attach(const char *folder, const char *name, tidemark_t
     free(table);
     return TIDEMARK_SYSTEM;
   }
-  *table = (tidemark_table){.path = path, .declined_nanos = INT64_MAX, .holders = 1};
+  *table = (tidemark_table){.path = path, .time_log = UNSTATED, .declined_nanos = INT64_MAX, .holders = 1};
   tidemark_status status = read_boot_offset(&table->boot_offset_nanos);
   if (!status) status = follow(table);
   if (status && status != TIDEMARK_NOT_READY) {
@@ -312,6 +324,10 @@ int64_t tidemark_time(tidemark_view *view) {
   if (!view->open) return -1;
   if (view->time >= 0) return view->time;
   tidemark_table *table = view->table;
+  uint64_t log = header_word(view->file, AT_LOG);
+  if (log != UNSTATED && log != table->time_log && atomic_exchange(&table->time_log, log) != UNSTATED) {
+    atomic_store(&table->latest_time, 0);
+  }
   int64_t lead = view->state[LOG_LEAD], known = raise_to(&table->latest_time, view->state[LEAST_TIME]);
   if (lead != INT64_MIN) {
     int64_t now = (boot_nanos(table) / MILLION + lead) / 1000, guessed = atomic_load(&table->guessed_time);

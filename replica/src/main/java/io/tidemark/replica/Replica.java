@@ -9,6 +9,7 @@ import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Shards;
 import io.tidemark.core.VersionId;
+import io.tidemark.core.VersionStates;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
@@ -274,6 +275,8 @@ public final class Replica {
     parts.served().freshness().withhold(planner.admission().showsUnadmittedTable());
     Catalog catalog = parts.feed().catalog();
     if (catalog != null && table.loaded() && !parts.served().foreign()) {
+      List<VersionStates.Run> undone = catalog.states().undone();
+      table.describeLog(catalog.logId(), undone.isEmpty() ? 0 : undone.getLast().last());
       boolean due = table.version() < target.wanted(catalog);
       boolean lapsed = noSwitchUnderWay || planner.retrying() || table.version() < catalog.live();
       parts.served().freshness().version(due, lapsed);

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ public final class AttachedTable implements AutoCloseable {
 
   private final Path path;
   private final Clock clock;
-  private final AtomicReference<ViewClock> viewClock;
+  private final ReaderClock viewClock;
   private volatile @Nullable FileSource source;
   private volatile @Nullable FileSource former;
   private long replacedNanos;
@@ -38,6 +37,7 @@ public final class AttachedTable implements AutoCloseable {
   /** The last state of the file that it has, or had until the writer removed that. */
   private @Nullable FileState reached;
 
+  private long reachedLog;
   private long drops;
   private boolean closed;
 
@@ -50,7 +50,7 @@ public final class AttachedTable implements AutoCloseable {
   public AttachedTable(Path path, Clock clock) throws IOException {
     this.path = path;
     this.clock = clock;
-    viewClock = new AtomicReference<>(new ViewClock(clock));
+    viewClock = new ReaderClock(clock);
     checkedNanos = clock.nanos();
     try {
       follow();
@@ -125,6 +125,7 @@ public final class AttachedTable implements AutoCloseable {
     }
     FileSource current = source;
     reached = current == null ? reached : current.soundState();
+    reachedLog = current == null ? reachedLog : current.log();
     int descriptor;
     try {
       descriptor = Libc.open(path, false);
@@ -148,7 +149,7 @@ public final class AttachedTable implements AutoCloseable {
       reached = null;
     }
     drops = next.drops();
-    if (wouldGoBack(reached, next.soundState())) {
+    if (wouldGoBack(reached, next)) {
       next.file.close();
       declinedNanos = Math.min(declinedNanos, clock.nanos());
       if (current == null) {
@@ -164,8 +165,12 @@ public final class AttachedTable implements AutoCloseable {
     return next;
   }
 
-  private boolean wouldGoBack(@Nullable FileState from, @Nullable FileState to) {
-    return from != null && (to == null || to.goesBackFrom(from, declinedNanos));
+  private boolean wouldGoBack(@Nullable FileState from, FileSource next) {
+    FileState to = next.soundState();
+    return from != null
+        && (to == null
+            || to.goesBackFrom(from, declinedNanos)
+            || next.awaitsRollbackOf(reachedLog, from.version()));
   }
 
   private synchronized void closeFormer() {

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The states of one shared file, for a process that only reads it. Safe on any thread. */
@@ -14,7 +13,7 @@ final class FileSource implements ViewSource {
   final long id;
 
   private final Clock clock;
-  private final AtomicReference<ViewClock> viewClock;
+  private final ReaderClock viewClock;
   private final FileNames names;
   private volatile @Nullable FileState last;
 
@@ -22,7 +21,7 @@ final class FileSource implements ViewSource {
   @SuppressWarnings("FieldCanBeLocal")
   private final Arena lifetime = Arena.ofAuto();
 
-  FileSource(int descriptor, FileLabel label, Clock clock, AtomicReference<ViewClock> viewClock)
+  FileSource(int descriptor, FileLabel label, Clock clock, ReaderClock viewClock)
       throws IOException {
     MappedFile mapped = MappedFile.map(descriptor, false, label.limitBytes());
     file = mapped;
@@ -49,6 +48,22 @@ final class FileSource implements ViewSource {
     FileState known = last;
     long step = FileLayout.load(file.origin + FileLayout.STEP);
     return known != null && known.step() == step && !file.isClosed() ? known : read(step);
+  }
+
+  /** Some bits of its log's id; {@link FileLayout#DAMAGED} if it does not say. */
+  long log() {
+    return FileLayout.load(file.origin + FileLayout.LOG);
+  }
+
+  /** Whether it is short of a version of this log only because that was halted or rolled back. */
+  boolean awaitsRollbackOf(long otherLog, long version) {
+    FileState state = soundState();
+    long undone = FileLayout.load(file.origin + FileLayout.UNDONE);
+    return undone != FileLayout.DAMAGED
+        && log() == otherLog
+        && state != null
+        && state.version() < version
+        && version <= undone;
   }
 
   /** See {@link AttachedTable#logFreshAsOfNanos}. */
@@ -119,14 +134,7 @@ final class FileSource implements ViewSource {
 
   @Override
   public long seconds(ViewState state) {
-    FileState.Times times = ((FileState) state).times();
-    ViewClock own = viewClock.get();
-    if (own.isFarAheadOf(times)) {
-      own = new ViewClock(clock);
-      viewClock.set(own);
-    }
-    own.atLeast(times.leastSeconds());
-    return own.seconds(times.logLeadMillis());
+    return viewClock.seconds(((FileState) state).times(), log());
   }
 
   @Override

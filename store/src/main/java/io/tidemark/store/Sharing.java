@@ -6,11 +6,13 @@ import io.tidemark.core.io.Clock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a table's states to other processes, through its shared file. Belongs to the writer. */
 final class Sharing {
   private static final long CHECK_NANOS = 1_000_000_000;
+  private static final long LOG_MASK = (1L << 44) - 1;
 
   final MappedFile file;
   final Floor floor;
@@ -144,6 +146,11 @@ final class Sharing {
   void logFreshAsOf(long nanos) {
     long millis = nanos == Table.UNKNOWN ? 0 : (nanos - TimeNamespace.OFFSET_NANOS) / 1_000_000;
     FileLayout.store(file.origin + FileLayout.LOG_FRESH, Math.max(0, millis));
+  }
+
+  void describeLog(UUID logId, long lastUndone) {
+    FileLayout.store(file.origin + FileLayout.LOG, logId.getLeastSignificantBits() & LOG_MASK);
+    FileLayout.store(file.origin + FileLayout.UNDONE, lastUndone);
   }
 
   boolean isShown() {

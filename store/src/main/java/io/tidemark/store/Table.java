@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -423,6 +424,15 @@ public final class Table implements AutoCloseable {
   public void forgetOfferedTime() {
     if (engine.offeredClock != null) {
       engine.offeredClock = null;
+    }
+  }
+
+  /**
+   * Tells attached readers which log it holds, and the last version of it that was undone, or 0.
+   */
+  public void describeLog(UUID logId, long lastUndone) {
+    if (engine.sharing != null && !closed) {
+      engine.sharing.describeLog(logId, lastUndone);
     }
   }
 

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -504,5 +505,40 @@ class OtherLanguagesTest {
     openWriter();
     Timeline.refreshBySnapshot(table);
     assertThat(openBoth().time()).isLessThan(1000);
+  }
+
+  @Test
+  void itsTimeGoesBackByAnyAmountWithAnotherLog() {
+    table.describeLog(new UUID(0, 1), 0);
+    table.timeIsAtLeast(30);
+    table.freshAsOf(0);
+    assertThat(openBoth().time()).isEqualTo(30);
+
+    table.setOfferedTime(Long.MIN_VALUE / 4, 0);
+    Stage adopted = table.stage(1, 0);
+    adopted.replace(new Model().snapshot(0, Shards.COUNT));
+    adopted.switchOver(true);
+    table.describeLog(new UUID(0, 2), 0);
+    assertThat(openBoth().time()).isZero();
+  }
+
+  @Test
+  void itLeavesAHaltedVersionInADeletedFileOnlyForALaterOne() throws IOException {
+    var log = new UUID(0, 1);
+    Timeline.refreshBySnapshot(table);
+    table.describeLog(log, 0);
+    assertThat(openBoth().version()).isEqualTo(2);
+    table.close();
+    Files.delete(path);
+    openWriter();
+    table.describeLog(log, 2);
+    Timeline.refreshBySnapshot(table);
+    apply(table, Fixtures.put("a", 10));
+    holdsForASecond(0);
+    table.freshAsOf(new BootClock().nanos() + clock.nanos());
+    holdsForASecond(0);
+
+    Fixtures.load(table, new Model());
+    awaitTheWritersState();
   }
 }

@@ -11,12 +11,15 @@ import io.tidemark.core.io.Env;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ public final class Bulk implements Chunks, AutoCloseable {
   private final Swarms swarms;
   private final SwarmHost site;
   private final Prefetch prefetch;
+  private final SpareCopy spare;
 
   /** The newest. On the loop. */
   private @Nullable Catalog catalog;
@@ -42,6 +46,7 @@ public final class Bulk implements Chunks, AutoCloseable {
     this.swarms = new Swarms(env, new ChunkStore(disk), self, settings);
     this.site = swarms.site;
     this.prefetch = new Prefetch(this, site);
+    this.spare = new SpareCopy(site.store, disk.folder("spare"));
     onLoop(swarms::start);
   }
 
@@ -111,6 +116,16 @@ public final class Bulk implements Chunks, AutoCloseable {
     onLoop(() -> swarms.retain(owner, copy));
   }
 
+  /** The snapshots and deltas on the disk, by manifest. */
+  public CompletableFuture<Map<ChunkId, Manifest.Table>> tables() {
+    return site.env.offload(site.store::tables);
+  }
+
+  /** Lets these go even before it is known what must be kept, in place of those named before. */
+  public void letGo(Set<ChunkId> manifests) {
+    site.store.letGo(manifests);
+  }
+
   /** Reports how much later than usual the stream arrives, so that transfers make room for it. */
   public void streamDelay(Duration delay) {
     if (BulkThrottle.isFelt(delay)) {
@@ -149,6 +164,23 @@ public final class Bulk implements Chunks, AutoCloseable {
   /** Opens by name the files of a manifest that is in use, and mends them. Does not block. */
   public void mendFiles(ChunkId manifest) {
     onLoop(() -> swarms.mendFiles(manifest));
+  }
+
+  /**
+   * Names the relays and subscribers that an origin asks in turn for chunks that no origin has
+   * given it for long. Hashes name the chunks, so none of them need be trusted.
+   */
+  public void lastResorts(Supplier<List<Node>> nodes) {
+    onLoop(() -> site.lastResorts = nodes);
+  }
+
+  /**
+   * Keeps a second copy of this manifest, in place of the last one's, and mends each copy from the
+   * other. Tells whether both are whole. One call at a time.
+   */
+  public CompletableFuture<Boolean> keepTwice(ChunkId manifest) {
+    return site.env.offload(
+        () -> spare.tend(manifest, () -> onLoop(() -> swarms.onWritten(manifest))));
   }
 
   /** What the disk is known to lack, by manifest. A disk that fails gives no word on that. */

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ final class ChunkStore {
   private final Map<String, Set<ChunkId>> inherited = new ConcurrentHashMap<>();
   private final Map<String, Use> inUse = new HashMap<>();
   private Set<String> unwanted = new HashSet<>();
+  private volatile Set<String> ended = Set.of();
   private long drafts;
 
   ChunkStore(Disk disk) {
@@ -172,12 +174,19 @@ final class ChunkStore {
     }
   }
 
+  /** Has even a sweep that keeps all delete these. Does not block. */
+  void letGo(Set<ChunkId> manifests) {
+    ended = manifests.stream().map(ChunkId::toString).collect(Collectors.toUnmodifiableSet());
+  }
+
   /** Notes what is unwanted now, and returns those of them that were so before. */
   private synchronized List<String> mark(@Nullable Set<String> retained) throws IOException {
     Set<String> before = unwanted;
     var marked = new TreeSet<String>();
     for (String name : names()) {
-      boolean wanted = !name.startsWith(DRAFT) && (retained == null || retained.contains(name));
+      boolean wanted =
+          !name.startsWith(DRAFT)
+              && (retained == null ? !ended.contains(name) : retained.contains(name));
       if (!wanted && !inUse.containsKey(name)) {
         marked.add(name);
       }
@@ -192,15 +201,22 @@ final class ChunkStore {
 
   /** The logs that the tables here are of. */
   Set<UUID> logs() throws IOException {
-    var logs = new TreeSet<UUID>();
+    return tables().values().stream()
+        .map(Manifest.Table::logId)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** The snapshots and deltas here, by manifest. */
+  Map<ChunkId, Manifest.Table> tables() throws IOException {
+    var tables = new HashMap<ChunkId, Manifest.Table>();
     for (String name : names()) {
       byte[] bytes = new ChunkFile(disk, name).manifest();
       Manifest.Table table = bytes == null ? null : Manifest.fromBytes(bytes).table();
-      if (table != null) {
-        logs.add(table.logId());
+      if (bytes != null && table != null) {
+        tables.put(ChunkId.of(bytes), table);
       }
     }
-    return logs;
+    return tables;
   }
 
   Set<ChunkId> tablesBeyond(Groups held) throws IOException {

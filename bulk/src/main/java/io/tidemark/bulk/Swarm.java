@@ -106,7 +106,9 @@ final class Swarm implements Holdings.Listener {
             new Message.Refuse(true, (int) verdict.delay().toMillis(), children.siblingsOf(node)));
       }
       notBefore += verdict.delay().toNanos();
-    } else if (node.role() != site.self.role() || site.isBanned(node) || !peers.makeRoomFor(node)) {
+    } else if ((node.role() != site.self.role() && node.role() != Role.ORIGIN)
+        || site.isBanned(node)
+        || !peers.makeRoomFor(node)) {
 
       return refuse(link, new Message.Refuse(false, RETRY_MILLIS, List.of()));
     }

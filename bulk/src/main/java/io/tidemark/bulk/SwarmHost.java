@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What all swarms of one node share. */
 final class SwarmHost {
@@ -33,6 +34,9 @@ final class SwarmHost {
 
   /** The manifests in use that the disk has all of. Read on any thread. */
   final Set<ChunkId> whole = ConcurrentHashMap.newKeySet();
+
+  /** See {@link Bulk#lastResorts}. */
+  Supplier<List<Node>> lastResorts = List::of;
 
   private final Map<String, Long> bannedUntil = new LinkedHashMap<>();
   private final Runnable step;

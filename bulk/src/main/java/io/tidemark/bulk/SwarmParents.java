@@ -56,6 +56,7 @@ final class SwarmParents {
   private final List<Candidate> linked = new ArrayList<>();
   private Map<String, Candidate> candidates = new LinkedHashMap<>();
   private @Nullable List<Node> tree;
+  private List<Node> lastResorts = List.of();
   private long dialAt;
   private long wantedSince = -1;
   private boolean stuck;
@@ -205,7 +206,7 @@ final class SwarmParents {
       candidate.failures = 0;
       candidate.idle = false;
       candidate.usefulAt = site.awakeNanos();
-      if (link.node.role() == Role.RELAY) {
+      if (link.node.role() == Role.RELAY && site.self.role() != Role.ORIGIN) {
         leaveLastResorts(link);
       }
     }
@@ -227,6 +228,8 @@ final class SwarmParents {
     boolean was = stuck;
     stuck = now - Math.max(wantedSince, swarm.puller.movedAt()) > STUCK.toNanos();
     if (stuck && !was) {
+      lastResorts = site.lastResorts.get();
+      tree = null;
       reopenedAt = null;
       LOG.warn(
           "No chunk of {} for {} s, still trying ({})", swarm.id, STUCK.toSeconds(), lastFailure);
@@ -282,7 +285,9 @@ final class SwarmParents {
 
   private Stream<Candidate> fellowOrigins() {
     return site.self.role() == Role.ORIGIN
-        ? candidates.values().stream().filter(candidate -> isNear(candidate.source.node()))
+        ? candidates.values().stream()
+            .filter(candidate ->
+                candidate.source.node().role() == Role.ORIGIN && isNear(candidate.source.node()))
         : Stream.empty();
   }
 
@@ -303,7 +308,9 @@ final class SwarmParents {
   }
 
   private boolean isFarStopgap(Candidate candidate) {
-    return candidate.source.handicap() > 0 && Lanes.areUsed(site.self, candidate.source.node());
+    return site.self.role() != Role.ORIGIN
+        && candidate.source.handicap() > 0
+        && Lanes.areUsed(site.self, candidate.source.node());
   }
 
   private boolean isNear(Node node) {
@@ -336,7 +343,10 @@ final class SwarmParents {
     if (!site.tree().equals(tree)) {
       tree = site.tree();
       var fresh = new LinkedHashMap<String, Candidate>();
-      for (ManifestSources.Source source : ManifestSources.of(site.self, swarm.id, tree, holders)) {
+      var sources = new ArrayList<>(ManifestSources.of(site.self, swarm.id, tree, holders));
+      lastResorts.forEach(
+          node -> sources.add(new ManifestSources.Source(node, Neighbour.Kind.PEER, WORST_SCORE)));
+      for (ManifestSources.Source source : sources) {
         Candidate candidate = candidates.getOrDefault(source.node().name(), new Candidate(source));
         candidate.source = source;
         fresh.put(source.node().name(), candidate);

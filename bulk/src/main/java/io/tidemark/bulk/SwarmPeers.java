@@ -57,11 +57,13 @@ final class SwarmPeers {
   }
 
   /**
-   * Whether the first peers are about to answer, and may have what the parent would be asked for.
+   * Whether the first peers are about to answer, and may have what the parent would be asked for. A
+   * far parent sends megabytes for one question, so they are then waited for longer.
    */
-  boolean areSettling() {
+  boolean areSettling(Neighbour parent) {
+    long patience = parent.isWide() ? Neighbour.JOIN.toNanos() : SETTLE_NANOS;
     return peers.keySet().stream().noneMatch(Neighbour::isJoined)
-        && peers.keySet().stream().anyMatch(peer -> site.now() - peer.openedAt < SETTLE_NANOS);
+        && peers.keySet().stream().anyMatch(peer -> site.now() - peer.openedAt < patience);
   }
 
   void onIntroduced(List<Node> siblings) {

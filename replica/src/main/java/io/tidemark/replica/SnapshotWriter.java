@@ -27,20 +27,30 @@ public final class SnapshotWriter {
     @Nullable UnpackedChunk next(Scan scan);
   }
 
+  /** Says whether a snapshot of this size has room. It may block. */
+  public interface Allowance {
+    boolean fits(long bytes) throws IOException;
+  }
+
   private final ExactState state;
   private final Groups held;
   private final Cut cut;
   private final Chunks.Writer writer;
   private final Env paced;
-  private final long mostBytes;
+  private final Allowance allowance;
   private long bytes;
   private final List<Manifest.Chunk> chunks = new ArrayList<>();
   private final CompletableFuture<Catalog.Transfer> result = new CompletableFuture<>();
 
   private SnapshotWriter(
-      ExactState state, Groups held, Cut cut, Chunks.Writer writer, Env paced, long mostBytes) {
+      ExactState state,
+      Groups held,
+      Cut cut,
+      Chunks.Writer writer,
+      Env paced,
+      Allowance allowance) {
     this.held = held;
-    this.mostBytes = mostBytes;
+    this.allowance = allowance;
     this.state = state;
     this.cut = cut;
     this.writer = writer;
@@ -56,22 +66,21 @@ public final class SnapshotWriter {
    */
   public static CompletableFuture<Catalog.Transfer> write(
       Env env, ExactState state, Chunks.Writer writer, double cores) {
-    return write(env, state, writer, cores, Long.MAX_VALUE);
+    return write(env, state, writer, cores, _ -> true);
   }
 
-  /** The same, but it fails as soon as it has written more than {@code mostBytes}. */
+  /** The same, but it fails as soon as it no longer fits. */
   public static CompletableFuture<Catalog.Transfer> write(
-      Env env, ExactState state, Chunks.Writer writer, double cores, long mostBytes) {
+      Env env, ExactState state, Chunks.Writer writer, double cores, Allowance allowance) {
     Env paced = new Pacer(env, cores).paced(env);
-    return new SnapshotWriter(state, Groups.ALL, Scan::next, writer, paced, mostBytes).start();
+    return new SnapshotWriter(state, Groups.ALL, Scan::next, writer, paced, allowance).start();
   }
 
   /** As {@link #write}, for a snapshot that stays on its machine. Rows keep the bytes they have. */
   static CompletableFuture<Catalog.Transfer> checkpoint(
       Env env, ExactState state, Groups held, Chunks.Writer writer, double cores) {
     Cut cut = scan -> scan.holdNext(CHECKPOINT_CHUNK_BYTES);
-    return new SnapshotWriter(
-            state, held, cut, writer, new Pacer(env, cores).paced(env), Long.MAX_VALUE)
+    return new SnapshotWriter(state, held, cut, writer, new Pacer(env, cores).paced(env), _ -> true)
         .start();
   }
 
@@ -98,7 +107,7 @@ public final class SnapshotWriter {
     if (rows != null && !held.shards().get(rows.firstShard(), rows.endShard()).isEmpty()) {
       chunks.add(writer.add(rows));
       bytes += chunks.getLast().bytes();
-      if (bytes > mostBytes) {
+      if (!allowance.fits(bytes)) {
         throw new IOException("the origins' disks have too little room for it");
       }
       return Optional.empty();

@@ -31,6 +31,7 @@ import java.util.function.Supplier;
  * @param heapShareBytes the most that a window may take of a heap that other tables share
  * @param largeAnswers gives the budget for what a standby's answers take of the node's link
  * @param catchUp gives the same for children that are catching up
+ * @param audience gives the count of the subscribers that the node's thread sends changes to
  */
 public record StreamSettings(
     long windowBytes,
@@ -45,7 +46,8 @@ public record StreamSettings(
     Duration askedInterval,
     LongSupplier heapShareBytes,
     Supplier<Pace> largeAnswers,
-    Supplier<Pace> catchUp) {
+    Supplier<Pace> catchUp,
+    Supplier<Audience> audience) {
   private static final int HEAP_PARTS = 8;
 
   public StreamSettings(
@@ -71,23 +73,29 @@ public record StreamSettings(
         Duration.ZERO,
         () -> Long.MAX_VALUE,
         () -> askBudget(askedBytesPerSecond),
-        () -> new Pace(historyBytesPerSecond, Duration.ZERO));
+        () -> new Pace(historyBytesPerSecond, Duration.ZERO),
+        Audience::new);
   }
 
   /** The same for the tables of one node, which share an eighth of the heap and one link. */
   public StreamSettings sharedBy(IntSupplier tables, long heapBytes) {
     Pace shared = newAskBudget();
     Pace history = catchUp.get();
-    return sharing(tables, heapBytes, () -> shared, () -> history);
+    var all = new Audience();
+    return sharing(tables, heapBytes, () -> shared, () -> history, () -> all);
   }
 
   /** The same for one of a subscriber's tables, which share an eighth of the heap. */
   public StreamSettings sharingHeap(int tables, long heapBytes) {
-    return sharing(() -> tables, heapBytes, largeAnswers, catchUp);
+    return sharing(() -> tables, heapBytes, largeAnswers, catchUp, audience);
   }
 
   private StreamSettings sharing(
-      IntSupplier tables, long heapBytes, Supplier<Pace> answers, Supplier<Pace> history) {
+      IntSupplier tables,
+      long heapBytes,
+      Supplier<Pace> answers,
+      Supplier<Pace> history,
+      Supplier<Audience> all) {
     return new StreamSettings(
         windowBytes,
         segmentBytes,
@@ -104,7 +112,8 @@ public record StreamSettings(
           return count > 1 ? heapBytes / HEAP_PARTS / count : Long.MAX_VALUE;
         },
         answers,
-        history);
+        history,
+        all);
   }
 
   public static StreamSettings defaults() {
@@ -135,7 +144,8 @@ public record StreamSettings(
         askedInterval,
         heapShareBytes,
         largeAnswers,
-        catchUp);
+        catchUp,
+        audience);
   }
 
   /** The longest {@link #frameInterval} that may be set. */
@@ -157,7 +167,8 @@ public record StreamSettings(
         askedInterval,
         heapShareBytes,
         largeAnswers,
-        catchUp);
+        catchUp,
+        audience);
   }
 
   /** The same, for a subscriber that asks for frames this often. */
@@ -181,7 +192,8 @@ public record StreamSettings(
         interval,
         heapShareBytes,
         largeAnswers,
-        catchUp);
+        catchUp,
+        audience);
   }
 
   public Pace newAskBudget() {

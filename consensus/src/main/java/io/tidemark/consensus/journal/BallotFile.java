@@ -74,7 +74,10 @@ final class BallotFile {
     try (Disk.File file = disk.open(NAME)) {
       file.sync();
       both =
-          Arrays.copyOf(file.read(0, (int) Math.min(file.size(), 2 * SLOT_BYTES)), 2 * SLOT_BYTES);
+          Arrays.copyOf(
+              DamageException.readOrThrow(
+                  disk, file, NAME, (int) Math.min(file.size(), 2 * SLOT_BYTES)),
+              2 * SLOT_BYTES);
     }
     Slot even = decode(both, 0);
     Slot odd = decode(both, SLOT_BYTES);

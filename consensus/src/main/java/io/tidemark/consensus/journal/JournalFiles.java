@@ -66,7 +66,7 @@ final class JournalFiles {
         byte[] bytes;
         try (Disk.File segment = disk.open(name)) {
           segment.sync();
-          bytes = segment.read(0, Math.toIntExact(segment.size()));
+          bytes = DamageException.readOrThrow(disk, segment, name, Math.toIntExact(segment.size()));
         }
         number = Long.parseLong(name.substring(PREFIX.length()));
         position = 0;

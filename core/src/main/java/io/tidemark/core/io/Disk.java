@@ -2,6 +2,7 @@ package io.tidemark.core.io;
 
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.Rope;
 import io.tidemark.core.Shards;
 import java.io.Closeable;
@@ -227,7 +228,11 @@ public interface Disk {
     }
     try (File file = open(name)) {
       int size = Math.toIntExact(file.size());
-      var in = new Decoder(file.read(0, size));
+      byte[] bytes = readUnlessBad(file, 0, size);
+      if (bytes == null) {
+        throw new MalformedException(name + " lies on a bad sector");
+      }
+      var in = new Decoder(bytes);
       byte[] content = in.raw(Math.max(0, size - Long.BYTES));
       Decoder.require(in.i64() == Shards.hash(content, 0, content.length), name + " is damaged");
       return content;

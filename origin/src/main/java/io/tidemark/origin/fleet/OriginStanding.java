@@ -21,6 +21,7 @@ import java.util.Set;
  * @param cutBytes what its disk has for a fresh snapshot
  * @param unopened why each table of the directory that it should have opened by now is not open
  * @param defect what keeps it from saving or checking this table's writes; otherwise empty
+ * @param claimedBytes what its builds of all tables will take on each origin's disk
  */
 public record OriginStanding(
     NodeInfo nodeInfo,
@@ -36,7 +37,8 @@ public record OriginStanding(
     long cutBytes,
     Map<String, String> unopened,
     String defect,
-    Callers callers) {
+    Callers callers,
+    long claimedBytes) {
   /** Of an origin that has opened every table, and has no defect. */
   public OriginStanding(
       NodeInfo nodeInfo,
@@ -64,7 +66,8 @@ public record OriginStanding(
         cutBytes,
         Map.of(),
         "",
-        Callers.NONE);
+        Callers.NONE,
+        0);
   }
 
   void write(FieldWriter out) {
@@ -78,7 +81,7 @@ public record OriginStanding(
             to.value(1, each.getKey(), ChunkId::encode).value(2, each.getValue(), Lack::encode));
     out.uint(10, spareBytes).uint(11, cutBytes);
     out.map(20, unopened, (why, to) -> to.string(2, why)).string(21, defect);
-    out.message(25, callers::write);
+    out.message(25, callers::write).uint(30, claimedBytes);
   }
 
   static OriginStanding read(FieldReader in) {
@@ -100,6 +103,7 @@ public record OriginStanding(
         in.uint(11),
         in.map(20, each -> each.string(2)),
         in.string(21),
-        in.message(25, Callers::read));
+        in.message(25, Callers::read),
+        in.uint(30));
   }
 }

@@ -150,6 +150,15 @@ public final class Peers {
     return ofMajority(OriginStanding::cutBytes);
   }
 
+  /** What the other origins' builds will take. */
+  public long claimedElsewhereBytes() {
+    return members.get().names().stream()
+        .filter(origin -> !origin.equals(self))
+        .flatMap(origin -> heardOf(origin).stream())
+        .mapToLong(OriginStanding::claimedBytes)
+        .sum();
+  }
+
   private long ofMajority(Function<OriginStanding, Long> bytes) {
     long reached =
         members

@@ -15,6 +15,8 @@ import io.tidemark.origin.fleet.CallerWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.tables.ChunkKeeper;
+import io.tidemark.origin.tables.EndedTables;
+import io.tidemark.origin.tables.LastCopies;
 import io.tidemark.origin.tables.LostTables;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.stream.OriginFeed;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +50,12 @@ public final class Member implements Peers.Local {
   private final CallerWatch callers;
   private final Supplier<Map<String, String>> unopened;
   private final ChunkKeeper keeper;
+  private final LastCopies copies;
+  private final EndedTables ended;
   private final LostTables lost = new LostTables();
   private volatile @Nullable Catalog followed;
   private volatile boolean complete;
+  private volatile LongSupplier claimedBytes = () -> 0;
   private volatile Runnable onStored = () -> {};
 
   Member(
@@ -71,6 +77,8 @@ public final class Member implements Peers.Local {
     this.tables = tables;
     this.failingChore = failingChore;
     this.callers = callers;
+    this.copies = new LastCopies(env, bulk, state::control);
+    this.ended = new EndedTables(bulk, tables);
     this.keeper = new ChunkKeeper(env, bulk, this::onProgress);
   }
 
@@ -95,10 +103,15 @@ public final class Member implements Peers.Local {
   private void follow() {
 
     if (!offerCatalog(followed == null && consensus.caughtUp())) {
+      if (consensus.isDiskLow()) {
+        // It may need that room to catch up.
+        ended.letGo(state.control());
+      }
       return;
     }
     Control control = state.control();
     keeper.keep(control);
+    copies.tendList();
     tables.reconcile(keeper.arriving(control.holds()));
     // Once only, or each publish would take the slowest origin out of service.
     if (!complete && isAllThereIs(keeper.stored()) && tables.loaded()) {
@@ -126,6 +139,11 @@ public final class Member implements Peers.Local {
   boolean isAllThereIs(Set<ChunkId> stored) {
     return state.control().committedManifests().stream()
         .allMatch(id -> stored.contains(id) || lost.contains(id));
+  }
+
+  /** Sets where {@link OriginStanding#claimedBytes} comes from. */
+  public void reportClaims(LongSupplier bytes) {
+    claimedBytes = bytes;
   }
 
   Set<ChunkId> intact() {
@@ -192,7 +210,8 @@ public final class Member implements Peers.Local {
         consensus.cutBytes(),
         unopened.get(),
         defect(),
-        callers.callers());
+        callers.callers(),
+        claimedBytes.getAsLong());
   }
 
   private String defect() {

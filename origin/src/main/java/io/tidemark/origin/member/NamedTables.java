@@ -41,7 +41,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class NamedTables implements RaftGroup.Keeper {
   private static final Logger LOG = LoggerFactory.getLogger(NamedTables.class);
-  private static final Pattern FOLDER = Pattern.compile(".+\\.[0-9a-f-]{36}");
+  private static final Pattern FOLDER =
+      Pattern.compile(".+\\.[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final Duration RENEW_EVERY = Duration.ofSeconds(20);
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final Duration OPEN_WITHIN = Duration.ofSeconds(10);
@@ -312,9 +313,14 @@ public final class NamedTables implements RaftGroup.Keeper {
         .whenComplete((_, _) -> open.scope.close().thenRun(() -> inUse.remove(open.table)));
   }
 
-  /** A member that is behind does not know of every table, and deletes none. */
+  /**
+   * A member that is behind does not know of every table, and deletes only those that were dropped.
+   */
   private void sweep() throws IOException {
-    List<String> found = first.consensus().caughtUp() ? disk.folders() : List.of();
+    List<String> found =
+        first.consensus().caughtUp()
+            ? disk.folders()
+            : disk.folders().stream().filter(this::isOfDroppedTable).toList();
     Set<String> kept =
         Stream.concat(directory().tables().stream(), inUse.stream())
             .map(NamedTables::folderOf)
@@ -324,6 +330,13 @@ public final class NamedTables implements RaftGroup.Keeper {
         disk.deleteFolder(folder);
       }
     }
+  }
+
+  private boolean isOfDroppedTable(String folder) {
+    return FOLDER.matcher(folder).matches()
+        && directory()
+            .dropped()
+            .contains(UUID.fromString(folder.substring(folder.lastIndexOf('.') + 1)));
   }
 
   private void renewJournal() throws IOException {

@@ -2,6 +2,7 @@ package io.tidemark.origin.tables;
 
 import io.tidemark.core.io.Disk;
 import io.tidemark.origin.consensus.DiskRoom;
+import io.tidemark.replica.SnapshotWriter;
 import java.io.IOException;
 import java.util.function.LongSupplier;
 
@@ -14,5 +15,16 @@ public record CutRoom(Disk disk, long reserveBytes, LongSupplier majorityBytes) 
   /** Blocks. */
   long bytes() throws IOException {
     return Math.min(DiskRoom.cutBytes(disk.freeBytes(), reserveBytes), majorityBytes.getAsLong());
+  }
+
+  /**
+   * Tells, as a snapshot grows, whether one of that size still fits. It looks at the disk each
+   * time, as builds and other tables' snapshots take the same room. Blocks.
+   */
+  SnapshotWriter.Allowance allowance() throws IOException {
+    long mostBytes = bytes();
+    long freeBytes = disk.freeBytes();
+    long leastFreeBytes = freeBytes - DiskRoom.cutBytes(freeBytes, reserveBytes);
+    return bytes -> bytes <= mostBytes && disk.freeBytes() >= leastFreeBytes;
   }
 }

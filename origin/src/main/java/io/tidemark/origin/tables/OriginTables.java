@@ -3,6 +3,7 @@ package io.tidemark.origin.tables;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.Point;
 import io.tidemark.core.ShardDigests;
@@ -29,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -95,6 +97,17 @@ public final class OriginTables implements TableChecks {
     }
     headStart = null;
     return early;
+  }
+
+  /** Stops loading the last live version, if that keeps any of these on the disk. */
+  public void letGo(Set<ChunkId> manifests) {
+    env.loop()
+        .execute(() -> {
+          VersionChain chain = headStart == null ? null : headStart.served().chain();
+          if (chain != null && chain.manifests().stream().anyMatch(manifests::contains)) {
+            dropHeadStart();
+          }
+        });
   }
 
   private void dropHeadStart() {

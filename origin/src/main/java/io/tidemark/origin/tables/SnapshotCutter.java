@@ -180,10 +180,10 @@ public final class SnapshotCutter {
   private CompletableFuture<?> cut(long version, ExactState state) {
     long started = env.clock().nanos();
     var shipment = Shipment.draw(env.random());
-    return env.offload(room::bytes)
-        .thenCompose(mostBytes -> {
+    return env.offload(room::allowance)
+        .thenCompose(allowance -> {
           Chunks.Writer writer = chunks.write();
-          return SnapshotWriter.write(env, state, writer, 1, mostBytes)
+          return SnapshotWriter.write(env, state, writer, 1, allowance)
               .thenCompose(snapshot -> add(version, shipment, snapshot))
               .whenCompleteAsync((_, _) -> writer.close(), env.workers());
         })

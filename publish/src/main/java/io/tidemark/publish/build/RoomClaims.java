@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Shares the room above the origins' reserve among the builds of all of one origin's tables, so
- * that no two are promised the same bytes. Safe on any thread.
+ * Shares the room above the origins' reserve among the builds of all tables, so that no two are
+ * promised the same bytes. Safe on any thread.
  */
 public final class RoomClaims {
   /** By then the origins' reports of their room include a build that has ended. */
@@ -19,14 +19,33 @@ public final class RoomClaims {
   /** What would be spare if none of the claims had been written. */
   private long roomBytes;
 
+  private LongSupplier elsewhereBytes = () -> 0;
+
   public RoomClaims(LongSupplier nanos) {
     this.nanos = nanos;
+  }
+
+  /**
+   * Sets what the other origins have claimed. Until such a claim ends, what it has written may
+   * count twice.
+   */
+  public synchronized void shareWith(LongSupplier claimedElsewhere) {
+    elsewhereBytes = claimedElsewhere;
+  }
+
+  /** What the other origins are to leave free. */
+  public synchronized long ownBytes() {
+    return claims.stream().filter(each -> !isReported(each)).mapToLong(each -> each.bytes).sum();
+  }
+
+  private boolean isReported(Claim claim) {
+    return claim.ended && nanos.getAsLong() - claim.endedNanos > REPORTED_NANOS;
   }
 
   /** An empty claim. What is reported as spare may or may not include what the others wrote. */
   synchronized Claim open(long spareBytes) {
     long before = claimedBytes();
-    claims.removeIf(each -> each.ended && nanos.getAsLong() - each.endedNanos > REPORTED_NANOS);
+    claims.removeIf(this::isReported);
     long claimed = claimedBytes();
     long most = spareBytes + Math.min(claimed, Long.MAX_VALUE - spareBytes);
     roomBytes = Math.clamp(roomBytes - (before - claimed), spareBytes, most);
@@ -47,7 +66,7 @@ public final class RoomClaims {
     /** False if other builds need that room. The claim is then given up, so that they go on. */
     boolean resize(long wanted) {
       synchronized (RoomClaims.this) {
-        long others = claimedBytes() - bytes;
+        long others = claimedBytes() - bytes + elsewhereBytes.getAsLong();
         boolean fits = others == 0 || wanted <= roomBytes - others;
         bytes = fits ? wanted : 0;
         return fits;

@@ -37,4 +37,17 @@ class RoomClaimsTest {
     assertThat(room.open(50).resize(25)).isTrue();
     assertThat(room.open(50).resize(25)).isTrue();
   }
+
+  @Test
+  void aBuildLeavesTheRoomThatAnotherOriginHasClaimed() {
+    var other = new RoomClaims(() -> nanos);
+    room.shareWith(other::ownBytes);
+    RoomClaims.Claim first = other.open(30);
+    assertThat(first.resize(20)).isTrue();
+    assertThat(room.open(30).resize(20)).isFalse();
+
+    first.end(/* stored= */ true);
+    nanos += Duration.ofSeconds(4).toNanos();
+    assertThat(room.open(10).resize(10)).isTrue();
+  }
 }

@@ -8,6 +8,7 @@ import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.TableScope;
 import io.tidemark.stream.Relay;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The production relay on a simulated host. */
@@ -44,5 +45,9 @@ final class SimRelay extends Member {
 
   long position() {
     return relay == null ? Health.NONE : relay.position();
+  }
+
+  Health health() {
+    return Objects.requireNonNull(relay).health();
   }
 }

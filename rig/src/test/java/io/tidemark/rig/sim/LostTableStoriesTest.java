@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A committed snapshot or delta is damaged on the origins' disks. */
 class LostTableStoriesTest {
@@ -317,7 +316,6 @@ class LostTableStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("no origin has the table any more, on disk or in memory")
   void damageToTheLiveSnapshotJustBeforeAllOriginsRestartIsMended() {
     damageWaitAndRestartAll(".chunks", 0);
   }
@@ -336,5 +334,40 @@ class LostTableStoriesTest {
 
     sim.runUntil(() -> away.health().version() == 2, ofSeconds(60));
     assertThat(version(2).deltas()).isEmpty();
+  }
+
+  @Test
+  void aLoneOriginTakesItsLostSnapshotFromARelay() {
+    fleet = new Fleet(sim, 1, 1, 1, 0);
+    fleet.start();
+    sim.runUntil(() -> fleet.isSettled() && allServe(), ofSeconds(60));
+    sim.runFor(ofSeconds(5));
+    damage(snapshot(1), ".chunks", fleet.origins());
+    damage(snapshot(1), ".manifest", fleet.origins());
+
+    fleet.origins().forEach(LostTableStoriesTest::restart);
+
+    sim.runUntil(this::allServe, ofSeconds(60));
+  }
+
+  @Test
+  void aFullOriginFreesOldSnapshotsBeforeItHasCaughtUp() {
+    start();
+    OriginHost full = fleet.origins().getLast();
+    ChunkId old = snapshot(1).manifest();
+    full.host.kill();
+    fleet.writing(true);
+    sim.runFor(ofSeconds(1));
+    fleet.cutSnapshot();
+    sim.runUntil(() -> !fleet.control().retainedManifests().contains(old), ofMinutes(20));
+    sim.runFor(ofMinutes(1));
+    fleet.writing(false);
+
+    full.host.disk().full(true);
+    full.start();
+
+    sim.runUntil(
+        () -> full.host.disk().paths().stream().noneMatch(path -> path.contains(old.toString())),
+        ofMinutes(2));
   }
 }

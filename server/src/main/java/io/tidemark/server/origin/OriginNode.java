@@ -161,6 +161,8 @@ public final class OriginNode implements RunningNode {
     CompletableFuture.anyOf(origin.failed(), named.failed())
         .whenComplete((_, failure) -> stop(node.dir(), Failures.cause(failure)));
     consensus.group().limitDowntime(options.maxDowntime());
+    origin.member().reportClaims(room::ownBytes);
+    room.shareWith(origin.peers()::claimedElsewhereBytes);
     origin.start(first.rollbacks());
     startChores(named);
     refuseLateOrders(http);

@@ -201,8 +201,9 @@ final class Lane {
     serve.accept(members);
     if (members.size() >= CROWD) {
       long beganNanos = servedNanos;
-      // Behind the tasks that write to the sockets.
-      env.loop().execute(() -> onRoundEnded(env.clock().nanos() - beganNanos));
+      // Behind the tasks that write to the sockets, which for a named table take two turns.
+      Runnable end = () -> onRoundEnded(env.clock().nanos() - beganNanos);
+      env.loop().execute(() -> env.loop().execute(end));
     }
   }
 

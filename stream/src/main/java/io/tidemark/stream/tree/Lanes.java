@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
+import io.tidemark.stream.Audience;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Live;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class Lanes {
   private final long perSubscriberNanos;
   private final List<Lane> all = new ArrayList<>();
   private final Lane usual;
+  private final Audience.Part audience;
 
   // By their least interval.
   private final Map<Integer, Lane> ofRelays = new HashMap<>();
@@ -41,10 +43,13 @@ final class Lanes {
   private int relays;
   private int subscribers;
   private int askers;
+  private int ofOtherTables;
+  private long countedHead;
 
   Lanes(Env env, Role role, Live live, StreamSettings settings, Consumer<Collection<Child>> serve) {
     this.env = env;
     this.live = live;
+    audience = settings.audience().get().join();
     serveRelays = serve;
     serveSubscribers = role == Role.ORIGIN ? new PacedRound(env.loop(), serve)::serve : serve;
     perRelayNanos = settings.frameTimePerChild().toNanos();
@@ -52,7 +57,7 @@ final class Lanes {
     usual =
         open(
             (int) settings.frameInterval().toMillis(),
-            () -> subscribers * perSubscriberNanos,
+            () -> (subscribers + ofOtherTables) * perSubscriberNanos,
             serveSubscribers);
   }
 
@@ -72,6 +77,12 @@ final class Lanes {
   }
 
   void wake() {
+    if (subscribers > 0 && live.head() != countedHead) {
+      countedHead = live.head();
+      long now = env.clock().nanos();
+      audience.onChangeSent(subscribers, now);
+      ofOtherTables = audience.ofOtherTables();
+    }
     for (int i = 0; i < all.size(); i++) {
       all.get(i).wake();
     }

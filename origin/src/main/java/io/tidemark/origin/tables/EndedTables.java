@@ -1,0 +1,50 @@
+package io.tidemark.origin.tables;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import io.tidemark.origin.control.Control;
+import io.tidemark.origin.control.Published;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frees room for an origin that is too full to catch up. Its state may be old, so it deletes only
+ * what that state has dropped and is older than its live snapshot: no later state names that. On
+ * the loop.
+ */
+public final class EndedTables {
+  private final Bulk bulk;
+  private final OriginTables tables;
+  private @Nullable CompletableFuture<Map<ChunkId, Manifest.Table>> onDisk;
+
+  public EndedTables(Bulk bulk, OriginTables tables) {
+    this.bulk = bulk;
+    this.tables = tables;
+  }
+
+  public void letGo(Control control) {
+    if (onDisk == null || onDisk.isCompletedExceptionally()) {
+      onDisk = bulk.tables();
+    }
+    var ended = new HashSet<ChunkId>();
+    onDisk
+        .exceptionally(_ -> Map.of())
+        .getNow(Map.of())
+        .forEach((id, table) -> {
+          if (control.history().live().filter(live -> precedes(table, live)).isPresent()) {
+            ended.add(id);
+          }
+        });
+    ended.removeAll(control.retainedManifests());
+    tables.letGo(ended);
+    bulk.letGo(ended);
+  }
+
+  private static boolean precedes(Manifest.Table table, Published live) {
+    return table.version() < live.number()
+        || (table.version() == live.number() && table.position() < OriginTables.snapshotAt(live));
+  }
+}

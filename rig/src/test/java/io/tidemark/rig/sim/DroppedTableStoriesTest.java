@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,7 +89,7 @@ class DroppedTableStoriesTest {
     List<OriginHost> before = List.copyOf(cluster.origins());
     while (cluster.origins().containsAll(before) || cluster.origins().size() < 3) {
       members.beginAny();
-      sim.runUntil(members::isIdle, ofSeconds(120));
+      sim.runUntil(members::isIdle, ofMinutes(2));
     }
     recreate();
   }

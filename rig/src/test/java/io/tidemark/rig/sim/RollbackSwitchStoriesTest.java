@@ -1,6 +1,7 @@
 package io.tidemark.rig.sim;
 
 import static io.tidemark.core.Health.State.LIVE;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -96,7 +97,7 @@ class RollbackSwitchStoriesTest {
           "the log has outgrown the former checkpoint, and the switch does not wait for a new one",
       withExceptions = AssertionError.class)
   void soDoesOneThatHasTakenMuchLogSinceTheRewrite() {
-    sim.runFor(ofSeconds(120));
+    sim.runFor(ofMinutes(2));
     fleet.pipeline().withoutDeltas = true;
     fleet.rollBack(true);
     sim.runUntil(() -> host.health().version() == 3, ofSeconds(10));

@@ -1,6 +1,7 @@
 package io.tidemark.rig.sim;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,7 +122,7 @@ class StartWithoutOriginsTest {
       sim.runFor(ofSeconds(3));
       host.host.kill();
       fleet.refresh(0.1, true);
-      sim.runUntil(() -> fleet.isSettled() && fleet.catalog().live() == 2, ofSeconds(120));
+      sim.runUntil(() -> fleet.isSettled() && fleet.catalog().live() == 2, ofMinutes(2));
       sim.runFor(ofSeconds(5));
 
       int fault = seed % 4;

@@ -3,12 +3,24 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
+from datetime import datetime
 
 from ..model import MARK, Change
 from ..record import Event, Events
 from .model import Row, changed, visible
 
 EARLY_S = 0.1
+
+
+def _meets_dropped_counter(built: Row, earlier: list[Change], change: Change) -> bool:
+    """Whether it is an increment of a tag that the build lacks, and that no change since the cut has touched."""
+    name = change.get("name")
+    return (
+        change["op"] == "increment"
+        and name not in (built or {})
+        and not any(each["op"] in ("put", "delete", "erase") for each in earlier)
+        and not any(name in (each.get("name"), *each.get("tags", ()), *each.get("names", ())) for each in earlier)
+    )
 
 
 class Log:
@@ -56,12 +68,38 @@ class Log:
         build = self.builds.get(entry.get("id"), {"at": 0, "rows": {key: None}})
         if key not in build["rows"] or any(c["op"] == "erase" and c["position"] <= build["at"] for c in changes):
             return self.timeline(build["base"], key)
-        positions, rows = [0], [build["rows"][key]]
-        for change in changes:
-            if change["position"] > build["at"]:
-                positions.append(change["position"])
-                rows.append(changed(rows[-1], change))
-        return positions, rows
+        later = [change for change in changes if change["position"] > build["at"]]
+        positions = [0, *(change["position"] for change in later)]
+        ways = [[build["rows"][key]]]
+        for index, change in enumerate(later):
+            ways = [[*rows, changed(rows[-1], change)] for rows in ways]
+            if build.get("base") and _meets_dropped_counter(build["rows"][key], later[:index], change):
+                ways = [[*rows[:-1], row] for rows in ways for row in self._left_of(rows[-1], change, build, entry)]
+        if len(ways) > 1:  # The origin's time at one moment decided, so all reads must show the same way.
+            reads = [read for read in self.events["read"] + self.events["export"] if read["version"] == version]
+            seen = [
+                (bisect_right(positions, read["position"]) - 1, self.time_of(read), read["rows"][key])
+                for read in reads
+                if key in read["rows"]
+            ]
+            ways.sort(key=lambda rows: sum(visible(rows[place], time) != row for place, time, row in seen))
+        return positions, ways[0]
+
+    def _left_of(self, reset: Row, increment: Change, build: Event, version: Event) -> list[Row]:
+        """A dropped counter is the live table's if that had expired while the version was built, and is else reset."""
+        name, position = increment["name"], increment["position"]
+        live = (self.row(build["base"], position, 0, increment["key"]) or {}).get(name)
+        if not live or not live[1] or live[1] > datetime.fromisoformat(version["published"]).timestamp():
+            return [reset]
+        answers = [run["answer"] for run in self.events["publish"] if run["id"] == build["id"]]
+        built_at = max((answer.get("position", 0) for answer in answers), default=0)
+        if 0 < built_at < position:
+            return [reset]
+        kept = (reset or {}) | {name: live}
+        return [kept] if live[1] <= self.time_at(built_at) else [reset, kept]
+
+    def time_of(self, read: Event) -> int:
+        return int(read.get("time", self.time_at(read["position"])))
 
     def row(self, version: int, position: int, time: int, key: str) -> Row:
         positions, rows = self.timeline(version, key)

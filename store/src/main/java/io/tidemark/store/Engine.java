@@ -244,7 +244,8 @@ final class Engine {
 
   void requireRoomToStage(long bytes) {
     int block = Math.toIntExact(Block.HEADER_BYTES + bytes);
-    requireRoomToStage(() -> Math.max(bytes, allocator.growthFor(block)));
+    // A row in pages opens no slab of its whole size, so rows that once fitted ask for none.
+    requireRoomToStage(() -> stageRestores && sharing != null ? 0 : Math.max(bytes, allocator.growthFor(block)));
   }
 
   private void requireRoomToStage(LongSupplier growth) {
@@ -261,8 +262,8 @@ final class Engine {
   private long stageLimit() {
     long cap = allowance.capBytes();
     if (stageRestores) {
-      // Loaded rows lie a little differently from those that changes made.
-      return cap + Math.min(SLACK_BYTES, Long.MAX_VALUE - cap);
+      // Loaded rows lie a little differently from those that changes made: in a file, by slabs.
+      return cap + Math.min(sharing == null ? SLACK_BYTES : Space.UNIT_BYTES, Long.MAX_VALUE - cap);
     }
     return cap - (stageLeavesRoom ? cap / 100 * STAGE_HEADROOM_PERCENT : SLACK_BYTES);
   }

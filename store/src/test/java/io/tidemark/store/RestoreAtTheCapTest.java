@@ -1,5 +1,12 @@
 package io.tidemark.store;
 
+import java.time.Duration;
+import java.util.Map;
+import io.tidemark.core.Change;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.put;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +45,40 @@ class RestoreAtTheCapTest {
       load(table.stage(table.version(), table.position()), nothing);
       Fixtures.settle(table);
       load(table.stage(table.version(), table.position()), rows);
+      assertThat(table.digest()).isEqualTo(digest);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void alsoLargeRowsAmongSmallOnes(int seed, @TempDir Path folder) throws IOException {
+    var random = new SplittableRandom(seed);
+    var nothing = new RowChunk(0, Shards.COUNT, new byte[0]);
+    try (Table table =
+        seed % 2 == 0
+            ? new Table(SETTINGS, clock)
+            : SharedTables.open(folder.resolve("table"), -1, SETTINGS, clock, _ -> {})) {
+      load(table.stage(1, 0), nothing);
+      IntStream.range(0, 20_000).forEach(i -> apply(table, put("u" + i, random.nextInt(300))));
+      for (int bytes : new int[] {50_000, 300}) {
+        assertThatThrownBy(
+                () -> {
+                  while (true) {
+                    String value = "x".repeat(bytes);
+                    String key = "u" + random.nextInt(20_000);
+                    apply(table, Change.setTags(key, Map.of("t1", value, "t2", value)));
+                    clock.advance(Duration.ofSeconds(1));
+                    table.work(1000);
+                  }
+                })
+            .isInstanceOf(TableFullException.class);
+      }
+      Digest digest = table.digest();
+      RowChunk rows = rowsOf(table);
+      load(table.stage(1, table.position()), nothing);
+      Fixtures.settle(table);
+
+      load(table.stage(1, table.position()), rows);
       assertThat(table.digest()).isEqualTo(digest);
     }
   }

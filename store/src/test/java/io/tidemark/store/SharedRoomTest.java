@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.put;
 import static io.tidemark.store.Fixtures.settle;
@@ -208,6 +209,21 @@ class SharedRoomTest {
       assertThatThrownBy(() -> Model.read(reader.open(null), "k"))
           .isInstanceOf(DivergedException.class);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a file shrinks only by a copy, which needs room",
+      withExceptions = TableFullException.class)
+  void aTableThatHasFilledTheTmpfsAndShrunkGivesItsRoomBack() throws IOException {
+    Table other = show("b", keeping(0));
+    Table shrunk = show("a", keeping(0));
+    fill(shrunk);
+    delete(shrunk, 10_000, (int) shrunk.position());
+    fill(other);
+    passTime(shrunk);
+    passTime(other);
+    add(other, 10_000);
   }
 
   @Test

@@ -5,7 +5,10 @@ The new version must have 7. It has the live table's 5, as the counter's passing
 The control starts from -3.
 """
 
-from rig import *
+import json
+import time
+
+from rig import CONTROL, call, run
 
 
 def test(rig):

@@ -245,7 +245,8 @@ final class Engine {
   void requireRoomToStage(long bytes) {
     int block = Math.toIntExact(Block.HEADER_BYTES + bytes);
     // A row in pages opens no slab of its whole size, so rows that once fitted ask for none.
-    requireRoomToStage(() -> stageRestores && sharing != null ? 0 : Math.max(bytes, allocator.growthFor(block)));
+    requireRoomToStage(
+        () -> stageRestores && sharing != null ? 0 : Math.max(bytes, allocator.growthFor(block)));
   }
 
   private void requireRoomToStage(LongSupplier growth) {

@@ -69,7 +69,7 @@ class ScansGiveWayTest {
     try (Scan scan = table.scan()) {
       kept.abandon();
       settle(table);
-      versions.apply(4);
+      versions.apply(4).seal();
       long after = table.memoryBytes();
       readAll(scan);
       return (double) after / before;

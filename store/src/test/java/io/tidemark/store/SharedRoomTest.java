@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.put;
 import static io.tidemark.store.Fixtures.settle;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shared tables on one small tmpfs, or under one memory cap. */
 class SharedRoomTest {

@@ -1,7 +1,7 @@
 """Runs each script that shows a bug on real processes. Those that the file `fixed` names must hold.
 
 A script exits with 1 if it saw its bug, 0 if the promise held, and 2 if it could not run. Several open bugs are
-races that can hold by luck, so they fail the suite only if most of them cannot run.
+races that can hold by luck, so they fail the suite only if they cannot run.
 """
 
 import os
@@ -58,8 +58,7 @@ def main(words: list[str]) -> int:
     with ThreadPoolExecutor(lanes) as pool:
         verdicts = Counter(pool.map(lambda script: play(script, bases), scripts))
     print(", ".join(f"{count} {verdict.lower()}" for verdict, count in verdicts.items()) + f"; see {LOGS}")
-    still_open = [script for script in scripts if script.stem not in FIXED]
-    return int(verdicts[BROKEN] > 0 or verdicts[NOT_RUN] > len(still_open) / 2)
+    return int(verdicts[BROKEN] > 0 or verdicts[NOT_RUN] > 0)
 
 
 if __name__ == "__main__":

@@ -90,7 +90,11 @@ public final class Worker implements TestExecutionListener {
   public void executionFinished(TestIdentifier test, TestExecutionResult result) {
     String detail = result.getThrowable().map(Throwable::toString).orElse("");
     switch (result.getStatus()) {
-      case ABORTED -> executionSkipped(test, detail);
+      case ABORTED -> {
+        // Only @ExpectedToFail aborts a test with a cause, which is its failure.
+        boolean failed = result.getThrowable().map(Throwable::getCause).isPresent();
+        executionSkipped(test, (failed ? "failed as expected: " : "") + detail);
+      }
       case FAILED -> {
         result.getThrowable().ifPresent(cause -> cause.printStackTrace(System.out));
         record(test, Outcome.FAILED, detail);

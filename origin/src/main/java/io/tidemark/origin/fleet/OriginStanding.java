@@ -8,6 +8,7 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.NodeInfo;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -103,7 +104,7 @@ public record OriginStanding(
         in.uint(11),
         in.map(20, each -> each.string(2)),
         in.string(21),
-        in.message(25, Callers::read),
+        Objects.requireNonNullElse(in.optionalMessage(25, Callers::read), Callers.NONE),
         in.uint(30));
   }
 }

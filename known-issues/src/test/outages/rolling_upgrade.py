@@ -1,0 +1,136 @@
+#!/usr/bin/env python3
+"""rolling_upgrade.py EARLIER_CHECKOUT. Moves a loaded cluster of that release to this one, a process at a time.
+
+It has three origins, a relay, an agent, two tables, a standby and its followers. The earlier release's attached reader
+runs throughout. Each write adds 1 to two counters, so any read shows whether a write was torn, lost or doubled.
+"""
+import itertools
+import json
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import rig
+from rig import BASE, D, call, inc, must, ready
+
+EARLIER = Path(sys.argv[1]).resolve()
+sys.path.insert(0, str(EARLIER / "clients/python"))
+import tidemark
+
+OLD, NEW = str(EARLIER / "bin/tidemark"), rig.TM
+TABLES, ORIGINS = ["default", "users"], ["o0", "o1", "o2"]
+PORTS = {name: BASE + 5 * i for i, name in enumerate([*ORIGINS, "standby", "relay", "agent"])}
+FOLLOWERS = [f"follow-{table}" for table in TABLES]
+SHARED = Path(tempfile.mkdtemp(dir="/dev/shm"))
+rig.cleanup.append(SHARED)
+running, saved, done = {}, dict.fromkeys(TABLES, 0), threading.Event()
+
+
+def urls(*names):
+    return ",".join(f"http://127.0.0.1:{PORTS[name] + 2}" for name in names)
+
+
+def start(name, release):
+    rig.TM = release
+    if name in FOLLOWERS:
+        ends = ["--from", urls(*ORIGINS), "--origin", urls("standby")]
+        running[name] = rig.spawn(name, [release, "follow", "--table", name.removeprefix("follow-"), *ends])
+        return
+    peers = ",".join(f"{origin}=127.0.0.1:{PORTS[origin]}" for origin in ORIGINS)
+    role, *flags = {
+        "standby": ["origin"],
+        "relay": ["relay"],
+        "agent": ["subscriber", "--table", "default", "--table", "users", "--share", SHARED],
+    }.get(name, ["origin", "--peers", peers, "--wave-interval", "200ms"])
+    running[name] = rig.node(role, name, PORTS[name], *flags, origin=urls(*ORIGINS))
+
+
+def command(release, *words, at=ORIGINS):
+    rig.TM = release
+    code, said = rig.cli(*words, origin=urls(*at))
+    assert code == 0, f"{words}: {said}"
+
+
+def publish(release, table, keys, *flags):
+    build = D / f"build-{table}-{keys[0]}"
+    command(release, "cut", "--stamp", build, "--table", table)
+    (build / "rows.jsonl").write_text("".join(json.dumps({"key": key, "tags": {"n": "0"}}) + "\n" for key in keys))
+    command(release, "publish", build, "--table", table, "--wait", *flags)
+    command(release, "cut", "release", "--stamp", build, "--table", table)
+
+
+def write(table):
+    origins = itertools.cycle(ORIGINS)
+    while not done.wait(0.02):
+        body = {"writer": "w", "seq": saved[table] + 1, "changes": [inc("x"), inc("y")]}
+        must("a write", lambda: call(PORTS[next(origins)], f"/v1/changes?table={table}", body)[0] == 200, 120)
+        saved[table] += 1
+
+
+def read(table):
+    attached, last = tidemark.attach(str(SHARED), table), (0, 0)
+    while not done.wait(0.02):
+        with attached.view() as view:
+            x, y = (int(row[b"n"]) for row in view.get_all(["x", "y"]))
+            now = view.version, view.position
+        assert x == y == now[1] / 2 and x <= saved[table] + 1, f"{table} has {x} and {y} at {now}"
+        assert now[0] >= last[0] and now[1] >= last[1], f"{table} went from {last} to {now}"
+        last = now
+    return last[1] // 2
+
+
+def is_level(name, table, keys):
+    rows = call(PORTS[name], f"/v1/read?table={table}", {"keys": ["x", "y", *keys]})[1].get("rows")
+    return rows == [{"n": str(saved[table])}] * 2 + [{"n": "0"}] * len(keys)
+
+
+def roll():
+    """Returns how many writes each table had when the last process was replaced."""
+    for step, name in enumerate([*PORTS, *FOLLOWERS]):
+        assert running[name].poll() is None, f"{name} has exited: {rig.tail(name)}"
+        running[name].kill() if step % 2 else running[name].terminate()
+        running[name].wait(60)
+        start(name, NEW)
+        if name in PORTS:
+            must(name, lambda: ready(PORTS[name]), 120)
+            for table, release in zip(TABLES, (OLD, NEW) if step % 2 else (NEW, OLD)):
+                publish(release, table, [name], "--changed-only")
+        print(name, "is upgraded after", saved, flush=True)
+    before = dict(saved)
+    must("more writes", lambda: all(saved[table] > before[table] + 200 for table in TABLES), 120)
+    return before
+
+
+def main():
+    for name in [*ORIGINS, "standby"]:
+        start(name, OLD)
+    must("the origins", lambda: all(ready(PORTS[name]) for name in running), 120)
+    for cluster in ORIGINS, ["standby"]:
+        command(OLD, "table", "create", "users", at=cluster)
+    for table in TABLES:
+        publish(OLD, table, ["x", "y", *map(str, range(1000))])
+    for name in ["relay", "agent", *FOLLOWERS]:
+        start(name, OLD)
+    must("the fleet", lambda: all(map(ready, PORTS.values())), 120)
+
+    with ThreadPoolExecutor(4) as pool:
+        writers, readers = pool.map(write, TABLES), pool.map(read, TABLES)
+        try:
+            time.sleep(2)
+            upgraded = roll()
+        finally:
+            done.set()
+        list(writers)
+        for table, seen in zip(TABLES, readers):
+            assert seen > upgraded[table], f"the reader of {table} stopped at {seen}"
+
+    for table, name in itertools.product(TABLES, [*ORIGINS, "agent", "standby"]):
+        built = [] if name == "standby" else list(PORTS)
+        must(f"exactly the saved writes of {table} on {name}", lambda: is_level(name, table, built))
+    return True, f"every node has exactly the saved writes: {saved}"
+
+
+rig.run(main)

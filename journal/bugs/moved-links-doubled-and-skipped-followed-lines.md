@@ -12,7 +12,7 @@
 | A copied folder took `--resume` twice, with a start in between | Taking over spent the flag | The flag also covers the copy, if no other file is involved |
 
 **Test.** `WriteAndFollowTest.aCopyBehindAMovedLink…` and `.aLinkThatMovedDuringAnOutage…`; `LayoutsTest.aFileBesideALinksNewTarget…` and `.weekdays…`.
-The removed file was checked only on real processes.
+`WriteAndFollowTest.aRemovedFileIsLoadedThroughItsDescriptor`.
 
 **Cost.** A few more requests at a follower's start, and two more bookmarks for a path through a linked folder.
 

@@ -1,5 +1,10 @@
 package io.tidemark.cli;
 
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -83,10 +88,46 @@ class FeedCommandsTest {
     declare("a");
     declare("a-2");
     assertThat(origin.run("sources", "retire", "a-2").err()).contains("--source", "a-2-2");
+    assertThatThrownBy(() -> origin.call(Call.post("/v1/sources/retire").query("name", "a-2")))
+        .hasMessageContaining("source=true");
     assertThat(origin.call(Call.get("/v1/feeds")).path("feeds")).hasSize(2);
     assertThat(origin.run("sources", "retire", "a-2", "--source").code()).isZero();
     assertThat(origin.run("sources", "retire", "a-2-2").code()).isZero();
     assertThat(origin.call(Call.get("/v1/feeds")).path("feeds")).isEmpty();
+  }
+
+  @Test
+  void anEndThatLostRecordsMayHaveReachedProvesNothingUntilItIsReadAgain() {
+    var reads = new AtomicInteger();
+    var mended = new AtomicBoolean();
+    var ends =
+        new Prover.Ends() {
+          @Override
+          public Map<String, Long> read() throws IOException {
+            if (reads.incrementAndGet() == 2) {
+              growRange(-1);
+            } else if (reads.get() > 2 && !mended.get()) {
+              throw new IOException("those were a deposed leader's records");
+            }
+            return Map.of("s-0", 1L);
+          }
+
+          @Override
+          public boolean isProvisional() {
+            return true;
+          }
+        };
+    try (var origins = new Origins(List.of(origin.url()), null);
+        var _ = Prover.start(origins, "s", ends)) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> reads.get() > 3);
+      assertThat(isProved()).isFalse();
+      mended.set(true);
+      await().atMost(Duration.ofMinutes(1)).until(this::isProved);
+    }
+  }
+
+  private boolean isProved() {
+    return origin.call(Call.get("/v1/feeds")).path("feeds").path(0).path("lag_ms").isNumber();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,8 +59,11 @@ class FollowFileNightsTest extends WriteStory {
     awaitSaved(18);
 
     Files.writeString(feed, "");
-    awaitCondition(() -> said().contains("truncated"));
+    await().atMost(Duration.ofMinutes(1)).until(() -> said().contains("truncated"));
     append(feed, 3);
+    assertThat(origin.run("write", "--follow", feed).err()).contains("truncated", "--again");
+    assertThat(saved()).isEqualTo(18);
+    launch("write", "--follow", feed, "--again", "--origin", origin.url());
     awaitSaved(21);
   }
 }

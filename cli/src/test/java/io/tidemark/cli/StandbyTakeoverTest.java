@@ -111,6 +111,14 @@ class StandbyTakeoverTest {
   }
 
   @Test
+  void aFollowedFileOfWhichNothingWasCopiedAsksAboutItsRotatedFiles() throws IOException {
+    retire(standby, Copy.SOURCE);
+    Files.writeString(dir.resolve("feed.1"), "lost\n");
+    assertThat(standby.run("write", "--follow", Files.writeString(dir.resolve("feed"), "bad\n")).err())
+        .contains("was a standby");
+  }
+
+  @Test
   void onlyAFollowerThatStartsAfterATakeoverIsHeard() {
     awaitStrictRules();
     retire(standby, Copy.SOURCE);

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import java.nio.file.NoSuchFileException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -176,7 +177,6 @@ class WriteAndFollowTest extends WriteStory {
   }
 
   @Test
-  @org.junitpioneer.jupiter.ExpectedToFail("the command does not announce such a load yet")
   void aLoadWithNoNameAndAFollowerDoNotBothSaveAFile() throws Exception {
     line = "{\"op\": \"delete\", \"key\": \"k\"}\n";
     origin.run("write", append(feed, 1));
@@ -351,6 +351,25 @@ class WriteAndFollowTest extends WriteStory {
     assertThat(pipe(line, "--follow", "--name", name)).contains("another --name");
     assertThat(load(append(dir.resolve("part"), 2)).err()).contains("another --name");
     assertThat(saved()).isEqualTo(3);
+  }
+
+  @Test
+  void aRemovedFileIsLoadedThroughItsDescriptor() throws Exception {
+    try (var _ = Files.newInputStream(append(feed, 2));
+        var descriptors = Files.newDirectoryStream(Path.of("/dev/fd"), this::leadsToFeed)) {
+      Path descriptor = descriptors.iterator().next();
+      Files.delete(feed);
+      assertThat(load(descriptor).code()).isZero();
+    }
+    assertThat(saved()).isEqualTo(2);
+  }
+
+  private boolean leadsToFeed(Path descriptor) throws IOException {
+    try {
+      return Files.isSameFile(descriptor, feed);
+    } catch (NoSuchFileException closedMeanwhile) {
+      return false;
+    }
   }
 
   @Test

@@ -30,7 +30,7 @@ final class BoundedConsumer extends KafkaConsumer<byte[], byte[]> {
 
   static BoundedConsumer open(Properties properties) {
     return ClientSetup.open(
-        properties, () -> new BoundedConsumer(properties, new Meter(), new Meter()));
+        properties, own -> new BoundedConsumer(own, new Meter(), new Meter()));
   }
 
   @Override

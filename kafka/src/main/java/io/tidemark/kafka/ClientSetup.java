@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import java.util.function.Function;
 import io.tidemark.core.TableName;
 import io.tidemark.transfer.Failure;
 import java.io.File;
@@ -115,9 +116,9 @@ public final class ClientSetup {
    * Makes a client. Kafka takes brokers whose names do not resolve for a wrong setting, but a pod
    * or a container has no name while it is down, so that is thrown as an error that may pass.
    */
-  public static <T> T open(Properties properties, Supplier<T> client) {
+  public static <T> T open(Properties properties, Function<Properties, T> client) {
     try {
-      return client.get();
+      return client.apply(Rollcall.withoutFrozen(properties));
     } catch (KafkaException e) {
       if (e.getCause() instanceof ConfigException cause
           && String.valueOf(cause.getMessage()).matches("(No resolvable|Unknown host) .*")) {

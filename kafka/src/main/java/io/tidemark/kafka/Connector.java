@@ -70,6 +70,13 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private final Isolation isolation;
   private final GroupOffsets groupOffsets;
   private final Pauses pauses = new Pauses();
+
+  /**
+   * Its partitions, by the rebalances that it was told of. Under Kafka's newer protocol the
+   * consumer still lists a revoked one for a while, and another thread then takes it away.
+   */
+  private final Set<TopicPartition> owned = new HashSet<>();
+
   private final Map<TopicPartition, Partition> active = new HashMap<>();
   private final Map<TopicPartition, CompletableFuture<Located>> locating = new HashMap<>();
 
@@ -116,7 +123,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
       }
       try {
         step();
-        String fatal = pauses.fatal(consumer.assignment(), goal != null).orElse(null);
+        String fatal = pauses.fatal(owned, goal != null).orElse(null);
         if (fatal != null) {
           groupOffsets.finish();
           throw new Failure(fatal);
@@ -126,7 +133,10 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
         } else if (disputes.containsValue(DISPUTES)) {
           return End.STALE;
         }
-      } catch (UnavailableException e) {
+      } catch (UnavailableException | RefusedException e) {
+        if (e instanceof RefusedException refusal && (goal != null || !Isolation.mayPass(refusal))) {
+          throw e;
+        }
         // The call has outlasted an election. A member that stayed would hold up every rebalance.
         LOG.warn("Retrying -> out of the group: {}", e.getMessage());
         return cutOff();
@@ -172,6 +182,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
 
   private void locatePaused() {
     var paused = new HashSet<>(consumer.paused());
+    paused.retainAll(owned);
     paused.removeAll(locating.keySet());
     paused.removeIf(pauses::holds);
     if (paused.isEmpty() || !locateDue.now()) {
@@ -361,10 +372,11 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   }
 
   private void forget(Collection<TopicPartition> ids) {
-    active.keySet().removeAll(Set.copyOf(ids));
+    List<TopicPartition> own = ids.stream().filter(owned::contains).toList();
+    own.forEach(active::remove);
     // Even a paused partition must have a position, or the consumer throws.
-    ids.forEach(id -> consumer.seek(id, 0));
-    consumer.pause(ids);
+    own.forEach(id -> consumer.seek(id, 0));
+    consumer.pause(own);
   }
 
   @Override
@@ -374,6 +386,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
         consumer.assignment().stream().map(TopicPartition::partition).sorted().toList(),
         feed.topic().name());
     joined = true;
+    owned.addAll(ids);
     forget(ids);
   }
 
@@ -381,6 +394,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   public void onPartitionsRevoked(Collection<TopicPartition> ids) {
     var gone = Set.copyOf(ids);
     joined = false;
+    owned.removeAll(gone);
     active.keySet().removeAll(gone);
     locating.keySet().removeAll(gone);
     groupOffsets.drop(gone);

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import java.time.Duration;
 import java.util.Collection;
@@ -86,7 +87,17 @@ public final class Isolation {
       return false;
     } catch (UnavailableException | RetriableException e) {
       return false;
+    } catch (RefusedException e) {
+      if (!mayPass(e)) {
+        throw e;
+      }
+      return false;
     }
+  }
+
+  /** While the origins are being recovered, a named table is missing until it is created again. */
+  static boolean mayPass(RefusedException refusal) {
+    return refusal.code().equals("no_such_table");
   }
 
   private static boolean allAnswer(Collection<CompletableFuture<Leader>> leaders) {

@@ -1,5 +1,7 @@
 package io.tidemark.kafka;
 
+import io.tidemark.formats.Json;
+import java.util.function.BooleanSupplier;
 import io.tidemark.api.write.Epochs;
 import io.tidemark.core.Failures;
 import io.tidemark.transfer.Failure;
@@ -38,8 +40,12 @@ public final class Placing {
     return start != null || file != null;
   }
 
-  /** Returns the sources that it placed, and where. Those that have a place keep it. */
-  public Map<String, Long> place(TopicFeed feed, String group) throws IOException {
+  /**
+   * Returns the sources that it placed, and where. Those that have a place keep it.
+   *
+   * @param hasFormerLog whether the cluster was restored or was a standby
+   */
+  public Map<String, Long> place(TopicFeed feed, String group, BooleanSupplier hasFormerLog) throws IOException {
     Map<String, SourceStanding> standings = feed.standings();
     Map<String, Long> named = file == null ? Map.of() : StampFile.readOffsets(file);
     Map<Leader, Place> chosen = Outage.outlastElection(() -> choose(feed, group, standings, named));
@@ -51,6 +57,11 @@ public final class Placing {
       writes.put(new Partition(feed, leader, standings.get(source)), place);
       placed.put(source, place.offset());
     });
+    if (start == Start.GROUP && !placed.isEmpty() && hasFormerLog.getAsBoolean()) {
+      throw new Failure(
+          "nothing was placed: this cluster was restored or was a standby, so the group %s may count records that only the former cluster saved. For partitions that are newer than its backup or copy, give --start-at earliest. If the table does hold all that the group counts, put %s in a FILE and give --start-after FILE"
+              .formatted(group, Json.mapper().writeValueAsString(placed)));
+    }
     // Each source takes a write. One stays adrift until the last, so connectors keep asking.
     if (writes.size() > 1) {
       writes.firstEntry().getKey().markAdrift();

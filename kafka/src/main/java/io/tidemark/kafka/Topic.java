@@ -35,6 +35,9 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * holds up no other. Safe on any thread.
  */
 public final class Topic {
+  /** What every topic has before Kafka 2.8. */
+  static final String NO_ID = Uuid.ZERO_UUID.toString();
+
   private static final Duration HEDGE = Duration.ofMillis(200);
 
   /**
@@ -81,9 +84,8 @@ public final class Topic {
     return leaders;
   }
 
-  /** Before Kafka 2.8 all topics have the same. */
   boolean hasId() {
-    return !id.equals(Uuid.ZERO_UUID.toString());
+    return !id.equals(NO_ID);
   }
 
   /** Once this returns, whatever was read before the call came from this life of the topic. */
@@ -94,7 +96,8 @@ public final class Topic {
   private Layout readLayout() {
     TopicDescription topic = describe(admin, name);
     if (!topic.topicId().toString().equals(id)) {
-      throw replaced(name, id, topic.topicId().toString());
+      throw hasId() ? replaced(name, id, topic.topicId().toString())
+          : new Failure("the topic %s has got its first id. Run the connector again, and it says how to go on".formatted(name));
     }
     List<TopicPartitionInfo> described = topic.partitions();
     List<TopicPartition> all =

@@ -16,6 +16,7 @@ public final class TopicEnds implements Prover.Ends {
 
   private final TopicFeed feed;
   private final Map<String, Checked> checked = new HashMap<>();
+  private boolean provisional;
 
   public TopicEnds(TopicFeed feed) {
     this.feed = feed;
@@ -27,6 +28,7 @@ public final class TopicEnds implements Prover.Ends {
     Map<Integer, Long> ends = Leader.ends(leaders);
     Map<String, SourceStanding> standings = null;
     var lasts = new HashMap<String, Long>();
+    provisional = false;
     for (Leader leader : leaders) {
       String source = feed.source(leader.id());
       long last = Objects.requireNonNull(ends.get(leader.id().partition())) - 1;
@@ -39,9 +41,15 @@ public final class TopicEnds implements Prover.Ends {
         }
         long through = partition.isInLeadersEpoch() ? Long.MAX_VALUE : partition.offset();
         checked.put(source, new Checked(leader.epoch(), through));
+        provisional |= through < last; // A deposed leader may yet fill that gap.
       }
       lasts.put(source, last);
     }
     return lasts;
+  }
+
+  @Override
+  public boolean isProvisional() {
+    return provisional;
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.kafka;
 
+import java.util.TreeMap;
+import io.tidemark.formats.Json;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.WriteSender;
 import io.tidemark.kafka.records.RecordReader;
@@ -36,7 +38,7 @@ public record TopicFeed(
     all.forEach((source, standing) -> {
       boolean sameTopic = standing.identity().equals(topic.id());
       if (owns(source) && !sameTopic && !standing.identity().isEmpty()) {
-        throw Topic.replaced(topic.name(), standing.identity(), topic.id());
+        throw standing.identity().equals(Topic.NO_ID) ? firstId(all) : Topic.replaced(topic.name(), standing.identity(), topic.id());
       }
       if (!owns(source) && sameTopic && topic.hasId() && !standing.retired()) {
         throw new Failure(
@@ -45,6 +47,20 @@ public record TopicFeed(
       }
     });
     return all;
+  }
+
+  /** Nothing tells a topic whose Kafka was upgraded from its namesake in a newer Kafka. */
+  private Failure firstId(Map<String, SourceStanding> standings) {
+    String next = name + ".new";
+    var offsets = new TreeMap<String, Long>();
+    standings.forEach((source, standing) -> {
+      if (owns(source)) {
+        offsets.put(next + source.substring(name.length()), standing.offset());
+      }
+    });
+    return new Failure(
+        "the topic %s has an id, but its sources were saved from a Kafka before 2.8, which had none. If that Kafka was upgraded, put %s in a FILE, and run this command once with --source %s --start-after FILE. From then on give only that --source, as you do at once if this is another topic. Then `tidemark sources retire` the old ones"
+            .formatted(topic.name(), Json.mapper().writeValueAsString(offsets), next));
   }
 
   /** Fails unless the operator has agreed to go on without these records. */

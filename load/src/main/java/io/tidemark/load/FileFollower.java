@@ -1,5 +1,6 @@
 package io.tidemark.load;
 
+import java.util.concurrent.Future;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.transfer.Failure;
@@ -196,16 +197,24 @@ public final class FileFollower {
         }
         confirmedNanos = System.nanoTime();
       }
-      if (moved) {
-        continue;
+      if (!moved) {
+        rest(level, proof::wanted, () -> signs.equals(tail.signs()));
       }
-      long lookedNanos = System.nanoTime();
-      do {
-        Thread.sleep(POLL);
-      } while (level.isDone() == proof.wanted().isDone()
-          && signs.equals(tail.signs())
-          && System.nanoTime() - lookedNanos < LOOK.toNanos());
     }
+  }
+
+  interface Stillness {
+    boolean lasts() throws IOException;
+  }
+
+  /** Until a look is due, the files change, or a proof is wanted after one that was given. */
+  static void rest(Future<?> last, Supplier<Future<?>> wanted, Stillness files) throws IOException, InterruptedException {
+    long lookedNanos = System.nanoTime();
+    do {
+      Thread.sleep(POLL);
+    } while (last.isDone() == wanted.get().isDone()
+        && files.lasts()
+        && System.nanoTime() - lookedNanos < LOOK.toNanos());
   }
 
   /** Null while a link on the way is missing. */

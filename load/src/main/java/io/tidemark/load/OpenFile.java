@@ -62,10 +62,6 @@ final class OpenFile implements Closeable {
     return leastSize < saved.offset();
   }
 
-  boolean wasEmpty() {
-    return leastSize == 0;
-  }
-
   /** Forgets the sizes that it was seen with. */
   void rewatch() {
     leastSize = Long.MAX_VALUE;

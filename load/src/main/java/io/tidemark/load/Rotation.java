@@ -356,7 +356,7 @@ final class Rotation {
     if (live != null
         && interval.recent
         && !skipped
-        && (old != null || (isTruncated() && !saved.hasUnsaved()))
+        && old != null
         && (aside == null || !aside.isBackup())
         && !mayBeEdited(open.of(live), old)) {
       return emptyIsNew || open.of(live).hasWholeLine();
@@ -368,16 +368,14 @@ final class Rotation {
     return ask(skipped ? event + ", and others may have come and gone unread" : event);
   }
 
-  private boolean mayBeEdited(OpenFile next, @Nullable OpenFile old) throws IOException {
+  private boolean mayBeEdited(OpenFile next, OpenFile old) throws IOException {
+    boolean rotates = saved.file().isOpenAndLinked();
     if (saved.offset() == 0) {
-      return old != null && !old.isEmpty() && !next.isEmpty() && !saved.file().isOpenAndLinked();
+      return !old.isEmpty() && !next.isEmpty() && !rotates;
     }
-    OpenFile before = old == null ? next : old;
-    boolean rotates = old == null ? next.wasEmpty() : saved.file().isOpenAndLinked();
     return next.holds(saved)
         || (!rotates && interval.events.edits() > 0)
-        || ((!rotates || before.wasVaried())
-            && (next.startsLike(saved) || next.hasLastLineOf(before)));
+        || ((!rotates || old.wasVaried()) && (next.startsLike(saved) || next.hasLastLineOf(old)));
   }
 
   private boolean isTruncated() {

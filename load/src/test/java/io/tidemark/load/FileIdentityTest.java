@@ -55,7 +55,7 @@ class FileIdentityTest extends FeedStory {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "COPY_ELSEWHERE", mode = EnumSource.Mode.EXCLUDE)
   void aRunningFollowerOfOneCounterIsNeverAsked(Way way) throws IOException {
     for (int day = 2; day < 10; day++) {
       for (int line = 0; line < day; line++) {
@@ -66,6 +66,19 @@ class FileIdentityTest extends FeedStory {
       follow();
     }
     assertAllSavedOnce();
+  }
+
+  @Test
+  void aTruncationWithNoCopyInSightIsAQuestion() throws IOException {
+    append(feed, "same");
+    follow();
+    append(feed, "just before");
+    rotate(Way.COPY_ELSEWHERE);
+    assertAsks("truncated", "put it back", "--again");
+    stop();
+    Files.move(dir.resolve("old/2"), rotated(1));
+    append(feed, "next");
+    assertAllSavedOnceAfterOneAnswer();
   }
 
   @ParameterizedTest

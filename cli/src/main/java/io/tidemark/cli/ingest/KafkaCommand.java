@@ -1,5 +1,7 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.load.BookmarkClient;
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Text;
@@ -131,7 +133,7 @@ public final class KafkaCommand extends Action {
     var finished = new CompletableFuture<Void>();
     try (Origins origins = cluster.connect();
         var tally = new Tally(setAsideFile)) {
-      Admin admin = patiently(() -> ClientSetup.open(properties, () -> Admin.create(properties)));
+      Admin admin = patiently(() -> ClientSetup.open(properties, Admin::create));
       try (var brokers = new Brokers(properties)) {
         var feed =
             new TopicFeed(
@@ -181,7 +183,7 @@ public final class KafkaCommand extends Action {
   }
 
   private int place(TopicFeed feed, String groupId) throws IOException {
-    Map<String, Long> placed = start.placing().place(feed, groupId);
+    Map<String, Long> placed = start.placing().place(feed, groupId, () -> hasFormerLog(feed.writeSender()));
     if (placed.isEmpty()) {
       throw new Failure(
           "every source of %s already has its place, so nothing was changed. Run the command without --start-at or --start-after"
@@ -191,6 +193,12 @@ public final class KafkaCommand extends Action {
         Json.object("placed", placed),
         "Placed %s. Now run the command without --start-at or --start-after."
             .formatted(Text.printable(placed.toString())));
+  }
+
+  private boolean hasFormerLog(WriteSender sender) {
+    // Reading a bookmark saves nothing, and makes the sender hear from the leader.
+    new BookmarkClient(sender, timeout, Bookmark.OF_RUN).read();
+    return sender.log().hasFormer();
   }
 
   private int ingest(

@@ -73,37 +73,11 @@ public final class SourcesCommand extends Action {
     @Override
     public Integer call() throws IOException {
       try (Origins origins = cluster.connect()) {
-        if (!meansSource) {
-          refuseNamesakes(origins);
-        }
         names.forEach(
-            name -> Ticket.once(origins, Call.post("/v1/sources/retire").query("name", name)));
+            name -> Ticket.once(origins, Call.post("/v1/sources/retire").query("name", name).query("source", meansSource)));
         return result(
             Json.object("retired", names),
             "Retired " + Text.printable(String.join(", ", names)) + ".");
-      }
-    }
-
-    /** The origins take such a name for the source, and would leave the feed. */
-    private void refuseNamesakes(Origins origins) {
-      var sources = new HashSet<String>();
-      var feeds = new HashMap<String, List<String>>();
-      for (JsonNode source : Replies.tree(origins.call(Call.get("/v1/sources"))).path("sources")) {
-        sources.add(source.path("name").asString());
-      }
-      for (JsonNode feed : Replies.tree(origins.call(Call.get("/v1/feeds"))).path("feeds")) {
-        List<String> own = feed.path("sources").valueStream().map(JsonNode::asString).toList();
-        feeds.put(feed.path("name").asString(), own);
-        sources.addAll(own);
-      }
-      for (String name : names) {
-        List<String> own = feeds.get(name);
-        if (own != null && sources.contains(name) && !own.contains(name)) {
-          throw new Failure(
-              Text.printable(
-                  "%s names both a feed and a source outside it, so nothing was retired. For the source, add --source. For the feed, give its own sources: %s"
-                      .formatted(name, String.join(" ", own))));
-        }
       }
     }
   }

@@ -187,6 +187,9 @@ public final class WriteCommand extends TablesAction {
         throw UnnamedLoad.nothingToResume();
       }
       requireTableForErasures(input);
+      if (!named && !input.isEmpty() && path != null && isNamedFile(path)) {
+        announceUnnamed(input, path);
+      }
       var backlogs = new Backlogs();
       boolean oneWrite = input.isEmpty() || (!named && input.fitsOneWrite());
       Backlogs.Erasure<Sender> work =
@@ -218,8 +221,20 @@ public final class WriteCommand extends TablesAction {
           ? UnnamedLoad.save(input, bookmarks, choice(), this::progress)
           : new NamedLoad(input, regular, bookmarks, choice(), this::progress).save();
     } catch (UnavailableException e) {
-      throw new Failure("no origin answered, and nothing more was saved: " + e.getCause(), e);
+      throw unanswered(e);
     }
+  }
+
+  private void announceUnnamed(Spool input, Path path) throws IOException {
+    try (Origins origins = cluster.connect()) {
+      UnnamedLoad.announce(input, path, bookmarks(origins, sender(origins), ""), choice());
+    } catch (UnavailableException e) {
+      throw unanswered(e);
+    }
+  }
+
+  private static Failure unanswered(UnavailableException e) {
+    return new Failure("no origin answered, and nothing more was saved: " + e.getCause(), e);
   }
 
   /** {@code /dev/stdin} can lead to a file that was removed, which no follower can reach. */

@@ -44,6 +44,15 @@ public final class Prover implements AutoCloseable {
      * the source during this call, and must throw unless every one is known.
      */
     Map<String, Long> read() throws Exception;
+
+    /**
+     * Whether records that a source has lost may still be saved at the offsets of the last reading.
+     * That reading then counts only once it was reached before a later one, which must throw if
+     * they were.
+     */
+    default boolean isProvisional() {
+      return false;
+    }
   }
 
   private final Origins origins;
@@ -108,6 +117,15 @@ public final class Prover implements AutoCloseable {
     }
     requireNoneWentBack(newest);
     samples.add(newest);
+    if (ends.isProvisional()) {
+      Sample checked = samples.takeCovered(saved);
+      if (checked == null) {
+        present(null, newest.ends());
+      } else {
+        present(checked.token(), checked.ends());
+      }
+      return;
+    }
     boolean proved = present(newest.token(), newest.ends());
     Sample covered = samples.takeCovered(saved);
     if (!proved && covered != null) {

@@ -322,6 +322,9 @@ public final class WriteRoutes {
     String name = WriteBody.checkedName("source", request.requiredQuery("name"));
     requireOpen();
     ControlAnswers.await(member.current());
+    if (!request.queryFlag("source")) {
+      refuseNamesakes(name);
+    }
     if (member.proofs().feed(name).filter(feed -> feed.sources().isEmpty()).isPresent()) {
       // The ledger retires a feed that has a source's name only if it lists that source.
       submit(TicketRoutes.under(request, new Proposal.Proof(name, List.of(name), Moment.NONE)))
@@ -332,6 +335,21 @@ public final class WriteRoutes {
       throw error(refused);
     }
     return Response.json(Json.object("retired", name));
+  }
+
+  /** The ledger takes such a name for the source, and would leave the feed. */
+  private void refuseNamesakes(String name) {
+    var feed = member.proofs().feed(name).orElse(null);
+    if (feed != null
+        && !feed.sources().contains(name)
+        && (member.sources().stream().anyMatch(source -> source.name().equals(name))
+            || member.proofs().feeds().stream().anyMatch(other -> other.sources().contains(name)))) {
+      throw new ApiException(
+          409,
+          "ambiguous_name",
+          "%s names both a feed and a source outside it, so neither was retired. For the source, add --source, or source=true over HTTP. For the feed, give its own sources: %s"
+              .formatted(name, String.join(" ", feed.sources())));
+    }
   }
 
   private static Map<String, @Nullable Object> json(

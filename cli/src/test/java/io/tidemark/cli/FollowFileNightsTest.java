@@ -1,12 +1,12 @@
 package io.tidemark.cli;
 
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
@@ -61,7 +61,7 @@ class FollowFileNightsTest extends WriteStory {
     Files.writeString(feed, "");
     await().atMost(Duration.ofMinutes(1)).until(() -> said().contains("truncated"));
     append(feed, 3);
-    assertThat(origin.run("write", "--follow", feed).err()).contains("truncated", "--again");
+    assertThat(origin.run("write", "--follow", feed).err()).contains("may be missing", "--again");
     assertThat(saved()).isEqualTo(18);
     launch("write", "--follow", feed, "--again", "--origin", origin.url());
     awaitSaved(21);

@@ -1,19 +1,19 @@
 package io.tidemark.cli;
 
-import io.tidemark.kafka.ClientSetup;
-import java.util.Properties;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.kafka.ClientSetup;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
@@ -85,9 +85,14 @@ class KafkaRecoveryTest extends WithKafka {
         cluster.close();
         cluster = cluster.replacedBy(own.resolve("second"));
         producer.send(new ProducerRecord<>("named", increment("k", "n", 10))).get();
-        await().atMost(LIMIT).until(() -> !connector.isAlive() || Files.readString(log).contains("out of the group"));
-        assertThat(cluster.run("table", "create", "t", "--no-builds", "--await-restore").code()).isZero();
-        assertThat(cluster.run("restore", "--table", "t", "--from", own.resolve("b")).code()).isZero();
+        await()
+            .atMost(LIMIT)
+            .until(
+                () -> !connector.isAlive() || Files.readString(log).contains("out of the group"));
+        assertThat(cluster.run("table", "create", "t", "--no-builds", "--await-restore").code())
+            .isZero();
+        assertThat(cluster.run("restore", "--table", "t", "--from", own.resolve("b")).code())
+            .isZero();
         awaitCount(cluster, 11, connector, log);
       } finally {
         connector.destroyForcibly().waitFor();
@@ -101,6 +106,7 @@ class KafkaRecoveryTest extends WithKafka {
     await()
         .atMost(LIMIT)
         .failFast(() -> assertThat(connector.isAlive()).as(Files.readString(log)).isTrue())
-        .until(() -> cluster.run("get", "k", "--table", "t", "--json").out().contains("\"" + count + "\""));
+        .until(() ->
+            cluster.run("get", "k", "--table", "t", "--json").out().contains("\"" + count + "\""));
   }
 }

@@ -114,7 +114,8 @@ class StandbyTakeoverTest {
   void aFollowedFileOfWhichNothingWasCopiedAsksAboutItsRotatedFiles() throws IOException {
     retire(standby, Copy.SOURCE);
     Files.writeString(dir.resolve("feed.1"), "lost\n");
-    assertThat(standby.run("write", "--follow", Files.writeString(dir.resolve("feed"), "bad\n")).err())
+    assertThat(
+            standby.run("write", "--follow", Files.writeString(dir.resolve("feed"), "bad\n")).err())
         .contains("was a standby");
   }
 

@@ -29,8 +29,7 @@ final class BoundedConsumer extends KafkaConsumer<byte[], byte[]> {
   }
 
   static BoundedConsumer open(Properties properties) {
-    return ClientSetup.open(
-        properties, own -> new BoundedConsumer(own, new Meter(), new Meter()));
+    return ClientSetup.open(properties, own -> new BoundedConsumer(own, new Meter(), new Meter()));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tidemark.kafka;
 
-import java.util.function.Function;
 import io.tidemark.core.TableName;
 import io.tidemark.transfer.Failure;
 import java.io.File;
@@ -13,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -134,7 +134,8 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
           return End.STALE;
         }
       } catch (UnavailableException | RefusedException e) {
-        if (e instanceof RefusedException refusal && (goal != null || !Isolation.mayPass(refusal))) {
+        if (e instanceof RefusedException refusal
+            && (goal != null || !Isolation.mayPass(refusal))) {
           throw e;
         }
         // The call has outlasted an election. A member that stayed would hold up every rebalance.

@@ -1,9 +1,8 @@
 package io.tidemark.kafka;
 
-import io.tidemark.formats.Json;
-import java.util.function.BooleanSupplier;
 import io.tidemark.api.write.Epochs;
 import io.tidemark.core.Failures;
+import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.upload.StampFile;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,8 @@ public final class Placing {
    *
    * @param hasFormerLog whether the cluster was restored or was a standby
    */
-  public Map<String, Long> place(TopicFeed feed, String group, BooleanSupplier hasFormerLog) throws IOException {
+  public Map<String, Long> place(TopicFeed feed, String group, BooleanSupplier hasFormerLog)
+      throws IOException {
     Map<String, SourceStanding> standings = feed.standings();
     Map<String, Long> named = file == null ? Map.of() : StampFile.readOffsets(file);
     Map<Leader, Place> chosen = Outage.outlastElection(() -> choose(feed, group, standings, named));

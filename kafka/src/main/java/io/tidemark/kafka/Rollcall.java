@@ -25,8 +25,14 @@ public final class Rollcall {
   /** A copy that lacks the brokers which hang while another answers. Those that are down stay. */
   public static Properties withoutFrozen(Properties given) {
     List<String> addresses =
-        List.of(given.getProperty(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG).strip().split("\\s*,\\s*", -1));
-    if (addresses.size() == 1 || addresses.stream().anyMatch(each -> !each.matches(".+:[0-9]{1,5}") || Utils.getHost(each) == null)) {
+        List.of(
+            given
+                .getProperty(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG)
+                .strip()
+                .split("\\s*,\\s*", -1));
+    if (addresses.size() == 1
+        || addresses.stream()
+            .anyMatch(each -> !each.matches(".+:[0-9]{1,5}") || Utils.getHost(each) == null)) {
       return given;
     }
     var answers = new LinkedHashMap<String, CompletableFuture<?>>();
@@ -38,10 +44,13 @@ public final class Rollcall {
             address,
             brokers
                 .ask(broker, new ApiVersionsRequest.Builder(), ApiVersionsResponse.class)
-                .thenApply(_ -> over.completeOnTimeout(true, GRACE.toMillis(), TimeUnit.MILLISECONDS).isDone()));
+                .thenApply(_ ->
+                    over.completeOnTimeout(true, GRACE.toMillis(), TimeUnit.MILLISECONDS)
+                        .isDone()));
       }
-      var _ = CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
-          .handle((_, _) -> over.complete(true));
+      var _ =
+          CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
+              .handle((_, _) -> over.complete(true));
       over.join();
       answers.values().removeIf(answer -> !answer.isDone());
     }

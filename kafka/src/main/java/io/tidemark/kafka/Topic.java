@@ -96,8 +96,11 @@ public final class Topic {
   private Layout readLayout() {
     TopicDescription topic = describe(admin, name);
     if (!topic.topicId().toString().equals(id)) {
-      throw hasId() ? replaced(name, id, topic.topicId().toString())
-          : new Failure("the topic %s has got its first id. Run the connector again, and it says how to go on".formatted(name));
+      throw hasId()
+          ? replaced(name, id, topic.topicId().toString())
+          : new Failure(
+              "the topic %s has got its first id. Run the connector again, and it says how to go on"
+                  .formatted(name));
     }
     List<TopicPartitionInfo> described = topic.partitions();
     List<TopicPartition> all =

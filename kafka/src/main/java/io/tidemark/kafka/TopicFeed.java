@@ -1,15 +1,15 @@
 package io.tidemark.kafka;
 
-import java.util.TreeMap;
-import io.tidemark.formats.Json;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.WriteSender;
+import io.tidemark.formats.Json;
 import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.transfer.Failure;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -38,7 +38,9 @@ public record TopicFeed(
     all.forEach((source, standing) -> {
       boolean sameTopic = standing.identity().equals(topic.id());
       if (owns(source) && !sameTopic && !standing.identity().isEmpty()) {
-        throw standing.identity().equals(Topic.NO_ID) ? firstId(all) : Topic.replaced(topic.name(), standing.identity(), topic.id());
+        throw standing.identity().equals(Topic.NO_ID)
+            ? firstId(all)
+            : Topic.replaced(topic.name(), standing.identity(), topic.id());
       }
       if (!owns(source) && sameTopic && topic.hasId() && !standing.retired()) {
         throw new Failure(

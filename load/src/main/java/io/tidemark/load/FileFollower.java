@@ -1,6 +1,5 @@
 package io.tidemark.load;
 
-import java.util.concurrent.Future;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.transfer.Failure;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -208,7 +208,8 @@ public final class FileFollower {
   }
 
   /** Until a look is due, the files change, or a proof is wanted after one that was given. */
-  static void rest(Future<?> last, Supplier<Future<?>> wanted, Stillness files) throws IOException, InterruptedException {
+  static void rest(Future<?> last, Supplier<Future<?>> wanted, Stillness files)
+      throws IOException, InterruptedException {
     long lookedNanos = System.nanoTime();
     do {
       Thread.sleep(POLL);

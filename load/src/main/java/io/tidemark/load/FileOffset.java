@@ -29,6 +29,12 @@ record FileOffset(
         now.id(), isCopy, now.modifiedMillis(), size, offset, line, fingerprint, firstLine);
   }
 
+  /** The same lines, once their file is known to have lost them. */
+  FileOffset inNoFile() {
+    return new FileOffset(
+        new FileId(0, 0), copy, modifiedMillis, size, offset, line, fingerprint, firstLine);
+  }
+
   FileOffset withSize(long bytes) {
     return new FileOffset(file, copy, modifiedMillis, bytes, offset, line, fingerprint, firstLine);
   }

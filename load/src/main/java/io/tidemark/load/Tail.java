@@ -167,9 +167,20 @@ final class Tail implements Closeable {
     long packedBytes =
         now.rotated().stream().filter(LogFile::isPacked).mapToLong(LogFile::size).sum();
     if (doubted.hasLasted(List.of(question, packedBytes), PATIENCE)) {
+      recordTruncation();
       throw new Failure(question);
     }
     return false;
+  }
+
+  /** By the next start the file may have the saved bytes again, and look as if it had grown. */
+  private void recordTruncation() throws IOException {
+    TrackedFile current = files.getLast();
+    OpenFile content = current.content();
+    if (content != null && content.wasShorterThan(current.saved())) {
+      files.set(files.size() - 1, new TrackedFile(current.saved().inNoFile(), null, null));
+      record();
+    }
   }
 
   /** Whether the last step left no whole line unsaved that the files had when it began. */

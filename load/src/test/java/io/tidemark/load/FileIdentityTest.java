@@ -76,8 +76,10 @@ class FileIdentityTest extends FeedStory {
     rotate(Way.COPY_ELSEWHERE);
     assertAsks("truncated", "put it back", "--again");
     stop();
+    append(feed, "same", "same");
+    assertAsks("put it back", "--again");
+    stop();
     Files.move(dir.resolve("old/2"), rotated(1));
-    append(feed, "next");
     assertAllSavedOnceAfterOneAnswer();
   }
 

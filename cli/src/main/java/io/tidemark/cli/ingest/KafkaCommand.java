@@ -1,6 +1,5 @@
 package io.tidemark.cli.ingest;
 
-import io.tidemark.load.BookmarkClient;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
@@ -26,6 +25,7 @@ import io.tidemark.kafka.TopicEnds;
 import io.tidemark.kafka.TopicFeed;
 import io.tidemark.kafka.Usability;
 import io.tidemark.kafka.records.RecordReader;
+import io.tidemark.load.BookmarkClient;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -183,7 +183,8 @@ public final class KafkaCommand extends Action {
   }
 
   private int place(TopicFeed feed, String groupId) throws IOException {
-    Map<String, Long> placed = start.placing().place(feed, groupId, () -> hasFormerLog(feed.writeSender()));
+    Map<String, Long> placed =
+        start.placing().place(feed, groupId, () -> hasFormerLog(feed.writeSender()));
     if (placed.isEmpty()) {
       throw new Failure(
           "every source of %s already has its place, so nothing was changed. Run the command without --start-at or --start-after"

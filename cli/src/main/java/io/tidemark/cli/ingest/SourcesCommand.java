@@ -6,12 +6,8 @@ import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.Json;
-import io.tidemark.transfer.Failure;
-import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -73,8 +69,10 @@ public final class SourcesCommand extends Action {
     @Override
     public Integer call() throws IOException {
       try (Origins origins = cluster.connect()) {
-        names.forEach(
-            name -> Ticket.once(origins, Call.post("/v1/sources/retire").query("name", name).query("source", meansSource)));
+        names.forEach(name ->
+            Ticket.once(
+                origins,
+                Call.post("/v1/sources/retire").query("name", name).query("source", meansSource)));
         return result(
             Json.object("retired", names),
             "Retired " + Text.printable(String.join(", ", names)) + ".");

@@ -14,6 +14,7 @@ import io.tidemark.core.FieldWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BookmarksTest {
   private static final Receipt RECEIPT = new Receipt(7, 2, List.of());
@@ -160,5 +161,14 @@ class BookmarksTest {
         .hasSize(Bookmarks.LOADED_CAP + 2)
         .contains("follow/idle", "load/unfinished")
         .doesNotContain("load/second");
+  }
+
+  @Test
+  @ExpectedToFail("nothing is kept of a forgotten name")
+  void aLoadThatWasForgottenIsToldFromANewOne() {
+    for (int load = 0; load <= Bookmarks.LOADED_CAP; load++) {
+      move("load/" + load, "5" + Bookmark.LOADED);
+    }
+    assertThat(read("load/0")).isNotEqualTo(read("load/new"));
   }
 }

@@ -342,8 +342,10 @@ public final class WriteRoutes {
     var feed = member.proofs().feed(name).orElse(null);
     if (feed != null
         && !feed.sources().contains(name)
-        && (member.sources().stream().anyMatch(source -> source.name().equals(name))
-            || member.proofs().feeds().stream().anyMatch(other -> other.sources().contains(name)))) {
+        && ((!feed.sources().isEmpty()
+                && member.sources().stream().anyMatch(source -> source.name().equals(name)))
+            || member.proofs().feeds().stream()
+                .anyMatch(other -> other.sources().contains(name)))) {
       throw new ApiException(
           409,
           "ambiguous_name",

@@ -82,7 +82,7 @@ class Log:
                 for read in reads
                 if key in read["rows"]
             ]
-            ways.sort(key=lambda rows: sum(visible(rows[place], time) != row for place, time, row in seen))
+            ways.sort(key=lambda rows: sum(1 for place, time, row in seen if visible(rows[place], time) != row))
         return positions, ways[0]
 
     def _left_of(self, reset: Row, increment: Change, build: Event, version: Event) -> list[Row]:

@@ -56,10 +56,14 @@ final class Allowance {
   }
 
   /** How large the tmpfs lets the file grow. */
-  private long mostFileBytes() {
+  long mostFileBytes() {
     return tmpfs == null
         ? Long.MAX_VALUE
         : Math.min(tmpfs.share.capBytes(), fileBytes() + tmpfs.freeBytes()) & -Space.UNIT_BYTES;
+  }
+
+  boolean sharesTmpfs() {
+    return tmpfs != null && tmpfs.isOneOfSeveral();
   }
 
   boolean isLimitedByTmpfs() {
@@ -123,8 +127,10 @@ final class Allowance {
     }
   }
 
-  /** Whether it should give back what it does not use. */
-  boolean isWantedByOthers() {
-    return !reserved && Stream.of(shares).anyMatch(share -> share.othersLackRoom(clock.nanos()));
+  /** Whether others lack room, or will have to use the last so many bytes of the tmpfs. */
+  boolean isWantedByOthers(long lastBytes) {
+    boolean scarce = tmpfs != null && sharesTmpfs() && tmpfs.freeBytes() < lastBytes;
+    return !reserved
+        && (scarce || Stream.of(shares).anyMatch(share -> share.othersLackRoom(clock.nanos())));
   }
 }

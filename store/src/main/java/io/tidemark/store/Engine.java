@@ -69,6 +69,9 @@ final class Engine {
   /** The version that is being staged. */
   long stagedVersion;
 
+  /** What a copy of the table would have taken when the stage opened. */
+  long copyBytes;
+
   /** One that did not fit though scans gave way. They do not for its further tries. */
   private long oversizedVersion = -1;
 
@@ -265,6 +268,9 @@ final class Engine {
     if (stageRestores) {
       // Loaded rows lie a little differently from those that changes made: in a file, by slabs.
       return cap + Math.min(sharing == null ? SLACK_BYTES : Space.UNIT_BYTES, Long.MAX_VALUE - cap);
+    }
+    if (stageLeavesRoom && allowance.sharesTmpfs()) {
+      cap = Math.min(cap, FileMove.mostForStage(allowance.mostFileBytes(), copyBytes));
     }
     return cap - (stageLeavesRoom ? cap / 100 * STAGE_HEADROOM_PERCENT : SLACK_BYTES);
   }

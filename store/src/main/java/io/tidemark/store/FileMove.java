@@ -19,15 +19,24 @@ final class FileMove {
 
   private FileMove() {}
 
+  static long copyBytes(Engine engine) {
+    return engine.allocator.residentBytes() + SLACK_BYTES;
+  }
+
+  /** A stage that would leave its file mostly empty if it failed must leave room for a move. */
+  static long mostForStage(long roomBytes, long copyBytes) {
+    return Math.max(MOSTLY_EMPTY * copyBytes, roomBytes - copyBytes);
+  }
+
   static void stopWriterIfDue(Engine engine, SharedPath path) {
     Tmpfs.Part tmpfs = engine.settings.tmpfs();
     if (tmpfs == null || path.isDraft() || engine.allocator.isStaging()) {
       return;
     }
     MappedFile file = engine.shared().file;
-    long copyBytes = engine.allocator.residentBytes() + SLACK_BYTES;
+    long copyBytes = copyBytes(engine);
     boolean shrinks =
-        file.bytes() > MOSTLY_EMPTY * copyBytes && engine.allowance.isWantedByOthers();
+        file.bytes() > MOSTLY_EMPTY * copyBytes && engine.allowance.isWantedByOthers(2 * copyBytes);
     boolean grows = file.bytes() == file.limitBytes && path.isTooSmall(file, engine.settings);
     if ((shrinks || grows)
         && copyBytes <= tmpfs.freeBytes()

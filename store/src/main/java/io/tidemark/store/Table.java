@@ -518,6 +518,7 @@ public final class Table implements AutoCloseable {
     engine.renewal.interrupt();
     engine.awaitedStep = 0;
     engine.stagedVersion = stagedVersion;
+    engine.copyBytes = FileMove.copyBytes(engine);
     engine.stageLeavesRoom = rows() > 0 && stagedVersion != version();
     engine.stageRestores =
         loaded && rows() == 0 && stagedVersion == version && stagedPosition <= position;

@@ -59,6 +59,10 @@ public final class Tmpfs {
       return freeBytes;
     }
 
+    boolean isOneOfSeveral() {
+      return tables > 1;
+    }
+
     /** Its part of the addresses that a process has for files. */
     long addressBytes() {
       return Space.BYTES / 8 * 7 / tables;

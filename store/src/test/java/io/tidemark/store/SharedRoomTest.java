@@ -212,6 +212,27 @@ class SharedRoomTest {
   }
 
   @Test
+  void aBuildThatIsTooLargeLeavesRoomToMoveOutOfTheFileThatItSwelled() throws IOException {
+    Table other = show("b", keeping(0));
+    TableSettings settings = keeping(0);
+    Table table = show("a", settings);
+    add(table, 5000);
+    try (Table build = Fixtures.emptyTable(Fixtures.SETTINGS, clock)) {
+      add(build, 80_000);
+      Stage stage = table.stage(2, table.position());
+      assertThatThrownBy(() -> stage.replace(build.scan().read(0, Shards.COUNT)))
+          .isInstanceOf(TableFullException.class);
+      stage.abandon();
+    }
+    assertThatThrownBy(() -> passTime(table)).hasMessageContaining("smaller file");
+    table.close();
+    passTime(show("a", settings));
+
+    passTime(other);
+    add(other, 30_000);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a file shrinks only by a copy, which needs room",
       withExceptions = TableFullException.class)

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * of that very log's drop counts: ones that have lost their disks lack the table too, or have
  * another of its name, and then hosts have its last copies.
  *
- * <p>No "no" is final, as an origin may lag. It asks until the origins name the log again.
+ * <p>No "no" is final, as an origin may lag. For the same reason, an origin that names the log ends
+ * the questions only while the host is live or has no table.
  */
 final class DropWatch implements Directory {
   private static final Duration ASK_EVERY = Duration.ofSeconds(5);
@@ -52,11 +53,12 @@ final class DropWatch implements Directory {
     boolean due =
         lookedUp
             || (health.state() != Health.State.LIVE && nowNanos - askedNanos > ASK_EVERY.toNanos());
+    boolean stale = health.state() != Health.State.LIVE && health.logId() != null;
     if (droppable
         && due
         && question.isDone()
         && origins.lastAnswer() != null
-        && confirmed() == null) {
+        && (confirmed() == null || stale)) {
       lookedUp = false;
       askedNanos = nowNanos;
       question =

@@ -145,4 +145,16 @@ class DropWatchTest {
     assertThat(watch.lookup(OLD).join().logId()).isEqualTo(NEW);
     assertThat(watch.isHearsay()).isFalse();
   }
+
+  @Test
+  void anOriginThatLagsAndStillOffersTheTableDoesNotHideItsDrop() {
+    origin.offer(OLD);
+    origin.sayDropped(OLD, false);
+    other.offer(NEW);
+    other.sayDropped(OLD, true);
+    var both = new HttpDirectory(List.of(origin.url, other.url), List.of(), null, IDS);
+    var watch = new DropWatch(both, "bid-1", true);
+    watch.remember(watch.lookup(OLD).join());
+    assertThat(serveOld(watch)).isTrue();
+  }
 }

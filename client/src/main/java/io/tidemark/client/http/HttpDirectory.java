@@ -18,6 +18,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +47,7 @@ public final class HttpDirectory implements Directory {
   private final List<String> relays;
   private final @Nullable Credentials credentials;
   private final TableName table;
+  private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private volatile @Nullable Answer lastAnswer;
   private volatile boolean warned;
 
@@ -181,16 +184,22 @@ public final class HttpDirectory implements Directory {
     return node == null ? path : Call.get(path).query("table", table).query("node", node).target();
   }
 
+  /** Asks each origin in turn, as one that is cut off from the leader says no for as long. */
   private CompletableFuture<Boolean> askWhether(String path) {
-    return get(path).thenApply(answer -> new String(answer, UTF_8).strip().equals("true"));
+    var order = new ArrayList<>(origins.given());
+    Collections.rotate(order, turn.incrementAndGet());
+    return orFromSuccessors(sendInOrder(order, once(path)), once(path))
+        .thenApply(answer -> new String(answer, UTF_8).strip().equals("true"));
   }
 
   /** Asks any of the given origins, or failing those, of the ones that have replaced them. */
   public CompletableFuture<byte[]> get(String path) {
-    Call call = once(path);
-    return send(origins.given(), call)
-        .exceptionallyCompose(failure ->
-            firstOf(origins.successorsAndAnnounced(table), urls -> send(urls, call), failure));
+    return orFromSuccessors(send(origins.given(), once(path)), once(path));
+  }
+
+  private CompletableFuture<byte[]> orFromSuccessors(CompletableFuture<byte[]> ofGiven, Call call) {
+    return ofGiven.exceptionallyCompose(failure ->
+        firstOf(origins.successorsAndAnnounced(table), urls -> send(urls, call), failure));
   }
 
   /** Asks all of the given relays at once. */
@@ -248,13 +257,17 @@ public final class HttpDirectory implements Directory {
   }
 
   private CompletableFuture<byte[]> send(List<String> anyOf, Call call) {
-    return CompletableFuture.supplyAsync(
-        () -> fetch(anyOf, call), Thread.ofPlatform().daemon().name("tidemark-directory")::start);
-  }
-
-  private byte[] fetch(List<String> anyOf, Call call) {
     var order = new ArrayList<>(anyOf);
     Collections.shuffle(order); // Spreads a fleet that starts at once.
+    return sendInOrder(order, call);
+  }
+
+  private CompletableFuture<byte[]> sendInOrder(List<String> order, Call call) {
+    return CompletableFuture.supplyAsync(
+        () -> fetch(order, call), Thread.ofPlatform().daemon().name("tidemark-directory")::start);
+  }
+
+  private byte[] fetch(List<String> order, Call call) {
     try (var nodes = new Origins(order, credentials, Grant.PARENTS)) {
       byte[] answer = nodes.call(call);
       origins.heardThrough(nodes);

@@ -1,7 +1,7 @@
 # Faults for which no whole fix is possible
 
 Each case gives two runs that look the same to the system and need different answers, and says why both cannot be refused.
-Each stays in the known issues or the assumptions, with a test that is expected to fail.
+Each stays in the known issues or the assumptions. A second reader accepted most of them only in part: see the end.
 
 ## An only voter on a disk and with flags from before it had peers
 
@@ -50,3 +50,16 @@ Each stays in the known issues or the assumptions, with a test that is expected 
 - **One run:** a first build has seven parts, or a later one has dropped a few rows and a small file.
 - **The other:** that file was lost. The job left no count and no list.
 - **Why not refuse both:** the manual of 0.4.0 asks for no count, and its jobs must go on passing.
+
+## The second reading
+
+| Case | Verdict | Left to try |
+|---|---|---|
+| An only voter | Holds as worded | A subscriber or `Writer` that knows later members could refuse it |
+| A killed `publish` | Holds only for about a round trip | Refuse an older commit, which a live command sends again under a longer ticket. List a pending commit in `versions` |
+| A `ttl` at an outage | Holds if all origins die | A leader that survives knows that it never committed what one follower has |
+| A lone origin's clock | Holds only across a reboot | Within one boot, the boot clock measures the downtime |
+| A taken address | Holds | |
+| A typed position | Holds if it is slightly off. Not shown for a lost history | After `adopt`, the origins know that a history was lost |
+| No leader epochs | Holds only for changes that nobody watched | The connector can see whether the new leader was in sync. Refuse a stamp only across another kind of change |
+| A lost part | Holds for a first build and a small file | Carry the number of parts through backups and standbys. Demand a count once a table's builds have given one |

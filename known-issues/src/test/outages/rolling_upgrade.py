@@ -36,7 +36,7 @@ def urls(*names):
 def start(name, release):
     rig.TM = release
     if name in FOLLOWERS:
-        ends = ["--from", urls(*ORIGINS), "--origin", urls("standby")]
+        ends = ["--from", urls(*ORIGINS), "--origin", urls("standby"), "--reload"]
         running[name] = rig.spawn(name, [release, "follow", "--table", name.removeprefix("follow-"), *ends])
         return
     peers = ",".join(f"{origin}=127.0.0.1:{PORTS[origin]}" for origin in ORIGINS)
@@ -96,8 +96,7 @@ def roll():
         start(name, NEW)
         if name in PORTS:
             must(name, lambda: ready(PORTS[name]), 120)
-            for table, release in zip(TABLES, (OLD, NEW) if step % 2 else (NEW, OLD)):
-                publish(release, table, [name], "--changed-only")
+            publish(OLD if step % 3 == 1 else NEW, TABLES[step % 2], [name], "--changed-only")
         print(name, "is upgraded after", saved, flush=True)
     before = dict(saved)
     must("more writes", lambda: all(saved[table] > before[table] + 200 for table in TABLES), 120)
@@ -128,7 +127,7 @@ def main():
             assert seen > upgraded[table], f"the reader of {table} stopped at {seen}"
 
     for table, name in itertools.product(TABLES, [*ORIGINS, "agent", "standby"]):
-        built = [] if name == "standby" else list(PORTS)
+        built = list(PORTS)[TABLES.index(table) :: 2]
         must(f"exactly the saved writes of {table} on {name}", lambda: is_level(name, table, built))
     return True, f"every node has exactly the saved writes: {saved}"
 

@@ -30,11 +30,15 @@ class LostPartTest {
   }
 
   private Outcome publish(int parts, int rowsEach, Object... flags) throws IOException {
+    return publishRows(parts * rowsEach, rowsEach, flags);
+  }
+
+  private Outcome publishRows(int rows, int rowsEach, Object... flags) throws IOException {
     Path build = Files.createTempDirectory(dir, "build");
-    for (int part = 0; part < parts; part++) {
+    for (int part = 0; part * rowsEach < rows; part++) {
       Files.writeString(
           build.resolve("part-%d.jsonl".formatted(part)),
-          IntStream.range(part * rowsEach, (part + 1) * rowsEach)
+          IntStream.range(part * rowsEach, Math.min(rows, (part + 1) * rowsEach))
               .mapToObj(row -> "{\"key\":\"u%d\",\"tags\":{\"a\":\"1\"}}\n".formatted(row))
               .collect(joining()));
     }
@@ -62,6 +66,11 @@ class LostPartTest {
   @Test
   void fewerPartsWithAboutAsManyRowsPass() throws IOException {
     assertPublished(publish(7, 112));
+  }
+
+  @Test
+  void soDoFewerPartsOfAFixedSizeThatEndInAShortOne() throws IOException {
+    assertPublished(publishRows(650, 100));
   }
 
   @Test

@@ -45,7 +45,7 @@ public final class Provenance {
 
   /**
    * An earlier release's stamp has no point. Its cut shows that it is of this history. With no cut
-   * either, only the lack of any election since does, as going back to old disks takes one.
+   * either, its chain does, if there has been no election since: going back to old disks takes one.
    */
   static void checkCut(PublishRequest request, BuildSite site) {
     if (request.point() != null || site.versions().history().withId(request.id()).isPresent()) {
@@ -54,14 +54,14 @@ public final class Provenance {
     boolean doubtful =
         request.cut() != null
             ? site.versions().holds().stream().noneMatch(hold -> hold.name().equals(request.cut()))
-            : request.logId() != null
+            : request.chain() != null
                 && site.sources().history().epochs().stream()
                     .skip(1)
                     .anyMatch(epoch -> epoch.after() >= request.at());
     if (doubtful) {
       throw new RefusedException(
           "another_history",
-          "the stamp names no point and no cut that is held, so it may be from before the origins went back to older copies of their disks. Start again from a new cut, and keep its point. Or if they never did, delete \"cut\" and \"log_id\" from the stamp");
+          "the stamp names no point and no cut that is held, so it may be from before the origins went back to older copies of their disks. Start again from a new cut, and keep its point. Or if they never did, delete \"cut\" and \"chain\" from the stamp");
     }
   }
 

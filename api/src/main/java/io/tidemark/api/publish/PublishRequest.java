@@ -2,6 +2,7 @@ package io.tidemark.api.publish;
 
 import io.tidemark.core.Limits;
 import io.tidemark.core.Point;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,6 +99,16 @@ public record PublishRequest(
 
   /** Refused with {@code not_newer} unless it is above every followed version published so far. */
   public PublishRequest following(long version) {
+    return with(force, version);
+  }
+
+  public PublishRequest forcing(Guess guess) {
+    var more = EnumSet.of(guess);
+    more.addAll(force);
+    return with(more, followed);
+  }
+
+  private PublishRequest with(Set<Guess> force, @Nullable Long version) {
     return new PublishRequest(
         id,
         at,

@@ -185,8 +185,8 @@ final class Replication implements Machine {
 
   /** Lets this member lead, if it only waited for the clocks that have now been heard. */
   void setClock() {
-    clock.follow(defaultTable().wallMillis());
     long lastMillis = defaultTable().unixMillis();
+    clock.follow(defaultTable().wallMillis(), lastMillis);
     var down = Duration.ofMillis(env.clock().wallMillis() - lastMillis);
     if (awaitsClocks() && wasDown && lastMillis > 0 && down.compareTo(maxDowntime) > 0) {
       raft.failed().completeExceptionally(new DoubtfulClockException(down));

@@ -62,9 +62,7 @@ public final class LeaderClock {
     if (!alone && peers.length + 1 < witnesses()) {
       return false;
     }
-    if (ledgerMillis > NANOSECONDS.toMillis(timeNanos)) {
-      downMillis = Math.max(0, ledgerUnixMillis - ledgerMillis);
-    }
+    inheritDowntime(ledgerMillis, ledgerUnixMillis);
     long millis = millis(ledgerMillis, peers);
     if (alone && wasDown) {
       downMillis = Math.max(downMillis, clock.wallMillis() - millis);
@@ -90,7 +88,8 @@ public final class LeaderClock {
    * Is shown the ledger's time often, on every member. Carried on by the monotonic clock, that
    * vouches for a wall clock after an outage.
    */
-  public void follow(long ledgerMillis) {
+  public void follow(long ledgerMillis, long ledgerUnixMillis) {
+    inheritDowntime(ledgerMillis, ledgerUnixMillis);
     if (ledgerMillis > seenMillis) {
       // A time that runs slow takes ten seconds for nine.
       long slowed = MILLISECONDS.toNanos(ledgerMillis - seenMillis) / 9;
@@ -102,6 +101,12 @@ public final class LeaderClock {
     isSure |=
         walls.length >= witnesses()
             && notPassedNanos(walls) - (carriedOffsetNanos + clock.nanos()) < DOUBTFUL_NANOS;
+  }
+
+  private void inheritDowntime(long ledgerMillis, long ledgerUnixMillis) {
+    if (ledgerMillis > NANOSECONDS.toMillis(timeNanos)) {
+      downMillis = Math.max(0, ledgerUnixMillis - ledgerMillis);
+    }
   }
 
   private long[] walls(long[] peers) {

@@ -64,10 +64,10 @@ class LeaderClockTest implements Clock {
       long last = elapsed.toMillis();
       ownSkewMillis = 0;
       var leader = leader(0);
-      leader.follow(last);
+      leader.follow(last, last);
       ownSkewMillis = skew;
       elapsed = elapsed.plusSeconds(20);
-      leader.follow(last + 9); // An entry from before the outage is committed after it.
+      leader.follow(last + 9, last + 9); // An entry from before the outage is committed after it.
       assertThat(leader.millis(last + 9)).isBetween(last + 19_990, last + 20_000);
       assertThat(leader.isInDoubt()).isFalse();
     }
@@ -79,12 +79,23 @@ class LeaderClockTest implements Clock {
     long last = elapsed.toMillis() - 20_000;
     var leader = leader(0);
     ownSkewMillis = -60_000;
-    leader.follow(last);
+    leader.follow(last, last);
     assertThat(leader.millis(last)).isEqualTo(last);
     assertThat(leader.isInDoubt()).isTrue();
 
     ownSkewMillis = 0;
     assertThat(leader.millis(last)).isEqualTo(elapsed.toMillis());
+    assertThat(leader.isInDoubt()).isFalse();
+  }
+
+  @Test
+  void theDowntimeOfAClusterThatWasOnceAloneRaisesNoDoubt() {
+    elapsed = Duration.ofDays(100);
+    long last = elapsed.toMillis() - 60_000;
+    var leader = leader(0);
+    leader.follow(last, elapsed.toMillis());
+    ownSkewMillis = 3_000;
+    leader.takeOver(last, elapsed.toMillis(), false);
     assertThat(leader.isInDoubt()).isFalse();
   }
 

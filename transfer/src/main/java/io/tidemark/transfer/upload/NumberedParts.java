@@ -1,9 +1,11 @@
 package io.tidemark.transfer.upload;
 
 import io.tidemark.api.publish.Guess;
+import io.tidemark.formats.table.TableFile;
 import io.tidemark.transfer.Failure;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -42,6 +44,23 @@ public final class NumberedParts {
   private record Series(Path folder, String name, long count, boolean known) {}
 
   private NumberedParts() {}
+
+  /** Whether the last file is clearly shorter than the rest, so that no part can have followed. */
+  static boolean endShort(List<TableFile> files) {
+    List<Long> sizes =
+        files.stream()
+            .sorted(
+                Comparator.comparing(
+                    file -> file.path().toString(),
+                    Comparator.comparingInt(String::length)
+                        .thenComparing(Comparator.naturalOrder())))
+            .map(TableFile::bytes)
+            .toList();
+    LongSummaryStatistics rest =
+        sizes.reversed().stream().skip(1).mapToLong(Long::longValue).summaryStatistics();
+    long spread = Math.max(rest.getMax() - rest.getMin(), rest.getMin() / 30);
+    return rest.getCount() > 1 && sizes.getLast() < rest.getMin() - spread;
+  }
 
   /** Refuses the first gap that emptiness does not explain. {@code rows} go by index of file. */
   static void check(List<Path> files, IntToLongFunction rows) {

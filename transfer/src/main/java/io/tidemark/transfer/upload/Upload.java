@@ -1,5 +1,6 @@
 package io.tidemark.transfer.upload;
 
+import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Origins;
@@ -47,7 +48,7 @@ public final class Upload {
       var attempt =
           new Attempt(
               origins,
-              request,
+              NumberedParts.endShort(files) ? request.forcing(Guess.PARTS) : request,
               series,
               new TableReader(files, options),
               rows -> NumberedParts.check(parts, rows));

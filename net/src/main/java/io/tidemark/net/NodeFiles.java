@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeFiles {
   private static final Pattern CHUNK_FILE =
-      Pattern.compile("probe|([0-9a-f]{64}|draft-\\d+)\\.(chunks|index|manifest|durable)");
+      Pattern.compile("probe|([0-9a-f]{64}|draft-\\d+)\\.(chunks|index|manifest|durable|new)");
   private static final Pattern LOG_FILE =
-      Pattern.compile("catalog(\\.new)?|.+_\\p{Nd}{18}_(\\p{Nd}{18}|open)\\.log");
+      Pattern.compile("(whole-)?catalog(\\.new)?|.+_\\p{Nd}{18}_(\\p{Nd}{18}|open)\\.log");
   private static final List<String> NOTES =
       List.of("checkpoint", "checkpoint.new", "served", "served.new");
 

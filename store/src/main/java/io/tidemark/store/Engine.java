@@ -54,6 +54,9 @@ final class Engine {
   /** Shards in which a reader has met damage, for the writer to scrub at once. */
   final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
 
+  /** Whether shards refuse reads because their rows were dropped, and not for damage. */
+  volatile boolean emptied;
+
   /** See {@link Stage#keepViews}. */
   boolean keepsViews;
 

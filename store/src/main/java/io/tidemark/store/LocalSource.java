@@ -45,6 +45,8 @@ record LocalSource(Engine engine, State.Source published, Pins pins, Dictionary 
   public void onDamage(ViewState state, int shard) {
     if (!((State) state).shards()[shard].refusesReads()) {
       engine.suspects.add(shard);
+    } else if (engine.emptied) {
+      throw new NotReadyException("the table has dropped its rows, to load others in their place");
     }
   }
 }

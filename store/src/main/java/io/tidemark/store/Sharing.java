@@ -20,9 +20,6 @@ final class Sharing {
   final StoredTotals totals;
   final Bookmark bookmark;
 
-  /** Whether shards refuse reads because their rows were dropped, and not for damage. */
-  boolean emptied;
-
   private final Engine engine;
   private final SharedPath path;
   private final Clock clock;
@@ -86,7 +83,7 @@ final class Sharing {
     long entry = file.origin + FileLayout.entry(directory, shard.number);
     FileLayout.store(entry + Long.BYTES, offset(shard.buckets()) ^ shard.number);
     long index = offset(shard.index());
-    long refusal = emptied ? FileState.EMPTIED : index | FileState.REFUSED;
+    long refusal = engine.emptied ? FileState.EMPTIED : index | FileState.REFUSED;
     FileLayout.store(entry, (shard.refusesReads() ? refusal : index) ^ shard.number);
   }
 

@@ -214,9 +214,7 @@ public final class Table implements AutoCloseable {
    */
   public void reserveRoomFor(Manifest snapshot) {
     engine.allowance.reserve(Footprint.memoryBytes(snapshot));
-    if (engine.sharing != null) {
-      engine.sharing.emptied = true;
-    }
+    engine.emptied = true;
   }
 
   /** The last position by which changes had taken a quarter off its size; 0 if there is none. */
@@ -495,8 +493,8 @@ public final class Table implements AutoCloseable {
     }
     distrusted = (BitSet) which.clone();
     markDistrusted();
-    if (engine.sharing != null && which.isEmpty()) {
-      engine.sharing.emptied = false;
+    if (which.isEmpty()) {
+      engine.emptied = false;
     }
     taps.tend();
   }

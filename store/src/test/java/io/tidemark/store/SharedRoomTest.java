@@ -203,6 +203,8 @@ class SharedRoomTest {
       table.distrust(all);
       assertThatThrownBy(() -> Model.read(reader.open(null), "k"))
           .isInstanceOf(NotReadyException.class);
+      assertThatThrownBy(() -> Model.read(table.newView().open(), "k"))
+          .isInstanceOf(NotReadyException.class);
 
       table.distrust(new BitSet());
       table.distrust(all);

@@ -3,7 +3,10 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.status.Drops;
 import io.tidemark.client.Subscriber;
+import io.tidemark.client.http.Call;
+import io.tidemark.core.Features;
 import io.tidemark.core.TableName;
 import io.tidemark.sidecar.SidecarNode;
 import io.tidemark.transfer.backup.BackupSet;
@@ -44,6 +47,49 @@ class DroppedTableBackupsTest extends TableStory {
 
     try (Subscriber host = holding("ids").start()) {
       await().atMost(LIMIT).until(host::isDropped);
+    }
+  }
+
+  private void dropOnceAnHeirCanHearOfIt(String table) {
+    run("table", "drop", table, "--yes");
+    await().atMost(LIMIT).until(() -> drops(origin).contains(Features.STRICT_RULES));
+  }
+
+  private static String drops(OneOrigin cluster) {
+    return cluster.call(Call.get(Drops.PATH)).toString();
+  }
+
+  @Test
+  void aSubscribersBackupBringsItsDropsToOriginsThatAwaitIt() throws Exception {
+    create("spend", "ids");
+    dropOnceAnHeirCanHearOfIt("ids");
+    await()
+        .atMost(LIMIT)
+        .until(() ->
+            !origin
+                .call(Call.get("/v1/fleet").query("table", "spend"))
+                .path("features")
+                .findValuesAsString("enabled")
+                .contains("false"));
+    Path to = dir.resolve("rescue");
+    try (SidecarNode node = sidecar("spend", "ids")) {
+      node.subscriber().awaitReady(LIMIT);
+      run("backup", "--all-tables", "--subscriber", node.node().http(), "--to", to);
+    }
+    try (var heir = OneOrigin.awaitingRestore(dir.resolve("heir"))) {
+      done(heir.run("restore", "--from", to));
+      assertThat(drops(heir)).contains("ids");
+    }
+  }
+
+  @Test
+  void aStandbyHearsOfDrops() throws Exception {
+    create("spend", "ids");
+    dropOnceAnHeirCanHearOfIt("ids");
+    try (var standby = OneOrigin.awaitingRestore(dir.resolve("standby"))) {
+      done(standby.run("table", "create", "spend", "--no-builds", "--await-restore"));
+      done(standby.run("follow", "--from", origin.url(), "--table", "spend", "--until-end"));
+      assertThat(drops(standby)).contains("ids");
     }
   }
 }

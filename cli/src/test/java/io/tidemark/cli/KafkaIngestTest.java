@@ -50,6 +50,29 @@ class KafkaIngestTest extends WithKafka {
   }
 
   @Test
+  void aStandbysConnectorHasAGroupOfItsOwn() throws Exception {
+    send("twice", increment("twice", "n", 1));
+    succeed(arguments("twice", "--start-at", "earliest").toArray());
+    try (var standby = new OneOrigin(dir.resolve("standby"))) {
+      assertThat(standby.run("follow", "--from", origin.url(), "--until-end").code()).isZero();
+      Process follower =
+          launch(List.of("follow", "--origin", standby.url(), "--from", origin.url()), 100);
+      try {
+        List<String> words = new ArrayList<>(arguments("twice", "--until-end"));
+        words.replaceAll(word -> word.replace(origin.url(), standby.url()));
+        Outcome outcome = Outcome.of(Map.of(), words.toArray(String[]::new));
+        assertThat(outcome.code()).as(outcome.err()).isZero();
+      } finally {
+        follower.destroyForcibly().waitFor();
+      }
+    }
+    assertThat(admin.listGroups().all().get())
+        .extracting(group -> group.groupId())
+        .doesNotContain("tidemark-twice")
+        .anyMatch(name -> name.startsWith("tidemark-twice@"));
+  }
+
+  @Test
   void everyRecordIsSavedOnceAndInOrderThroughKillsRebalancesAndARival() throws Exception {
     var random = new Random(Seed.fresh());
     Path config =

@@ -7,14 +7,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class NamedStandbyTest extends SharedTableStory {
-  /** Once the primary answers, the follower ends, as it finds no version to take. */
+  /** Once the primary answers, the follower ends, as the table here is in use. */
   @Test
   @Timeout(120)
   void itWaitsForAPrimaryThatIsDownAtItsStart() throws IOException {
     run("table", "create", "users");
     try (var standby = new OneOrigin(dir.resolve("standby"));
         var proxy = new HttpProxy(origin.url())) {
-      done(standby.run("table", "create", "users", "--await-restore"));
+      done(standby.run("table", "create", "users", "--no-builds"));
+      done(standby.run("write", lines("{'op': 'delete', 'key': 'k'}"), "--table", "users"));
       // Longer than one call is retried.
       long backNanos = System.nanoTime() + 13_000_000_000L;
       for (int call = 0; call < 10_000; call++) {
@@ -27,7 +28,30 @@ class NamedStandbyTest extends SharedTableStory {
             });
       }
       assertThat(standby.run("follow", "--from", proxy.url(), "--table", "users").err())
-          .contains("has no table yet");
+          .contains("is not empty");
+    }
+  }
+
+  @Test
+  void anUnusedTableIsFollowedAndFailsOverLikeAnyOther() throws IOException {
+    try (var standby = OneOrigin.awaitingRestore(dir.resolve("standby"))) {
+      done(standby.run("follow", "--from", origin.url(), "--until-end"));
+      done(standby.run("sources", "retire", "tidemark.followed"));
+      done(standby.run("backup", "--all-tables", "--to", dir.resolve("backup")));
+      done(standby.run("write", lines("{'op': 'erase', 'key': 'k'}"), "--all-tables"));
+    }
+  }
+
+  @Test
+  void aFirstBuildReachesAStandbyThatBeganBeforeIt() throws IOException {
+    run("table", "create", "users");
+    put("users", "before its first build");
+    try (var standby = new OneOrigin(dir.resolve("standby"))) {
+      done(standby.run("table", "create", "users", "--await-restore"));
+      done(standby.run("follow", "--from", origin.url(), "--table", "users", "--until-end"));
+      run("publish", build("users"), "--at", 0, "--table", "users");
+      done(standby.run("follow", "--from", origin.url(), "--table", "users", "--until-end"));
+      assertThat(value(standby, "users")).isEqualTo("before its first build");
     }
   }
 }

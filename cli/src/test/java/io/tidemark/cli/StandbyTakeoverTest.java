@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -300,5 +301,64 @@ class StandbyTakeoverTest {
         assertThat(each.rows()).isEqualTo(primary.rows());
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRecordCountsAsSetAsideUntilItsReplayIsCopied(boolean seenBefore) throws IOException {
+    count(0);
+    feed(0, 1, "'changes': [], 'unusable': [{'offset': 1, 'error': 'bad'}]");
+    count(2);
+    if (seenBefore) {
+      follow();
+    }
+    writeSeveralPieces();
+    long id = primary.call(Call.get("/v1/set-aside")).at("/records/0/id").asLong();
+    post(
+        primary,
+        Call.post("/v1/set-aside/replay").query("id", id),
+        "{'changes': [" + ONE_MORE + "}]}");
+    takeOverJustShortOfTheEnd();
+    assertThat(source("t").path("unresolved").asLong()).isOne();
+  }
+
+  @Test
+  void aRetiredFeedIsTakenOverUnlessItsLastRecordsAreCopied() throws IOException {
+    count(0);
+    post(primary, Call.post("/v1/feeds/proof"), "{'feed': 'f', 'ends': {'t': 0}}");
+    follow();
+    writeSeveralPieces();
+    count(1);
+    retire(primary, "f");
+    takeOverJustShortOfTheEnd();
+    assertThat(feeds(standby).findValuesAsString("name")).containsExactly("f");
+  }
+
+  private void writeSeveralPieces() {
+    String put = "{'op': 'put', 'key': 'k', 'tags': {'n': '" + "v".repeat(200) + "'}}";
+    for (int write = 0; write < 8; write++) {
+      primary.write(
+          ("{'writer': 'w', 'seq': "
+                  + (write + 1)
+                  + ", 'changes': ["
+                  + (put + ",").repeat(999)
+                  + put
+                  + "]}")
+              .replace('\'', '"'));
+    }
+  }
+
+  private void takeOverJustShortOfTheEnd() throws IOException {
+    long before = standby.head();
+    try (var proxy = new HttpProxy(primary.url());
+        var stranger = new OneOrigin(dir.resolve("c"))) {
+      proxy.edit("/v1/log", body -> Arrays.copyOf(body, body.length - 10));
+      // This ends the follower.
+      proxy.before("/v1/log", () -> {});
+      proxy.before("/v1/log", () -> proxy.leadTo(stranger.url()));
+      assertThat(standby.run("follow", "--from", proxy.url(), "--until-end").code()).isOne();
+    }
+    assertThat(standby.head()).isStrictlyBetween(before, primary.head());
+    retire(standby, Copy.SOURCE);
   }
 }

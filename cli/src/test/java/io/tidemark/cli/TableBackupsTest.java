@@ -132,8 +132,18 @@ class TableBackupsTest extends SharedTableStory {
       assertThat(restored.run("table", "list").out()).containsPattern("spend +no +0 +500/s");
 
       done(restored.run("table", "create", "made", "--await-restore"));
-      assertThat(done(restored.run("restore", "--from", backup, "--as", "made")).err())
-          .contains("not the backup's (--no-builds --max-rate 500");
+      Outcome refused = restored.run("restore", "--from", backup, "--as", "made");
+      assertThat(refused.code()).isOne();
+      assertThat(refused.err()).contains("has --no-builds");
+      done(restored.run("table", "drop", "made", "--yes"));
+      done(restored.run("table", "create", "made", "--no-builds", "--await-restore"));
+      done(restored.run("restore", "--from", backup, "--as", "made"));
+      assertThat(restored.run("table", "list").out()).containsPattern("made +no +0 +500/s");
+
+      done(restored.run("table", "create", "used", "--no-builds"));
+      done(restored.run("write", lines("{'op': 'delete', 'key': 'k'}"), "--table", "used"));
+      assertThat(restored.run("restore", "--from", backup, "--as", "used").code()).isOne();
+      assertThat(restored.run("table", "list").out()).doesNotContainPattern("used.*500/s");
       assertThat(restored.run("status").out()).contains("none, of the table default");
     }
   }

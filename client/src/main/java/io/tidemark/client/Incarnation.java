@@ -25,6 +25,7 @@ import io.tidemark.store.Table;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -197,7 +198,8 @@ final class Incarnation {
         bulk.bytesSent() + (before == null ? 0 : before.bulkBytesSent()),
         bulk.bytesReceived() + (before == null ? 0 : before.bulkBytesReceived()),
         bulk.bytesReceived(Role.SUBSCRIBER) + (before == null ? 0 : before.bulkBytesFromPeers()),
-        catalog == null ? TablePolicy.DEFAULT : catalog.policy());
+        catalog == null ? TablePolicy.DEFAULT : catalog.policy(),
+        catalog == null ? List.of() : catalog.features());
   }
 
   /**

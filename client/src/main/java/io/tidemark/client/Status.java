@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.TablePolicy;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param anomalies changes that met a non-number, saturated, or took a row past its limit
  * @param rowBytes the encoded size of its rows
  * @param memoryBytes the memory outside the heap that holds them
+ * @param features those that its cluster had enabled when it last heard
  */
 public record Status(
     Node node,
@@ -30,7 +32,8 @@ public record Status(
     long bulkBytesSent,
     long bulkBytesReceived,
     long bulkBytesFromPeers,
-    TablePolicy policy) {
+    TablePolicy policy,
+    List<String> features) {
   /** Of a table that takes builds, and has no caps. */
   public Status(
       Node node,
@@ -60,6 +63,7 @@ public record Status(
         bulkBytesSent,
         bulkBytesReceived,
         bulkBytesFromPeers,
-        TablePolicy.DEFAULT);
+        TablePolicy.DEFAULT,
+        List.of());
   }
 }

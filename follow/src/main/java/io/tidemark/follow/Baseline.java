@@ -7,7 +7,6 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Cursors;
-import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,13 +84,11 @@ record Baseline(CapturedState captured, String cut) {
   private static Baseline take(Upstream upstream, String name) {
     Upstream.Look look = upstream.look();
     JsonNode cut = Replies.tree(upstream.origins().call(cut(name)));
-    if (cut.path("version").isNull()) {
-      throw new Failure("the followed cluster has no table yet: publish one there first");
-    }
     var head = (ObjectNode) Replies.tree(upstream.origins().call(Call.get("/v1/cursors")));
     // Release 0.3.0 names none. The cut's is right if it is still live afterwards, which is
     // checked.
-    head.putIfAbsent("version", cut.path("version"));
+    head.putIfAbsent(
+        "version", head.numberNode(cut.path("version").asLong(CapturedState.NO_VERSION)));
     CapturedState captured = Replies.as(CapturedState.class, head);
     Upstream.requireLog(look.log(), captured.logId());
     return new Baseline(captured, name);

@@ -31,8 +31,9 @@ final class Copier {
   private final RunBookmarks runs;
   private final Reaches reaches;
   private final NamedWriters writers;
+  private final Standings standings;
 
-  private List<Standing> standings = List.of();
+  private List<Standing> present = List.of();
   private @Nullable List<Standing> sent;
   private Place place;
 
@@ -45,7 +46,9 @@ final class Copier {
       WriteSender writeSender,
       Place place,
       ClusterFollower.Options options) {
-    Upstream.Look own = new Upstream(origins).look();
+    var here = new Upstream(origins);
+    Upstream.Look own = here.look();
+    standings = new Standings(here.followedStandings(own), own.sources());
     reaches = new Reaches(own.sources());
     writers = new NamedWriters(upstream, own);
     this.upstream = upstream;
@@ -54,7 +57,7 @@ final class Copier {
     this.options = options;
     this.origins = origins;
     bookmarks = new FileBookmarks(upstream);
-    runs = new RunBookmarks(upstream, new Upstream(origins));
+    runs = new RunBookmarks(upstream, here);
   }
 
   NamedWriters writers() {
@@ -88,7 +91,7 @@ final class Copier {
     if (through > position) {
       // A look's sources are older than its head, and say nothing of later offsets.
       Upstream.Look later = upstream.look();
-      standings = upstream.standings(later);
+      present = upstream.standings(later);
       var stretch =
           new Stretch(piece -> {
             if (repeatsWait && piece.stream().anyMatch(LoggedChange::repeated)) {
@@ -108,11 +111,11 @@ final class Copier {
       }
     } else {
       place.require(upstream, look);
-      standings = upstream.standings(look);
+      present = upstream.standings(look);
       if (bookmarks.areDue(position)
           || runs.areDue(position)
           || writers.areDue(position)
-          || !standings.equals(sent)
+          || !present.equals(sent)
           || reaches.areDue(look, position)) {
         save(look, look.sources(), List.of());
       }
@@ -128,6 +131,7 @@ final class Copier {
     List<Write> writes = Stretch.writes(piece);
     Place end = piece.isEmpty() ? place : Place.after(piece);
     List<Cursors.Writer> numbers = writers.take(piece, through);
+    List<Standing> due = standings.take(look, later, present, through);
     var copy =
         new Copy(
             look.log(),
@@ -140,7 +144,7 @@ final class Copier {
                     bookmarks.take(piece, through).stream(), runs.take(piece, through).stream())
                 .toList(),
             options.allowDoubles(),
-            standings.equals(sent) ? null : standings,
+            due.equals(sent) ? null : due,
             numbers,
             reaches.takeRetired(later, through));
     writeSender.deliver(
@@ -148,7 +152,7 @@ final class Copier {
         writeSender.nanos() + RETRY_LIMIT.toNanos(),
         () -> {});
     place = end;
-    sent = standings;
+    sent = due;
   }
 
   /** Before their changes are copied, so that a list of erased keys here names their history. */

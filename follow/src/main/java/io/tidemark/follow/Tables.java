@@ -71,6 +71,11 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
             null);
       }
       first.releaseAt(upstream.origins());
+      if (first.version() == 0) {
+        progress.accept(
+            "the followed cluster has no table yet under the name %s, so this one waits for its first"
+                .formatted(upstream.origins().table()));
+      }
       // All in one call, which neither a kill nor another follower can come between.
       Seeding.startRestore(origins, SEED, first.log(), first.version(), first.firstCursors());
       seed = get("/v1/seed").path("seed");

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -128,6 +129,18 @@ public final class Upstream {
     }
   }
 
+  /** Its log id, if it follows another cluster. */
+  public Optional<UUID> logIfStandby() {
+    boolean follows =
+        Replies.tree(origins.call(Call.get("/v1/sources")))
+            .path("sources")
+            .valueStream()
+            .anyMatch(each ->
+                each.path("name").asString().equals(Copy.SOURCE)
+                    && !each.path("retired").asBoolean(false));
+    return follows ? Optional.of(look().log()) : Optional.empty();
+  }
+
   static boolean isOfAnotherLog(Exception failure) {
     return failure.getCause() instanceof RefusedException refusal
         && refusal.code().equals("wrong_log");
@@ -205,8 +218,7 @@ public final class Upstream {
     var all = new TreeMap<String, Standing>();
     var feeds = new HashMap<String, String>();
     // First, or a takeover there could move a feed from one answer to the other unseen.
-    JsonNode third =
-        look.follows() ? get(look.origin(), "/v1/following") : MissingNode.getInstance();
+    List<Standing> third = look.follows() ? followedStandings(look) : List.of();
     for (JsonNode feed : get(look.origin(), "/v1/feeds").path("feeds")) {
       if (feed.path("sources").isEmpty() && !feed.path("name").asString().equals(Copy.SOURCE)) {
         Standing bare = Standing.ofBareFeed(feed.path("name").asString());
@@ -225,12 +237,20 @@ public final class Upstream {
             new Standing(each.name(), feed, each.unresolved(), startedBy, each.floor()));
       }
     }
-    for (JsonNode each : third.path("standings")) {
-      Standing there = Replies.as(Standing.class, each);
+    for (Standing there : third) {
       all.merge(there.source(), there, Upstream::joined);
     }
     all.remove(Copy.SOURCE); // It may itself follow a cluster.
     return List.copyOf(all.values());
+  }
+
+  /** Those that it has saved of the cluster that it follows. */
+  List<Standing> followedStandings(Look look) {
+    return get(look.origin(), "/v1/following")
+        .path("standings")
+        .valueStream()
+        .map(each -> Replies.as(Standing.class, each))
+        .toList();
   }
 
   /** A cluster's own standing of a source, with that which it would take over from a third. */

@@ -75,12 +75,14 @@ public final class ClientSetup {
     return properties;
   }
 
+  /** Each table needs all of a topic's partitions. No topic's name has a colon. */
+  public static String defaultGroup(String topic, TableName table) {
+    return "tidemark-" + topic + (table.isDefault() ? "" : ":" + table);
+  }
+
   private Properties properties(String topic, TableName table) throws IOException {
     Properties properties = load(config, plugins);
-    // Each table needs all of a topic's partitions. No topic's name has a colon.
-    properties.putIfAbsent(
-        ConsumerConfig.GROUP_ID_CONFIG,
-        "tidemark-" + topic + (table.isDefault() ? "" : ":" + table));
+    properties.putIfAbsent(ConsumerConfig.GROUP_ID_CONFIG, defaultGroup(topic, table));
     properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
     // A consumer has one fetch open with each broker. A partition that has just been located waits
     // for that of the idle ones to end, and Kafka's default is 500 ms.

@@ -165,6 +165,8 @@ public final class SidecarNode implements RunningNode {
         health.logId(),
         "policy",
         status.policy(),
+        "features",
+        status.features(),
         "dropped",
         table.isDropped(),
         "slice",

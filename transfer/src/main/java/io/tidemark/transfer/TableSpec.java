@@ -51,4 +51,31 @@ public record TableSpec(String name, boolean builds, long maxRate, long maxWrite
             .query("max_writer_rate", maxWriterRate);
     return Ticket.onceForTables(cluster, call.patience(PATIENCE).retryFor(PATIENCE));
   }
+
+  /**
+   * Gives an empty table those of these caps that it lacks, and returns its settings then.
+   *
+   * @throws Failure if it takes builds and must not, as that is fixed at its creation
+   */
+  public TableSpec guard(Origins cluster, TableSpec existing) {
+    if (existing.builds && !builds) {
+      throw new Failure(
+          "the table %s takes builds, and the backup's has --no-builds. Restore it under another name with --as, or if it is an empty named table, drop it and run this again"
+              .formatted(name));
+    }
+    var guarded =
+        new TableSpec(
+            name,
+            existing.builds,
+            existing.maxRate == 0 ? maxRate : existing.maxRate,
+            existing.maxWriterRate == 0 ? maxWriterRate : existing.maxWriterRate);
+    if (!guarded.equals(existing)) {
+      Call call =
+          Call.post(TableList.PATH + "/" + name + "/limits")
+              .query("max_rate", guarded.maxRate)
+              .query("max_writer_rate", guarded.maxWriterRate);
+      Ticket.onceForTables(cluster, call.patience(PATIENCE).retryFor(PATIENCE));
+    }
+    return guarded;
+  }
 }

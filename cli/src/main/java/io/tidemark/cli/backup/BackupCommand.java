@@ -31,6 +31,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -71,6 +73,7 @@ public final class BackupCommand extends TablesAction {
   private final Map<TableName, TableSpec> specs = new LinkedHashMap<>();
 
   private final List<String> droppedNames = new ArrayList<>();
+  private final Set<String> features = new TreeSet<>();
 
   @Override
   public Integer call() throws IOException {
@@ -100,6 +103,7 @@ public final class BackupCommand extends TablesAction {
   /** A table of which the subscriber has no rows must not stop the others' backup. */
   private void noteHeld(String name, JsonNode status) {
     String reason = status.path("reason").asString("");
+    status.path("features").forEach(each -> features.add(each.asString()));
     if (status.path("dropped").asBoolean(false)) {
       droppedNames.add(name);
     } else if (reason.contains(Health.UNPUBLISHED) && !reason.contains("loading ")) {
@@ -113,7 +117,8 @@ public final class BackupCommand extends TablesAction {
 
   private Drops drops() throws IOException {
     if (subscriber != null) {
-      return new Drops(List.of(), droppedNames, List.of());
+      return new Drops(
+          List.of(), droppedNames, droppedNames.isEmpty() ? List.of() : List.copyOf(features));
     }
     try (Origins origins = cluster.connectToCluster()) {
       return DropTransfer.read(origins).orElse(Drops.NONE);

@@ -223,14 +223,26 @@ public final class RestoreCommand extends TablesAction {
             .filter(each -> each.name().equals(name.value()))
             .findAny()
             .orElse(null);
-    if (found != null && !found.equals(table.named(name))) {
-      progress(
-          "the table %s keeps its own settings (%s), and not the backup's (%s)"
-              .formatted(name, found.describe(), table.describe()));
-    } else if (found == null && !name.isDefault()) {
-      try (Origins origins = cluster.connectToCluster()) {
+    if (found != null && (found.equals(table.named(name)) || isInUse(name, found))) {
+      return;
+    }
+    try (Origins origins = cluster.connectToCluster()) {
+      if (found != null) {
+        TableSpec now = table.named(name).guard(origins, found);
+        if (!now.equals(table.named(name))) {
+          progress(
+              "the table %s keeps its own settings (%s), and not the backup's (%s)"
+                  .formatted(name, now.describe(), table.describe()));
+        }
+      } else if (!name.isDefault()) {
         table.named(name).create(origins, awaitRestore);
       }
+    }
+  }
+
+  private boolean isInUse(TableName name, TableSpec table) throws IOException {
+    try (Origins origins = cluster.connect(name)) {
+      return Seeding.isInUse(origins, table);
     }
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
 import io.tidemark.follow.ClusterFollower;
 import io.tidemark.follow.DirectWritesSource;
+import io.tidemark.follow.DroppedTables;
 import io.tidemark.follow.ErasuresBack;
 import io.tidemark.follow.LoadsBack;
 import io.tidemark.follow.PlacesBack;
@@ -101,8 +102,13 @@ public final class FollowCommand extends Action {
       if (erasuresBack) {
         return sendBack(follower, new Upstream(followed), origins);
       }
-      try (var _ = untilEnd ? null : Prover.start(origins, Copy.SOURCE, follower::ends)) {
+      try (var _ = untilEnd ? null : Prover.start(origins, Copy.SOURCE, follower::ends);
+          var dropped = new DroppedTables(followed, origins, this::progress)) {
+        if (!untilEnd) {
+          dropped.start();
+        }
         long position = follower.run(untilEnd);
+        dropped.copy();
         Long due = new Upstream(origins).dueVersion();
         if (due != null) {
           progress(

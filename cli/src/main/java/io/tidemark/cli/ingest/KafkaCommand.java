@@ -7,6 +7,7 @@ import io.tidemark.cli.Text;
 import io.tidemark.client.feed.Prover;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.WriteSender;
+import io.tidemark.follow.Upstream;
 import io.tidemark.formats.Json;
 import io.tidemark.kafka.Bootstrap;
 import io.tidemark.kafka.Brokers;
@@ -213,6 +214,8 @@ public final class KafkaCommand extends Action {
               locator.survey();
               return untilEnd ? new Goal(feed) : null;
             });
+    String joined = patiently(() -> groupToJoin(feed.origins(), groupId));
+    properties.put(ConsumerConfig.GROUP_ID_CONFIG, joined);
     // Once it has joined the group, its partitions wait for whatever it has left to do.
     feed.writeSender().connect();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(finished)));
@@ -220,7 +223,7 @@ public final class KafkaCommand extends Action {
       var bootstrap = new Bootstrap(properties, feed.topic().leaders());
       Connector.End end;
       do {
-        var isolation = new Isolation(feed, groupId);
+        var isolation = new Isolation(feed, joined);
         try (var connector = patiently(() -> new Connector(properties, feed, locator, isolation))) {
           end = connector.run(goal, () -> stopped, bootstrap::isOutdated);
         }
@@ -235,6 +238,13 @@ public final class KafkaCommand extends Action {
     return result(
         Json.object("changes", tally.changes(), "set_aside", tally.setAside()),
         "Saved %,d changes and set aside %,d records".formatted(tally.changes(), tally.setAside()));
+  }
+
+  /** In the default group, a standby's connector would take partitions from the primary's. */
+  private String groupToJoin(Origins origins, String groupId) {
+    return groupId.equals(ClientSetup.defaultGroup(topic, origins.table()))
+        ? groupId + new Upstream(origins).logIfStandby().map(log -> "@" + log).orElse("")
+        : groupId;
   }
 
   /** Leaving the group cleanly hands the partitions over at once. */

@@ -6,6 +6,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.TableSpec;
 import java.util.Optional;
 import java.util.Set;
 
@@ -32,7 +33,11 @@ public final class DropTransfer {
    */
   public static Optional<String> restore(Origins cluster, Drops drops) {
     try {
-      cluster.call(Call.post(Drops.PATH).json(Json.mapper().writeValueAsBytes(drops)));
+      cluster.call(
+          Call.post(Drops.PATH)
+              .json(Json.mapper().writeValueAsBytes(drops))
+              .patience(TableSpec.PATIENCE)
+              .retryFor(TableSpec.PATIENCE));
       return Optional.empty();
     } catch (RefusedException e) {
       if (!Set.of(EARLIER_RELEASE, "feature_disabled", "forbidden").contains(e.code())) {

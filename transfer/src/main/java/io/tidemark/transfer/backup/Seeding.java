@@ -2,6 +2,7 @@ package io.tidemark.transfer.backup;
 
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
@@ -11,6 +12,7 @@ import io.tidemark.formats.Json;
 import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
 import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.TableSpec;
 import io.tidemark.transfer.upload.Upload;
 import java.io.IOException;
 import java.time.Duration;
@@ -82,6 +84,15 @@ public final class Seeding {
         && startRestore(origins, id, new UUID(0, 0), 0, Cursors.none(0).withSourceless(false))) {
       finishWithoutRows(origins, id);
     }
+  }
+
+  /** Whether the table has a build or changes, so that a restore must leave it as it is. */
+  public static boolean isInUse(Origins origins, TableSpec table) {
+    if (isAwaited(origins)) {
+      return false;
+    }
+    CapturedState head = StateExport.head(origins);
+    return (table.builds() && head.version() != CapturedState.NO_VERSION) || head.position() > 0;
   }
 
   private static boolean isAwaited(Origins origins) {

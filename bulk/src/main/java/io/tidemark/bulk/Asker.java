@@ -42,7 +42,7 @@ final class Asker {
     // Whether the peers are slow or this node is, only a trial of the parent can tell.
     boolean anything = alone || (puller.allAreSlow() && parent.supply.blockNanos() == 0);
     BitSet chunks = anything ? unclaimed : puller.outOfReach(unclaimed);
-    if (chunks.isEmpty() || swarm.peers.areSettling(parent)) {
+    if (chunks.isEmpty() || swarm.peers.areSettling()) {
       return;
     }
     Message.Need need;

@@ -57,13 +57,11 @@ final class SwarmPeers {
   }
 
   /**
-   * Whether the first peers are about to answer, and may have what the parent would be asked for. A
-   * far parent sends megabytes for one question, so they are then waited for longer.
+   * Whether the first peers are about to answer, and may have what the parent would be asked for.
    */
-  boolean areSettling(Neighbour parent) {
-    long patience = parent.isWide() ? Neighbour.JOIN.toNanos() : SETTLE_NANOS;
+  boolean areSettling() {
     return peers.keySet().stream().noneMatch(Neighbour::isJoined)
-        && peers.keySet().stream().anyMatch(peer -> site.now() - peer.openedAt < patience);
+        && peers.keySet().stream().anyMatch(peer -> site.now() - peer.openedAt < SETTLE_NANOS);
   }
 
   void onIntroduced(List<Node> siblings) {

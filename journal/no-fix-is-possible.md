@@ -56,7 +56,7 @@ Each stays in the known issues or the assumptions. A second reader accepted most
 | Case | Verdict | Left to try |
 |---|---|---|
 | An only voter | Holds as worded | A subscriber or `Writer` that knows later members could refuse it |
-| A killed `publish` | Holds only for about a round trip | Refuse an older commit, which a live command sends again under a longer ticket. List a pending commit in `versions` |
+| A killed `publish` | Holds only for about a round trip | The first ticket now lasts 3 s. List a pending commit in `versions` |
 | A `ttl` at an outage | Holds if all origins die | A leader that survives knows that it never committed what one follower has |
 | A lone origin's clock | Holds only across a reboot | Within one boot, the boot clock measures the downtime |
 | A taken address | Holds | |

@@ -50,9 +50,9 @@ final class Gate implements AutoCloseable {
     open = false;
   }
 
-  /** Runs this once, before the next request that starts with these words is passed on. */
-  void interpose(String start, Runnable action) {
-    interludes.put(start, action);
+  /** Runs this once, before the next request that has these words is passed on. */
+  void interpose(String words, Runnable action) {
+    interludes.put(words, action);
   }
 
   /** Callers' bytes are passed on only once this has returned, which is told how many they are. */
@@ -83,7 +83,7 @@ final class Gate implements AutoCloseable {
       var buffer = new byte[1 << 14];
       for (int count; (count = from.getInputStream().read(buffer)) >= 0 && open; ) {
         for (var interlude : Map.copyOf(interludes).entrySet()) {
-          if (new String(buffer, 0, count, ISO_8859_1).startsWith(interlude.getKey())
+          if (new String(buffer, 0, count, ISO_8859_1).contains(interlude.getKey())
               && interludes.remove(interlude.getKey(), interlude.getValue())) {
             interlude.getValue().run();
           }

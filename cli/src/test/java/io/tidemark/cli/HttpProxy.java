@@ -29,6 +29,7 @@ final class HttpProxy implements AutoCloseable {
   private final Map<String, Queue<Runnable>> before = new ConcurrentHashMap<>();
   private final Map<String, Queue<UnaryOperator<byte[]>>> edits = new ConcurrentHashMap<>();
   private final Map<String, Call> seen = new ConcurrentHashMap<>();
+  private final Map<String, byte[]> bodies = new ConcurrentHashMap<>();
   private volatile String target;
 
   HttpProxy(String target) throws IOException {
@@ -56,6 +57,11 @@ final class HttpProxy implements AutoCloseable {
     return seen.get(path);
   }
 
+  Call lastWithBody(String path) {
+    byte[] body = bodies.get(path);
+    return body.length == 0 ? last(path) : last(path).json(body);
+  }
+
   /** Changes the next answer for the path. */
   void edit(String path, UnaryOperator<byte[]> edit) {
     edits.computeIfAbsent(path, _ -> new ConcurrentLinkedQueue<>()).add(edit);
@@ -77,8 +83,9 @@ final class HttpProxy implements AutoCloseable {
       next(before, path, () -> {}).run();
       String asked = exchange.getRequestURI().toString();
       seen.put(path, Call.of(exchange.getRequestMethod(), asked));
-      var content =
-          HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes());
+      byte[] sent = exchange.getRequestBody().readAllBytes();
+      bodies.put(path, sent);
+      var content = HttpRequest.BodyPublishers.ofByteArray(sent);
       var answer =
           client.send(
               HttpRequest.newBuilder(URI.create(target + asked))

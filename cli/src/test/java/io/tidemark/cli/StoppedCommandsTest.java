@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.publish.Guess;
@@ -27,6 +28,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A command has gone, and its origin has seen no connection close. */
@@ -141,6 +145,101 @@ class StoppedCommandsTest {
       assertThat(outcome.code()).as(outcome.err()).isZero();
       assertThat(seen).containsExactly(1, 2);
     }
+  }
+
+  @Test
+  void aWordThatStalledForSecondsCountsOnlyIfTheCommandGivesItAgain() throws IOException {
+    try (var way = new Gate()) {
+      var seen = new ArrayList<Integer>();
+      way.interpose(
+          "/commit",
+          () -> {
+            await().pollDelay(Duration.ofSeconds(5)).until(() -> true);
+            way.interpose("POST /v1/tickets", () -> seen.add(versions()));
+          });
+      way.open();
+      String table = dir.resolve("table.jsonl").toString();
+      Outcome outcome = Outcome.at(way.before(origin.url()), "publish", table, "--at", "0");
+      assertThat(outcome.code()).as(outcome.err()).isZero();
+      assertThat(seen).as("versions when it was asked again").containsExactly(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the command's last word may be on its way when it dies")
+  void aCommandThatIsCutOffJustAfterItsWordPublishesNothing() throws IOException {
+    try (Reply reply = open(true)) {
+      Iterator<JsonNode> events = events(reply);
+      Call word = Call.post(endUpload(events) + "/commit");
+      assertThat(nextBesidesProgress(events).has("confirm")).isTrue();
+      // The command is killed here, with this request sent and its ticket open.
+      origin.call(word.query("ticket", ticket()));
+      nextBesidesProgress(events);
+      assertThat(versions()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/rollback, rollback --to 1",
+    "/v1/rollout/pause, rollout pause",
+    "/v1/rollout/resume, rollout resume",
+    "/v1/forget, forget --silent-for 1h",
+    "/v1/adopt, adopt",
+    "/v1/sources/retire, sources retire s",
+    "/v1/set-aside/replay, set-aside replay 1",
+    "/v1/tables/other, table create other",
+    "/v1/tables/t/limits, table limit t --max-rate 5",
+    "/v1/origins/remove, origins remove absent"
+  })
+  void noCopyOfARequestActsOnceItsCommandHasEnded(String path, String command) throws IOException {
+    assertThat(origin.run("table", "create", "t").code()).isZero();
+    assertThat(origin.run("cut").code()).isZero();
+    assertThat(origin.run("publish", dir.resolve("table.jsonl"), "--at", 0, "--hold").code())
+        .isZero();
+    origin.write(
+        """
+        {"source": "s", "after": -1, "through": 0, "changes": [], "unusable":
+         [{"offset": 0, "error": "bad", "value": "{\\"op\\": \\"delete\\", \\"key\\": \\"a\\"}"}]}
+        """);
+    try (var proxy = new HttpProxy(origin.url())) {
+      Outcome outcome = Outcome.at(proxy.url(), command.split(" "));
+      assertThat(proxy.last(path)).as(outcome.err()).isNotNull();
+      assertThatThrownBy(() -> origin.call(proxy.lastWithBody(path)))
+          .isInstanceOfSatisfying(
+              RefusedException.class, e -> assertThat(e.code()).isEqualTo("ticket_ended"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/cuts/0, cut, cut release 0, cut list",
+    "/v1/tables/t, table create t, table drop t --yes, table list"
+  })
+  void norDoesItEndWhatWasMadeAgain(String path, String make, String end, String list)
+      throws IOException {
+    try (var proxy = new HttpProxy(origin.url())) {
+      assertThat(Outcome.at(origin.url(), make.split(" ")).code()).isZero();
+      assertThat(Outcome.at(proxy.url(), end.split(" ")).code()).isZero();
+      assertThat(Outcome.at(origin.url(), make.split(" ")).code()).isZero();
+      String listed = Outcome.at(origin.url(), list.split(" ")).out();
+
+      Throwable refusal = catchThrowable(() -> origin.call(proxy.last(path)));
+
+      assertThat(Outcome.at(origin.url(), list.split(" ")).out())
+          .as("after %s", refusal)
+          .hasLineCount((int) listed.lines().count());
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a request with no ticket does not show that its sender has given up")
+  void norDoesOneThatAnHttpCallerSentWithNoTicket() {
+    assertThat(origin.run("cut").code()).isZero();
+    Call release = Call.of("DELETE", "/v1/cuts/0");
+    origin.call(release);
+    assertThat(origin.run("cut").code()).isZero();
+    assertThatThrownBy(() -> origin.call(release)).isInstanceOf(RefusedException.class);
   }
 
   @Test

@@ -45,11 +45,20 @@ public final class Ticket implements AutoCloseable {
     this(origins, longest, PATH);
   }
 
+  /** One that may lapse before that call has given up. */
+  public Ticket(Origins origins, Call longest, Duration term) {
+    this(origins, longest, PATH, term);
+  }
+
   private Ticket(Origins origins, Call longest, String path) {
+    this(origins, longest, path, longest.retryFor().plus(longest.patience()));
+  }
+
+  private Ticket(Origins origins, Call longest, String path, Duration term) {
     this.path = path;
     this.origins = origins;
     retryFor = longest.retryFor();
-    term = retryFor.plus(longest.patience());
+    this.term = term;
     lifetime = term;
     name = open();
     try {

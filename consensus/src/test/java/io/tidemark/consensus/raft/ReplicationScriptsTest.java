@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicationScriptsTest {
   /** Leads the term after its last entry's. */
@@ -279,6 +280,23 @@ class ReplicationScriptsTest {
     EntryId id = s.propose(s.a);
     s.pass(10_000);
     s.a.kill();
+    s.a.start();
+    s.b.start();
+    s.c.start();
+    s.saveEverywhere();
+    assertThat(s.isCommitted(id)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("a follower that came back with an old disk may have helped to commit it")
+  void norDoesWhatItTookJustBeforeItDiedToo() {
+    var s = new Script(3);
+    s.b.kill();
+    s.c.kill();
+    EntryId id = s.propose(s.a);
+    s.pass(100);
+    s.a.kill();
+    s.pass(10_000);
     s.a.start();
     s.b.start();
     s.c.start();

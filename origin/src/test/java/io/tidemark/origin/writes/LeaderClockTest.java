@@ -6,6 +6,7 @@ import io.tidemark.core.io.Clock;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LeaderClockTest implements Clock {
   private static final long DAYS = Duration.ofDays(3).toMillis();
@@ -97,6 +98,16 @@ class LeaderClockTest implements Clock {
     ownSkewMillis = 3_000;
     leader.takeOver(last, elapsed.toMillis(), false);
     assertThat(leader.isInDoubt()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("a day's downtime looks the same")
+  void aLoneOriginThatRestartsADayAheadExpiresNothingEarly() {
+    elapsed = Duration.ofDays(100);
+    ownSkewMillis = Duration.ofDays(1).toMillis();
+    var lone = new LeaderClock(this, () -> 1, () -> new long[0]);
+    lone.takeOver(elapsed.toMillis(), elapsed.toMillis(), true);
+    assertThat(lone.downMillis()).isZero();
   }
 
   @Test

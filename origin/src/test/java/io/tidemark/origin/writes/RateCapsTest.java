@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RateCapsTest {
   private final Simulation sim = new Simulation(1);
@@ -45,6 +46,15 @@ class RateCapsTest {
       sim.runFor(Duration.ofMillis(1));
     }
     assertThat(greedy).isBetween(5000, 5510);
+  }
+
+  @Test
+  @ExpectedToFail("the whole table pays for a write that is larger than its cap")
+  void aSmallWriterDoesNotWaitOutALargeImport() {
+    var limits = new RateLimits(100, 0);
+    assertThat(passes("import", 100_000, limits)).isTrue();
+    sim.runFor(Duration.ofMinutes(1));
+    assertThat(passes("small", 1, limits)).isTrue();
   }
 
   @Test

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The command's word that an origin may commit its build. Closing takes the word back. */
 final class Confirmation implements AutoCloseable {
+  /** A killed command's word counts for this long. A slow link gets a second, longer chance. */
+  private static final Duration FIRST_TERM = Duration.ofSeconds(3);
+
   private final Origins origins;
   private final URI builder;
   private final Call call;
@@ -25,8 +28,9 @@ final class Confirmation implements AutoCloseable {
 
   /** Answers the origin's question. It asks again if the commit comes too late, or is overtaken. */
   void give() {
+    boolean first = ticket == null;
     close();
-    ticket = new Ticket(origins, call);
+    ticket = first ? new Ticket(origins, call, FIRST_TERM) : new Ticket(origins, call);
     origins.callAt(builder, ticket.on(call));
   }
 

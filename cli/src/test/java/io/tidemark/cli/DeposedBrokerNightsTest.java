@@ -22,7 +22,6 @@ import org.apache.kafka.common.test.KafkaClusterTestKit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition's leader stops hearing from Kafka's controller, and goes on answering clients. */
 @EnabledIfSystemProperty(named = "long", matches = "true")
@@ -117,7 +116,6 @@ class DeposedBrokerNightsTest {
   }
 
   @Test
-  @ExpectedToFail("Kafka's clients wait 30 s for the bootstrap broker that they ask first")
   void aFrozenBootstrapBrokerDoesNotHoldUpAStart(@TempDir Path dir) throws Exception {
     var frozen = new CompletableFuture<Gate>();
     var over = new CompletableFuture<Void>();

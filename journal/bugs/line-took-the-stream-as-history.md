@@ -6,3 +6,4 @@
 - **Fix:** While any wait in line, history for subscribers takes turns at a rate that falls when frames are delayed (`GapAnswers`). The 32 MiB/s now hold for all of a parent's tables together.
 - **Test:** `CatchUpLimitTest`.
 - **Cost:** At a full origin, catching up is slower. So it is at a parent with several tables that are all being caught up on.
+- **Failed attempt:** At first short answers took turns too. Downloads then starved hosts that were adopting a table, which `StandInStoriesTest` showed.

@@ -149,6 +149,9 @@ final class Reader {
     for (int i = 0; moved && i < SAMPLED_KEYS; i++) {
       requireRow(truth, traffic.hotKey(), false);
     }
+    if (!sameHistory) {
+      time = 0; // An adopted history brings its own.
+    }
     if (view.freshAsOfNanos() != Table.UNKNOWN) {
       require(view.time() >= time, "TIME_NEVER_FALLS: it had " + time);
       time = view.time();

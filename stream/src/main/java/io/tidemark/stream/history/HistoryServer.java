@@ -191,13 +191,16 @@ public final class HistoryServer {
         .thenApply(batches -> batches.isEmpty() ? lack(asked.after(), peer) : cut(batches, asked));
   }
 
+  private int maxAnswerBytes() {
+    return Math.clamp(
+        ALL_ANSWERS_BYTES / (clients.size() + 1),
+        MIN_ANSWER_BYTES,
+        isSpent() || (spare != null && spare.isScarce()) ? SMALL_BYTES : ANSWER_BYTES);
+  }
+
   /** As much as one answer may hold. */
   private HistoryResponse.Answer cut(List<Batch> batches, HistoryRequest.Log asked) {
-    int maxBytes =
-        Math.clamp(
-            ALL_ANSWERS_BYTES / (clients.size() + 1),
-            MIN_ANSWER_BYTES,
-            isSpent() || (spare != null && spare.isScarce()) ? SMALL_BYTES : ANSWER_BYTES);
+    int maxBytes = maxAnswerBytes();
     Batch first = batches.getFirst();
     int length = first.packed().length;
     return length <= maxBytes
@@ -312,6 +315,8 @@ public final class HistoryServer {
                     charge(bytes.length),
                     () ->
                         scarceFor(request.role())
+                            // A short answer is the end of a gap, which someone waits for.
+                            .filter(_ -> bytes.length > maxAnswerBytes() / 2)
                             .ifPresentOrElse(room -> room.whenFree(bytes.length, send), send));
           });
     }

@@ -27,7 +27,8 @@ record Answers(Path given, Path path, Bookmarks bookmarks, Supplier<LineMessage.
     String last = lastStart.read().place();
     String inThisLog = log.get().logId() + "/";
     String now = inThisLog + flag + Bookmark.LOADED;
-    boolean isNew = last == null ? isFirstStart() : last.startsWith(inThisLog) && !last.equals(now);
+    boolean isNew =
+        last == null ? countsUnrecorded(flag) : last.startsWith(inThisLog) && !last.equals(now);
     lastStart.set(now);
     return isNew;
   }
@@ -37,9 +38,12 @@ record Answers(Path given, Path path, Bookmarks bookmarks, Supplier<LineMessage.
     return !hasBookmark() && log.get().hasFormer();
   }
 
-  /** Release 0.4.0 did not record its starts, and the origins forget the idlest records. */
-  private boolean isFirstStart() {
-    return !hasBookmark() && !log.get().hasFormer();
+  /**
+   * Earlier releases did not record their starts. After one of those, {@code --again} could repeat
+   * a whole file, while {@code --resume} is how an upgraded follower is told that its file moved.
+   */
+  private boolean countsUnrecorded(Choice flag) {
+    return hasBookmark() ? flag != Choice.AGAIN : !log.get().hasFormer();
   }
 
   private boolean hasBookmark() {

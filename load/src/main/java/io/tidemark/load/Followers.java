@@ -117,7 +117,7 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
       return false;
     }
     try (OpenFile content = OpenFile.open(file)) {
-      return same || copies == Copies.ALL ? content.holds(saved) : content.repeats(saved);
+      return (same || copies == Copies.ALL) ? content.holds(saved) : content.repeats(saved);
     } catch (NoSuchFileException | EOFException | ZipException beingRotated) {
       return same;
     }

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -39,6 +40,19 @@ class NamedStandbyTest extends SharedTableStory {
       done(standby.run("sources", "retire", "tidemark.followed"));
       done(standby.run("backup", "--all-tables", "--to", dir.resolve("backup")));
       done(standby.run("write", lines("{'op': 'erase', 'key': 'k'}"), "--all-tables"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a first version brings the earlier writes", withExceptions = AssertionError.class)
+  void aTableWithWritesAndNoVersionTakesABuildAfterAFailover() throws IOException {
+    run("table", "create", "users");
+    put("users", "before its first build");
+    try (var standby = new OneOrigin(dir.resolve("standby"))) {
+      done(standby.run("table", "create", "users", "--await-restore"));
+      done(standby.run("follow", "--from", origin.url(), "--table", "users", "--until-end"));
+      done(standby.run("sources", "retire", "tidemark.followed", "--table", "users"));
+      done(standby.run("publish", build("users"), "--at", 0, "--table", "users"));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.publish;
 
+import io.tidemark.origin.control.Tenures;
+import java.util.Objects;
 import static java.util.stream.Collectors.joining;
 
 import io.tidemark.api.publish.Guess;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a whole build from undoing the versions that came after the one which its job read. The
  * commit takes the number that follows this history, so no other version can come between.
  */
-record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds) {
+record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds, Tenures tenures) {
   /**
    * The version that a job was given.
    *
@@ -76,7 +78,7 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds)
     // A position of 0 is what a stamp has by default.
     List<Input> held =
         holds.stream()
-            .filter(cut -> cut.kind() == Hold.Kind.CUT && cut.position() == request.at())
+            .filter(this::isCutAtStamp)
             .filter(cut -> name == null ? request.at() > 0 : name.equals(cut.name()))
             .map(this::input)
             .filter(input -> name != null || input.read)
@@ -84,9 +86,17 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds)
             .toList();
     Input input =
         held.isEmpty()
-            ? ended()
+            ? (name == null && isCutHeld() ? null : ended())
             : held.stream().filter(this::canKeep).findFirst().orElse(held.getLast());
     return input == null || input.version == Hold.NO_VERSION ? null : input;
+  }
+
+  private boolean isCutHeld() {
+    return holds.stream().anyMatch(this::isCutAtStamp);
+  }
+
+  private boolean isCutAtStamp(Hold hold) {
+    return hold.kind() == Hold.Kind.CUT && hold.position() == request.at();
   }
 
   /** An export may give a later version than the cut's, which its mark then holds. */
@@ -96,19 +106,28 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds)
     return new Input(hold.version(), hold, mark.isPresent());
   }
 
-  /** Of a cut that has ended, only its point tells which versions came after it. */
+  /** Of a cut that has ended, only its point or position tells which versions came after it. */
   private @Nullable Input ended() {
-    String point = request.point();
-    if (request.cut() == null || point == null) {
+    long at = request.at();
+    String point = request.cut() == null ? null : request.point();
+    Published newest =
+        history.all().reversed().stream()
+            .filter(version -> !version.status().stopped())
+            .filter(version ->
+                point == null
+                    ? at > 0 && version.position() <= at
+                    : !version.commit().hasEpoch() || version.commit().index() <= Point.parse(point).index())
+            .findFirst()
+            .orElse(null);
+    if (newest == null) {
       return null;
     }
-    long index = Point.parse(point).index();
-    return history.all().reversed().stream()
-        .filter(version -> !version.status().stopped())
-        .filter(version -> !version.commit().hasEpoch() || version.commit().index() <= index)
-        .findFirst()
-        .map(version -> new Input(version.number(), null, true))
-        .orElse(null);
+    // It may not have been live yet. Positions show that only if a change came between.
+    long version =
+        newest.position() < at
+            ? Math.min(newest.number(), tenures.oldestAt(at).orElse(Long.MAX_VALUE))
+            : newest.number();
+    return new Input(version, null, point != null || Objects.equals(tenures.reach().get(version), at));
   }
 
   /** Files that were published from this very cut are being put back on purpose. */

@@ -214,9 +214,9 @@ public final class Publication implements Closeable {
             request.offsets(),
             request.changedOnly() ? Basis.CHANGED_ONLY : seam.first(),
             files,
-            request.ageMs() == null ? request.files().size() : 0);
+            request.ageMs() == null ? request.files().size() : 0, 0);
     VersionHistory history = site.versions().history();
-    Hold read = new Lineage(request, history, site.versions().holds()).kept();
+    Hold read = lineage(history).kept();
     // A stamp is rightly behind those of the builds whose changes are kept.
     var rivals =
         new Rivals(
@@ -273,6 +273,10 @@ public final class Publication implements Closeable {
     return verdict.confirmed() && !request.changedOnly() ? "confirmed" : "could_not_tell";
   }
 
+  private Lineage lineage(VersionHistory history) {
+    return new Lineage(request, history, site.versions().holds(), site.versions().tenures());
+  }
+
   private PublishResult build(
       UploadedRows rows, long sentRows, Seam seam, Basis basis, CompletableFuture<String> audit)
       throws IOException {
@@ -280,7 +284,7 @@ public final class Publication implements Closeable {
     VersionHistory history = site.versions().history();
     long base = history.latest().map(Published::number).orElse(0L);
     application.checkBase(history);
-    var lineage = new Lineage(request, history, site.versions().holds());
+    var lineage = lineage(history);
     Baseline baseline = groundwork.known().baseline();
     Plan.Kin kin =
         request.changedOnly() ? new Plan.Kin(base, null) : baseline == null ? null : baseline.kin();
@@ -333,7 +337,7 @@ public final class Publication implements Closeable {
       if (request.dryRun()) {
         application.trial(draft.measures().position(), basis.files(), job);
       }
-      Long version = request.dryRun() ? null : application.commit(draft, basis);
+      Long version = request.dryRun() ? null : application.commit(draft, basis.keeping(lineage.kept() == null ? 0 : base));
       return draft.measures().result(version, base, verdict, uploadedBytes.get());
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -510,6 +511,30 @@ class ExpiringBuildsTest {
     publishPlain(10);
     List.of("slow", "fast", "fast", "fast").forEach(source -> feed(source, count(1, 1000)));
     assertThat(lagging(cap(2).withDeadline(now + 1000))).isEqualTo(cap(3).withDeadline(now + 1000));
+  }
+
+  @Test
+  @ExpectedToFail(value = "what the job saw expire is taken for a correction", withExceptions = AssertionError.class)
+  void aCorrectedCounterKeepsTheIncrementsOfItsWindow() throws IOException {
+    publishPlain(10);
+    feed("slow", count(1, 20));
+    now += 4;
+    feed("fast", count(1, 20));
+    now += 18;
+    feed("fast", count(50, 20));
+    now += 4;
+    feed("fast", count(1, 20));
+    assertThat(lagging(cap(1001).withDeadline(now + 20))).isEqualTo(cap(1051).withDeadline(now + 16));
+  }
+
+  @Test
+  @ExpectedToFail(value = "the job's counter may have had an older deadline", withExceptions = AssertionError.class)
+  void aRowThatTheJobLeftOutStaysOutBehindALaggingDelete() throws IOException {
+    publishPlain(10);
+    feed("slow", Change.setTags("v", Map.of("t", "")).withTtl(ofSeconds(100)));
+    feed("slow", Change.delete("u"));
+    feed("fast", Change.increment("u", "cap", 1));
+    assertThat(lagging(null)).isNull();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -157,6 +158,56 @@ class LineageTest {
     var request = changedOnly(Map.of("t", 99L));
     assertThatThrownBy(() -> origin.publish(Model.empty(), request))
         .hasMessageContaining("up to offset 99");
+  }
+
+  @Test
+  void norCanTheyStartASourcePastItsRecords() throws IOException {
+    assertThatThrownBy(() -> origin.publish(Model.empty(), changedOnly(Map.of("new", 99L))))
+        .hasMessageContaining("up to offset 99");
+    origin.publish(Model.empty(), changedOnly(Map.of("new", -1L)));
+  }
+
+  @Test
+  void aTypedPositionWhoseCutHasEndedUndoesNoHourlyBuild() throws IOException {
+    long at = origin.log.head();
+    Model nightly = table.copy();
+    hourly(model -> model.row("u1").put("optout", "1"));
+    assertThatThrownBy(() -> publish(nightly, at)).hasMessageContaining("would undo version 2");
+    publish(table, origin.log.head());
+  }
+
+  @Test
+  @ExpectedToFail(value = "a stamp with no cut names no version", withExceptions = AssertionError.class)
+  void norDoesAStampOfOnlyOffsets() throws IOException {
+    Model nightly = table.copy();
+    Model hourly = table.copy();
+    hourly.row("u1").put("optout", "1");
+    origin.publishChanges(table, hourly, origin.log.head());
+    var request = TestOrigin.request(new Stamp(0, Map.of()), Set.of(Guess.SOURCELESS, Guess.CUT));
+    assertThatThrownBy(() -> origin.publish(nightly, request)).hasMessageContaining("would undo");
+  }
+
+  @Test
+  @ExpectedToFail(value = "with no change since, that position is in both versions", withExceptions = AssertionError.class)
+  void aTypedPositionUndoesNoRollback() throws IOException {
+    hourly(model -> model.row("u1").put("v", "bad"));
+    rollBack(1);
+    assertThatThrownBy(() -> publish(table, origin.log.head())).hasMessageContaining("rolled back");
+  }
+
+  @Test
+  @ExpectedToFail(value = "its delta shows a changed row, and no deletion", withExceptions = AssertionError.class)
+  void aRowThatWasWrittenWhileAnHourlyBuildDeletedItStaysDeleted() throws IOException {
+    long at = read(cut());
+    Model exported = table.copy();
+    Model nightly = table.copy();
+    nightly.row("u2").put("score", "9");
+    table.rows().remove("u2");
+    origin.write(Change.increment("u2", "n", 1));
+    origin.publishChanges(exported, table, at);
+    table.row("u2").put("n", "1");
+    publish(nightly, at);
+    assertThat(origin.table(3).digest()).isEqualTo(table.digest());
   }
 
   @Test

@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  *     build of changed rows
  * @param files the digest of the rows as they were given
  * @param parts how many files its job wrote; 0 if that is not known
+ * @param kept the newest later version whose changes were merged into it; 0 if none
  */
 public record Basis(
-    long at, @Nullable Map<String, Long> offsets, long first, String files, int parts) {
+    long at, @Nullable Map<String, Long> offsets, long first, String files, int parts, long kept) {
   /** As {@link #first}, where release 0.4.0 keeps it and takes no harm from it. */
   public static final long CHANGED_ONLY = -1;
 
@@ -29,7 +30,11 @@ public record Basis(
   private static final String HASH = "";
 
   public Basis(long at, @Nullable Map<String, Long> offsets, long first, String files) {
-    this(at, offsets, first, files, 0);
+    this(at, offsets, first, files, 0, 0);
+  }
+
+  public Basis keeping(long version) {
+    return new Basis(at, offsets, first, files, parts, version);
   }
 
   /** False also for one that release 0.4.0 took. */
@@ -57,7 +62,7 @@ public record Basis(
     var rest = new TreeMap<>(offsets);
     rest.entrySet().removeIf(own -> own.getValue() <= later.getOrDefault(own.getKey(), -1L));
     rest.put(HASH, offsets.containsKey(HASH) ? offsets.get(HASH) : hash(offsets));
-    return new Basis(at, rest, first, files, parts);
+    return new Basis(at, rest, first, files, parts, kept);
   }
 
   private static long hash(Map<String, Long> offsets) {
@@ -72,7 +77,7 @@ public record Basis(
             2,
             offsets,
             (all, to) -> to.map(1, new TreeMap<>(all), (offset, into) -> into.uint(2, offset)));
-    out.uint(3, first).string(4, files).uint(5, parts);
+    out.uint(3, first).string(4, files).uint(5, parts).uint(6, kept);
   }
 
   static Basis read(FieldReader in) {
@@ -81,7 +86,7 @@ public record Basis(
         in.optionalMessage(2, all -> all.map(1, each -> each.uint(2))),
         in.uint(3),
         in.string(4),
-        in.upTo(5, Integer.MAX_VALUE));
+        in.upTo(5, Integer.MAX_VALUE), in.uint(6));
   }
 
   private static void encode(Map<String, Long> offsets, Encoder out) {

@@ -72,6 +72,13 @@ final class RolloutPilot implements Decider {
         return halt;
       }
     }
+    long kept = Optional.ofNullable(rolling.terms().basis()).map(Basis::kept).orElse(0L);
+    if (control.history().get(kept).filter(version -> version.status().stopped()).isPresent()) {
+      return Optional.of(
+          new Command.Halt(
+              wave.version(),
+              "it kept the changes of version %d, which was halted: publish it again, with a new --id".formatted(kept)));
+    }
     OptionalLong misfits = misfits(rolling);
     if (misfits.orElse(0) > 0) {
       return Optional.of(new Command.Halt(wave.version(), MISFIT));

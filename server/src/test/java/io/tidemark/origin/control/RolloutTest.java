@@ -61,6 +61,19 @@ class RolloutTest {
     assertThat(story.version(1).status()).isEqualTo(Status.RETIRED);
   }
 
+  @ParameterizedTest(name = "that one is vetoed: {0}")
+  @ValueSource(booleans = {false, true})
+  void aBuildThatKeptAnothersChangesSharesItsFate(boolean vetoed) {
+    Story story = serving(300);
+    story.publish();
+    story.publish(new Terms("", 0, false, false, new Basis(0, null, 0, "").keeping(2)));
+    if (vetoed) {
+      story.actors.get(canaries(story).getFirst()).vetoes = 2;
+    }
+    story.run(LONG);
+    assertThat(story.version(3).status()).isEqualTo(vetoed ? Status.HALTED : Status.LIVE);
+  }
+
   @Test
   void aVetoedBuildReachesOnlyTheCanariesAndTheyReturn() {
     Story story = serving(300);

@@ -1,11 +1,11 @@
 package io.tidemark.cli;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedStandbyTest extends SharedTableStory {
   /** Once the primary answers, the follower ends, as the table here is in use. */
@@ -44,7 +44,9 @@ class NamedStandbyTest extends SharedTableStory {
   }
 
   @Test
-  @ExpectedToFail(value = "only a first version brings the earlier writes", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "only a first version brings the earlier writes",
+      withExceptions = AssertionError.class)
   void aTableWithWritesAndNoVersionTakesABuildAfterAFailover() throws IOException {
     run("table", "create", "users");
     put("users", "before its first build");

@@ -150,16 +150,22 @@ class UnreadRecordsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the ledger takes any build's offsets for the whole table's", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the ledger takes any build's offsets for the whole table's",
+      withExceptions = AssertionError.class)
   void aForcedBuildOfChangedRowsLetsNoWholeOneDropAReplay() throws IOException {
     feed(0, "consent", "yes");
     move(0, 1, "\"changes\": [], \"unusable\": [{\"offset\": 1, \"error\": \"bad_change\"}]");
     String mended = "{\"changes\": [" + set("user", "consent", "no", "") + "]}";
-    origin.call(Call.post("/v1/set-aside/replay").query("id", 1).json(mended.getBytes(StandardCharsets.UTF_8)));
+    origin.call(
+        Call.post("/v1/set-aside/replay")
+            .query("id", 1)
+            .json(mended.getBytes(StandardCharsets.UTF_8)));
     String stamp = "{\"next_offsets\": {\"t\": 2}, \"position\": 2}";
     publish(row("no", "hourly"), stamp, "--changed-only", "--force", "--wait");
 
-    assertThat(publish(row("yes", "night"), stamp, "--force=seam,size").err()).contains("--force=replayed");
+    assertThat(publish(row("yes", "night"), stamp, "--force=seam,size").err())
+        .contains("--force=replayed");
   }
 
   @Test

@@ -105,18 +105,20 @@ final class Application {
         throw claimsRecords(base, source.name(), past.floor());
       }
     }
-    request.offsets().forEach((source, offset) -> {
-      if (offset >= 0 && unheard.contains(source)) {
-        throw claimsRecords(base, source, offset);
-      }
-    });
+    request
+        .offsets()
+        .forEach((source, offset) -> {
+          if (offset >= 0 && unheard.contains(source)) {
+            throw claimsRecords(base, source, offset);
+          }
+        });
   }
 
   private static RefusedException claimsRecords(long base, String source, long offset) {
     return new RefusedException(
-            "stamp_before_start",
-            "version %d lacks the records of the source %s up to offset %d, and the offsets of a --changed-only build would claim them for every row. Publish a whole table, or stamp this build by its cut alone. If it has every row that they changed, add %s"
-                .formatted(base, Seam.quote(source), offset, Guess.GAP.flag()));
+        "stamp_before_start",
+        "version %d lacks the records of the source %s up to offset %d, and the offsets of a --changed-only build would claim them for every row. Publish a whole table, or stamp this build by its cut alone. If it has every row that they changed, add %s"
+            .formatted(base, Seam.quote(source), offset, Guess.GAP.flag()));
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.tidemark.publish;
 
-import io.tidemark.origin.control.Tenures;
-import java.util.Objects;
 import static java.util.stream.Collectors.joining;
 
 import io.tidemark.api.publish.Guess;
@@ -11,9 +9,11 @@ import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.Tenures;
 import io.tidemark.origin.control.VersionHistory;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -115,8 +115,9 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds,
             .filter(version -> !version.status().stopped())
             .filter(version ->
                 point == null
-                    ? at > 0 && version.position() <= at
-                    : !version.commit().hasEpoch() || version.commit().index() <= Point.parse(point).index())
+                    ? at > 0 && begunAt(version) <= at
+                    : !version.commit().hasEpoch()
+                        || version.commit().index() <= Point.parse(point).index())
             .findFirst()
             .orElse(null);
     if (newest == null) {
@@ -124,10 +125,17 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds,
     }
     // It may not have been live yet. Positions show that only if a change came between.
     long version =
-        newest.position() < at
+        begunAt(newest) < at
             ? Math.min(newest.number(), tenures.oldestAt(at).orElse(Long.MAX_VALUE))
             : newest.number();
-    return new Input(version, null, point != null || Objects.equals(tenures.reach().get(version), at));
+    return new Input(
+        version, null, point != null || Objects.equals(tenures.reach().get(version), at));
+  }
+
+  /** A position that the log had reached before the version was published. */
+  private static long begunAt(Published version) {
+    Basis basis = version.terms().basis();
+    return Math.max(version.position(), basis == null ? 0 : basis.at());
   }
 
   /** Files that were published from this very cut are being put back on purpose. */

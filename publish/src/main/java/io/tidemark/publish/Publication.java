@@ -214,7 +214,8 @@ public final class Publication implements Closeable {
             request.offsets(),
             request.changedOnly() ? Basis.CHANGED_ONLY : seam.first(),
             files,
-            request.ageMs() == null ? request.files().size() : 0, 0);
+            request.ageMs() == null ? request.files().size() : 0,
+            0);
     VersionHistory history = site.versions().history();
     Hold read = lineage(history).kept();
     // A stamp is rightly behind those of the builds whose changes are kept.
@@ -337,7 +338,10 @@ public final class Publication implements Closeable {
       if (request.dryRun()) {
         application.trial(draft.measures().position(), basis.files(), job);
       }
-      Long version = request.dryRun() ? null : application.commit(draft, basis.keeping(lineage.kept() == null ? 0 : base));
+      Long version =
+          request.dryRun()
+              ? null
+              : application.commit(draft, basis.keeping(lineage.kept() == null ? 0 : base));
       return draft.measures().result(version, base, verdict, uploadedBytes.get());
     }
   }

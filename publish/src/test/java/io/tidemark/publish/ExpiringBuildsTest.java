@@ -1,6 +1,5 @@
 package io.tidemark.publish;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Builds of a table whose tags expire while they are made. */
 class ExpiringBuildsTest {
@@ -514,7 +514,9 @@ class ExpiringBuildsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "what the job saw expire is taken for a correction", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "what the job saw expire is taken for a correction",
+      withExceptions = AssertionError.class)
   void aCorrectedCounterKeepsTheIncrementsOfItsWindow() throws IOException {
     publishPlain(10);
     feed("slow", count(1, 20));
@@ -524,17 +526,34 @@ class ExpiringBuildsTest {
     feed("fast", count(50, 20));
     now += 4;
     feed("fast", count(1, 20));
-    assertThat(lagging(cap(1001).withDeadline(now + 20))).isEqualTo(cap(1051).withDeadline(now + 16));
+    assertThat(lagging(cap(1001).withDeadline(now + 20)))
+        .isEqualTo(cap(1051).withDeadline(now + 16));
   }
 
   @Test
-  @ExpectedToFail(value = "the job's counter may have had an older deadline", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the job's counter may have had an older deadline",
+      withExceptions = AssertionError.class)
   void aRowThatTheJobLeftOutStaysOutBehindALaggingDelete() throws IOException {
     publishPlain(10);
     feed("slow", Change.setTags("v", Map.of("t", "")).withTtl(ofSeconds(100)));
     feed("slow", Change.delete("u"));
     feed("fast", Change.increment("u", "cap", 1));
     assertThat(lagging(null)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stamp with no cut names no version",
+      withExceptions = AssertionError.class)
+  void aStampOfOnlyOffsetsUndoesNoHourlyBuild() throws IOException {
+    publishPlain(300);
+    feed("feed", count(1, 1000));
+    Map<String, Tags> built = live(now);
+    feed("feed", count(1, 1000));
+    hourly(Map.of("new", cap(1)));
+    publish(built, new Stamp(0, Map.of("feed", origin.log.sources.get("feed") - 1)));
+    assertThat(live(now).keySet()).contains("new");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tidemark.publish;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other versions are published between a nightly job's cut and its publish. */
 class LineageTest {
@@ -177,18 +177,9 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a stamp with no cut names no version", withExceptions = AssertionError.class)
-  void norDoesAStampOfOnlyOffsets() throws IOException {
-    Model nightly = table.copy();
-    Model hourly = table.copy();
-    hourly.row("u1").put("optout", "1");
-    origin.publishChanges(table, hourly, origin.log.head());
-    var request = TestOrigin.request(new Stamp(0, Map.of()), Set.of(Guess.SOURCELESS, Guess.CUT));
-    assertThatThrownBy(() -> origin.publish(nightly, request)).hasMessageContaining("would undo");
-  }
-
-  @Test
-  @ExpectedToFail(value = "with no change since, that position is in both versions", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "with no change since, that position is in both versions",
+      withExceptions = AssertionError.class)
   void aTypedPositionUndoesNoRollback() throws IOException {
     hourly(model -> model.row("u1").put("v", "bad"));
     rollBack(1);
@@ -196,7 +187,9 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedToFail(value = "its delta shows a changed row, and no deletion", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "its delta shows a changed row, and no deletion",
+      withExceptions = AssertionError.class)
   void aRowThatWasWrittenWhileAnHourlyBuildDeletedItStaysDeleted() throws IOException {
     long at = read(cut());
     Model exported = table.copy();

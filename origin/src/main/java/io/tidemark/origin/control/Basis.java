@@ -86,7 +86,8 @@ public record Basis(
         in.optionalMessage(2, all -> all.map(1, each -> each.uint(2))),
         in.uint(3),
         in.string(4),
-        in.upTo(5, Integer.MAX_VALUE), in.uint(6));
+        in.upTo(5, Integer.MAX_VALUE),
+        in.uint(6));
   }
 
   private static void encode(Map<String, Long> offsets, Encoder out) {

@@ -77,7 +77,8 @@ final class RolloutPilot implements Decider {
       return Optional.of(
           new Command.Halt(
               wave.version(),
-              "it kept the changes of version %d, which was halted: publish it again, with a new --id".formatted(kept)));
+              "it kept the changes of version %d, which was halted: publish it again, with a new --id"
+                  .formatted(kept)));
     }
     OptionalLong misfits = misfits(rolling);
     if (misfits.orElse(0) > 0) {

@@ -45,11 +45,11 @@ class NamedStandbyTest extends SharedTableStory {
 
   @Test
   @ExpectedToFail(
-      value = "only a first version brings the earlier writes",
+      value = "its seed still awaits the followed table",
       withExceptions = AssertionError.class)
-  void aTableWithWritesAndNoVersionTakesABuildAfterAFailover() throws IOException {
+  void aTableThatHadOnlyErasuresTakesABuildAfterAFailover() throws IOException {
     run("table", "create", "users");
-    put("users", "before its first build");
+    run("write", lines("{'op': 'erase', 'key': 'gone'}"), "--table", "users");
     try (var standby = new OneOrigin(dir.resolve("standby"))) {
       done(standby.run("table", "create", "users", "--await-restore"));
       done(standby.run("follow", "--from", origin.url(), "--table", "users", "--until-end"));
@@ -59,11 +59,26 @@ class NamedStandbyTest extends SharedTableStory {
   }
 
   @Test
-  void aFirstBuildReachesAStandbyThatBeganBeforeIt() throws IOException {
+  void aTableWithWritesIsNotFollowedBeforeItHasAVersion() throws IOException {
     run("table", "create", "users");
     put("users", "before its first build");
     try (var standby = new OneOrigin(dir.resolve("standby"))) {
       done(standby.run("table", "create", "users", "--await-restore"));
+      assertThat(
+              standby
+                  .run("follow", "--from", origin.url(), "--table", "users", "--until-end")
+                  .err())
+          .contains("publish one there first");
+    }
+  }
+
+  @Test
+  void aFirstBuildReachesAStandbyThatBeganBeforeIt() throws IOException {
+    run("table", "create", "users");
+    try (var standby = new OneOrigin(dir.resolve("standby"))) {
+      done(standby.run("table", "create", "users", "--await-restore"));
+      done(standby.run("follow", "--from", origin.url(), "--table", "users", "--until-end"));
+      put("users", "before its first build");
       done(standby.run("follow", "--from", origin.url(), "--table", "users", "--until-end"));
       run("publish", build("users"), "--at", 0, "--table", "users");
       done(standby.run("follow", "--from", origin.url(), "--table", "users", "--until-end"));

@@ -7,10 +7,12 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Cursors;
+import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -91,7 +93,16 @@ record Baseline(CapturedState captured, String cut) {
         "version", head.numberNode(cut.path("version").asLong(CapturedState.NO_VERSION)));
     CapturedState captured = Replies.as(CapturedState.class, head);
     Upstream.requireLog(look.log(), captured.logId());
+    if (captured.version() == CapturedState.NO_VERSION && hasWrites(captured.cursors())) {
+      // Only a first version would bring them, so a failover before that would lose them.
+      throw new Failure(
+          "the followed cluster has writes but no table yet: publish one there first");
+    }
     return new Baseline(captured, name);
+  }
+
+  private static boolean hasWrites(Cursors cursors) {
+    return Objects.equals(cursors.sourceless(), true) || !cursors.sources().isEmpty();
   }
 
   /** The call that takes a cut under this name. */

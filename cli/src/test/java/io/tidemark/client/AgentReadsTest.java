@@ -10,6 +10,7 @@ import io.tidemark.client.http.Call;
 import io.tidemark.core.Health;
 import io.tidemark.net.FileTrees;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,24 @@ class AgentReadsTest extends TableStory {
       table.awaitPosition(put("spend", "later"), LIMIT);
       await().atMost(LIMIT).until(() -> table.status().health().state() == Health.State.LIVE);
       assertThat(table.status().health().stalenessMillis()).isEqualTo(Health.NONE);
+    }
+  }
+
+  private int hostsOf(String table) {
+    return origin.call(Call.get("/v1/fleet").query("table", table)).path("subscribers").size();
+  }
+
+  @Test
+  void anAgentLeavesTheCountOfATableWhoseFileItDeletes() throws Exception {
+    create("spend", "users");
+    try (Subscriber _ = ready(holding("spend", "users").share(share))) {
+      await().during(Duration.ofSeconds(2)).atMost(LIMIT).until(() -> hostsOf("users") == 1);
+    }
+    // An origin that has heard it stop would not list it for a minute.
+    stopOrigin();
+    startOrigin();
+    try (Subscriber _ = ready(holding("spend").share(share))) {
+      await().atMost(LIMIT).until(() -> hostsOf("users") == 0 && hostsOf("spend") == 1);
     }
   }
 

@@ -3,11 +3,16 @@ package io.tidemark.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.bulk.Bulk;
+import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Health;
+import io.tidemark.core.Node;
+import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
 import io.tidemark.core.io.TableScope;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
+import io.tidemark.stream.Directory;
 import io.tidemark.stream.Follower;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,10 +26,39 @@ final class Farewell {
   private static final Logger log = LoggerFactory.getLogger(Farewell.class);
   private static final long LOOK_MILLIS = 10;
 
+  /** What to tell a table's origins, with the node and the settings of {@code speaker}. */
+  private record Words(TableName table, Directory directory, Health health, Supervisor speaker) {}
+
   private Farewell() {}
 
-  /** Joins each tree with no table, port or disk. Gives up after {@link Supervisor#LEAVE_TIME}. */
   static void say(FleetSubscriber.Options options, List<Supervisor> tables) {
+    try {
+      var words = new ArrayList<Words>();
+      for (Supervisor table : tables) {
+        Health health = table.status().health().with(table.leftBehind());
+        words.add(new Words(table.options().name(), table.directory(), health, table));
+      }
+      deliver(options, words);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      warn(e);
+    }
+  }
+
+  /** For tables whose files an earlier process left to its readers, and this one has deleted. */
+  static void sayOfDeleted(
+      FleetSubscriber.Options options, Supervisor speaker, List<TableName> tables) {
+    var words = new ArrayList<Words>();
+    for (TableName table : tables) {
+      var directory =
+          new HttpDirectory(
+              options.origins().given(), options.relays(), options.credentials(), table);
+      words.add(new Words(table, directory, Incarnation.WITHOUT_TABLE, speaker));
+    }
+    deliver(options, words);
+  }
+
+  /** Joins each tree with no table, port or disk. Gives up after {@link Supervisor#LEAVE_TIME}. */
+  private static void deliver(FleetSubscriber.Options options, List<Words> tables) {
     if (tables.isEmpty()) {
       return;
     }
@@ -45,27 +79,26 @@ final class Farewell {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
-      log.warn("could not leave the fleet's count: {}", e.toString());
+      warn(e);
     }
   }
 
-  private static Follower join(Transport transport, Disk disk, Supervisor table) {
-    Status last = table.status();
-    var settings = table.options().settings();
-    TableScope scope = transport.tables().open(table.options().name());
+  private static void warn(Throwable failure) {
+    log.warn("could not leave the fleet's count: {}", failure.toString());
+  }
+
+  private static Follower join(Transport transport, Disk disk, Words words) {
+    Node node = words.speaker().status().node();
+    var settings = words.speaker().options().settings();
+    TableScope scope = transport.tables().open(words.table());
+    Env env = scope.env(transport.streamEnv());
     var bulk =
-        new Bulk(
-            scope.env(transport.bulkEnv()), disk.folder("chunks"), last.node(), settings.bulk());
+        new Bulk(scope.env(transport.bulkEnv()), disk.folder("chunks"), node, settings.bulk());
     var follower =
-        new Follower(
-            scope.env(transport.streamEnv()),
-            disk.folder("log"),
-            last.node(),
-            table.directory(),
-            bulk,
-            settings.stream());
-    Health health = last.health().with(table.leftBehind());
-    follower.report(() -> health);
+        new Follower(env, disk.folder("log"), node, words.directory(), bulk, settings.stream());
+    // In this order, as a report that did not say that it leaves would enrol it.
+    var _ = follower.announceLeaving();
+    env.loop().execute(() -> follower.report(words::health));
     return follower;
   }
 }

@@ -143,10 +143,22 @@ final class FleetSubscriber extends TableSet<HeldTable> {
       tidy(folders -> folders.deleteAllBut(tables()));
       SharedFolder share = options.share();
       if (share != null) {
-        tidy(_ -> share.deleteAllBut(tables()));
+        tidy(_ -> giveUpOtherFiles(share));
       }
       tidied = true;
     }
+  }
+
+  /** The origins count a stopped agent for as long as its file can be read. */
+  private void giveUpOtherFiles(SharedFolder share) throws IOException {
+    var gone = new ArrayList<>(share.tables());
+    share.deleteAllBut(tables());
+    gone.removeAll(tables());
+    gone.removeAll(share.tables());
+    Farewell.sayOfDeleted(
+        options,
+        supervisors.getFirst(),
+        gone.stream().filter(TableName::isValid).map(TableName::new).toList());
   }
 
   /** An unused default table alone is what a host holds whose list was forgotten. */

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * leaves the disk as a killed process would, and the table at its last whole state.
  */
 final class Incarnation {
-  private static final Health WITHOUT_TABLE =
+  static final Health WITHOUT_TABLE =
       new Health(
           Health.State.LOADING, null, NONE, NONE, NONE, NONE, false, NONE, NONE, "closed", NONE);
 

@@ -11,7 +11,6 @@ import io.tidemark.replica.Observer;
 import io.tidemark.replica.Predecessor;
 import io.tidemark.replica.Subscription;
 import io.tidemark.replica.Succession;
-import io.tidemark.store.SharedCap;
 import io.tidemark.store.SharedTables;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
@@ -20,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -313,7 +311,7 @@ final class Supervisor {
       return;
     } else if (deleted == null) {
       Stream.of(life, shown, stopped).filter(Objects::nonNull).forEach(Incarnation::free);
-      Optional.ofNullable(options.settings().table().share()).ifPresent(SharedCap.Share::release);
+      options.settings().table().releaseShares();
       audience.onDropped();
     }
     if (deleted == null || deleted.state() == Future.State.FAILED) {

@@ -70,6 +70,16 @@ public record TableSettings(
     return holds(bytes) && (share == null || share.unclaimedBytes() >= memoryCapBytes / 10);
   }
 
+  /** Leaves the room of a table that is gone to the process's other tables. */
+  public void releaseShares() {
+    if (share != null) {
+      share.release();
+    }
+    if (tmpfs != null) {
+      tmpfs.share.release();
+    }
+  }
+
   public TableSettings withMemoryCapBytes(long bytes) {
     return new TableSettings(bytes, viewLifetime, share, tmpfs);
   }

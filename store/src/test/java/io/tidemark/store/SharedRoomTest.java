@@ -107,6 +107,21 @@ class SharedRoomTest {
   }
 
   @Test
+  void aDroppedTableLeavesItsRoomToTheOthers() throws IOException {
+    Table spend = show("spend", keeping(0));
+    TableSettings settings = keeping(0);
+    Table users = show("users", settings);
+    fill(users);
+    opened.removeLast().close();
+    settings.releaseShares();
+    SharedTables.drop(folder.resolve("users"));
+    opened.add(SharedTables.open(folder.resolve("users"), -1, settings, clock, _ -> {}));
+
+    passTime(spend);
+    add(spend, 25_000);
+  }
+
+  @Test
   void aTableThatFillsTheTmpfsLeavesAnotherTheRoomOfItsOwnCap() throws IOException {
     Table spend = show("spend", keeping(24 << 20));
     fill(show("users", keeping(0)));

@@ -469,6 +469,18 @@ class FleetStatusTest {
   }
 
   @Test
+  @ExpectedToFail("only an origin that heard an agent stop tells it from a silent one")
+  void noRolloutWaitsForAStoppedAgentAfterTheOriginsRestart() {
+    story.refresh();
+    story.actors.values().forEach(host -> host.leaving = true);
+    story.actors.get("sub-1").problems = Problem.Kind.STILL_READ.of("stopped");
+    story.run(Duration.ofSeconds(1));
+    story.actors.clear();
+    story.newLeader();
+    story.refresh();
+  }
+
+  @Test
   void theLastRelayIsMissedUntilAnotherComesAndIsNoParentMeanwhile() {
     Story.Actor relay = story.add("old", Role.RELAY);
     story.refresh();

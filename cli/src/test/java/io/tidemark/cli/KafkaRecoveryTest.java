@@ -71,6 +71,17 @@ class KafkaRecoveryTest extends WithKafka {
   }
 
   @Test
+  void aNewClientKeepsABrokerThatIsListedTwice() throws Exception {
+    try (var frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String live = kafka.bootstrapServers();
+      var given = new Properties();
+      given.put("bootstrap.servers", live + "," + live + ",127.0.0.1:" + frozen.getLocalPort());
+      Properties used = ClientSetup.open(given, properties -> properties);
+      assertThat(used).containsEntry("bootstrap.servers", live);
+    }
+  }
+
+  @Test
   void aConnectorOfANamedTableOutlastsARecovery() throws Exception {
     Path log = own.resolve("connector.log");
     var cluster = new OneOrigin(own.resolve("first"));

@@ -121,6 +121,40 @@ class WriteAndFollowTest extends WriteStory {
   }
 
   @Test
+  void noFlagSkipsLinesOfTheNewFileBeforeThatWasAsked() throws Exception {
+    origin.run("write", "--follow", Files.writeString(release("first"), line + "bad\n"));
+    feed = Files.createFile(release("second"));
+    assertThat(origin.run("write", "--follow", feed).err()).contains("has more");
+    Files.writeString(feed, line + line + "bad\n");
+    assertThat(origin.run("write", "--follow", feed, "--resume").err())
+        .contains("no copy", "--again");
+    assertThat(saved()).isEqualTo(1);
+    origin.run("write", "--follow", feed, "--again");
+    assertThat(saved()).isEqualTo(3);
+  }
+
+  @ParameterizedTest(name = "removed {index}")
+  @ValueSource(booleans = {false, true})
+  void aCopyFromBeforeTheOldFilesLastLineIsAQuestion(boolean removed) throws Exception {
+    String copied = line + line.replace("\"n\"", "\"m\"");
+    String own = line.replace("\"n\"", "\"new\"") + "bad\n";
+    feed = Files.writeString(release("first"), copied + line.replace("\"n\"", "\"old\""));
+    followUntil(3);
+    if (removed) {
+      Files.delete(feed);
+    }
+    Files.writeString(release("second"), copied + own);
+    assertThat(origin.run("write", "--follow", feed).err()).contains("no copy", "--again");
+    assertThat(saved()).isEqualTo(3);
+    origin.run("write", "--follow", feed, "--resume");
+    if (removed) {
+      assertThat(saved()).isEqualTo(3);
+      origin.run("write", "--follow", Files.writeString(feed, own), "--again");
+    }
+    assertThat(saved()).isEqualTo(4);
+  }
+
+  @Test
   void foldersThatTakeTurnsWithACopySaveEachLineOnce() throws Exception {
     origin.run("write", "--follow", Files.writeString(release("blue"), line + "bad\n"));
     int lines = 1;

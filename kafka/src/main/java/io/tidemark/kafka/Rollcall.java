@@ -38,7 +38,7 @@ public final class Rollcall {
     var answers = new LinkedHashMap<String, CompletableFuture<?>>();
     var over = new CompletableFuture<Boolean>();
     try (var brokers = new Brokers(given)) {
-      for (String address : addresses) {
+      for (String address : addresses.stream().distinct().toList()) {
         var broker = new Node(-1 - answers.size(), Utils.getHost(address), Utils.getPort(address));
         answers.put(
             address,

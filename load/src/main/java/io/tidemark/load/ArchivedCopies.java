@@ -14,6 +14,20 @@ import org.jspecify.annotations.Nullable;
 record ArchivedCopies(LogFolder folder, OpenFiles open) {
   /** The copy from before a truncation that was just seen, if there is one. */
   @Nullable LogFile ofTruncated(FileOffset saved) throws IOException, Ambiguity {
+    LogFile usual = inSubfolder(saved);
+    if (usual != null) {
+      return usual;
+    }
+    List<LogFile> recent =
+        folder.search().stream()
+            .filter(file -> file.size() > 0 && !file.id().mayBe(saved.file()))
+            .filter(file -> file.modifiedMillis() >= saved.modifiedMillis())
+            .toList();
+    LogFile only = recent.size() == 1 ? recent.getFirst() : null;
+    return only != null && only.isReadable() && open.of(only).holds(saved) ? only : null;
+  }
+
+  private @Nullable LogFile inSubfolder(FileOffset saved) throws IOException, Ambiguity {
     List<LogFile> all = RotationOrder.byTime(folder.archived(0));
     List<LogFile> later = all.stream().filter(file -> isLater(file, saved)).toList();
     if (later.size() > 1) {

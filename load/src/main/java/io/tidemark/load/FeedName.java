@@ -41,6 +41,13 @@ final class FeedName {
         : Optional.empty();
   }
 
+  /** Whether it has a rotated name, or this name and then a date in any format. */
+  boolean mayBeRotated(Path file) {
+    String dated = Pattern.quote(path.getFileName().toString()) + "[-._]?\\d{4}.*";
+    return isRotated(file)
+        || (file.getFileName().toString().matches(dated) && !LogFile.isBackup(file));
+  }
+
   boolean isRotated(Path file) {
     return ending(file).isPresent();
   }

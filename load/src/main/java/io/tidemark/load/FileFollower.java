@@ -75,7 +75,7 @@ public final class FileFollower {
           "--%s is ignored, as it may be left from an earlier start. Take it out of any service's command line. To use it again, first follow once without it"
               .formatted(flag.name().toLowerCase(Locale.ROOT)));
     }
-    takeOver(lastTarget.requireSaved(answer), answer);
+    takeOver(lastTarget.former(), answer);
     lastTarget.record();
     Bookmark now = bookmark.read();
     TailState beginning = null;
@@ -107,16 +107,20 @@ public final class FileFollower {
   /** Takes the place of a follower with another name or path, if that is further on. */
   private void takeOver(List<Path> former, Choice choice) throws IOException {
     String note = bookmark.read().place();
-    TailState ahead =
-        followers.ahead(note == null ? null : TailState.lastSure(note), former, choice);
-    if (ahead != null) {
-      try {
-        // It cannot go back to the first line after a restore, as the backup may hold the other's.
-        bookmark.move(
-            new TailState(ahead.files(), ahead.horizonMillis(), false).toNote(), List.of());
-      } catch (BookmarkClient.Moved byATwin) {
-        takeOver(former, choice);
-      }
+    Overlap overlap = followers.ahead(note == null ? null : TailState.lastSure(note), former);
+    lastTarget.requireSaved(former, overlap, choice);
+    if (overlap == null || choice == Choice.AGAIN) {
+      return;
+    }
+    TailState ahead = overlap.after();
+    if (ahead == null || choice == Choice.ASK) {
+      throw new Failure("nothing was saved: " + overlap.question());
+    }
+    try {
+      // It cannot go back to the first line after a restore, as the backup may hold the other's.
+      bookmark.move(new TailState(ahead.files(), ahead.horizonMillis(), false).toNote(), List.of());
+    } catch (BookmarkClient.Moved byATwin) {
+      takeOver(former, choice);
     }
   }
 

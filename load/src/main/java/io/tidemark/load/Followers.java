@@ -38,13 +38,11 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
   }
 
   /**
-   * Where another follower of these files has stopped, if that is further on. Throws unless the
-   * user has said whether to go on from there.
+   * What another follower may have saved of these files, if that is more than this one has.
    *
    * @param former where the given path led before
    */
-  @Nullable TailState ahead(@Nullable TailState own, List<Path> former, Choice choice)
-      throws IOException {
+  @Nullable Overlap ahead(@Nullable TailState own, List<Path> former) throws IOException {
     TailState furthest = null;
     List<String> replaced = former.stream().map(old -> bookmarks.ofFollower(old).name()).toList();
     Set<String> others = names();
@@ -61,16 +59,18 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
         }
       }
     }
-    if (furthest != null && choice == Choice.ASK) {
-      String next = Tail.preview(folder.path, furthest).question();
-      throw new Failure(
-          "nothing was saved: a follower with another --name or path has saved %s up to line %d. To go on from there, stop that one, retire its source, and follow once with --resume. If those lines are to count again, follow once with --again%s"
-              .formatted(
-                  folder.path,
-                  furthest.current().line(),
-                  next == null ? "" : ". The same --resume also answers this: " + next));
+    if (furthest != null) {
+      return Overlap.whole(folder.path, furthest);
     }
-    return choice == Choice.RESUME ? furthest : null;
+    for (Path old : former.reversed()) {
+      for (TailState state : states(Set.of(bookmarks.ofFollower(old).name()))) {
+        Overlap partial = Overlap.partial(folder, own, old, state);
+        if (partial != null) {
+          return partial;
+        }
+      }
+    }
+    return null;
   }
 
   /** Whether one has started on this path or this file. */

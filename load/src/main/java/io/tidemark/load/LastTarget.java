@@ -31,11 +31,13 @@ record LastTarget(Path given, Path path, Bookmarks bookmarks) {
   }
 
   /**
-   * Returns the other files that the path led to last. Throws unless each is seen to be saved to
-   * its end, or the flag answers this very question.
+   * Throws unless each former file is seen to be saved to its end, or the flag answers this very
+   * question.
+   *
+   * @param overlap what the same flag decides about the new file, and so is part of the question
    */
-  List<Path> requireSaved(Choice choice) throws IOException {
-    List<Path> former = former();
+  void requireSaved(List<Path> former, @Nullable Overlap overlap, Choice choice)
+      throws IOException {
     var unsaved = new ArrayList<String>();
     for (Path old : former) {
       TailState state = stateOf(old);
@@ -44,21 +46,30 @@ record LastTarget(Path given, Path path, Bookmarks bookmarks) {
       }
     }
     if (unsaved.isEmpty()) {
-      return former;
+      return;
     }
-    String question =
-        "nothing was saved: %s now leads to %s. It led to %s and has more, or is no longer there to show that it has not. Unless the new file has any of its lines, first follow the old one by that path, with the same --name if any, and retire its source. To go on without the rest, follow once with --resume, which also skips the saved lines in a copy"
+    String ofOld =
+        "nothing was saved: %s now leads to %s. It led to %s and has more, or is no longer there to show that it has not. Unless the new file has any of its lines, first follow the old one by that path, with the same --name if any, and retire its source. To go on without the rest, "
             .formatted(given, path, String.join(", or to ", unsaved));
+    String ofNew =
+        overlap == null
+            ? "follow once with --resume"
+            : "answer this about the new file: " + overlap.question();
     BookmarkClient asked = bookmarks.ofLastQuestion(given);
-    String note = bookmarks.id(question.getBytes(UTF_8)) + Bookmark.LOADED;
-    if (choice == Choice.ASK || !note.equals(asked.read().note())) {
-      asked.set(note);
-      throw new Failure(question);
+    String note = id(ofOld) + (overlap == null ? "" : id(ofNew));
+    String last = asked.read().note();
+    if (choice == Choice.ASK || last == null || !last.startsWith(note)) {
+      asked.set(note + Bookmark.LOADED);
+      throw new Failure(ofOld + ofNew);
     }
-    return former;
   }
 
-  private List<Path> former() throws IOException {
+  private String id(String question) {
+    return String.valueOf(bookmarks.id(question.getBytes(UTF_8)));
+  }
+
+  /** The other files that the path led to last. */
+  List<Path> former() throws IOException {
     Optional<Path> last =
         bookmarks.ofLastTarget(given).target().map(uri -> Path.of(URI.create(uri)));
     if (last.isEmpty() && !given.equals(path) && stateOf(path) == null) {

@@ -1,6 +1,7 @@
 package io.tidemark.load;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotLinkException;
@@ -44,6 +45,9 @@ public final class LogFolder {
 
   /** As many as Linux follows. */
   private static final int MAX_LINKS = 40;
+
+  /** How many levels of subfolders are searched for the copy of a truncated file. */
+  private static final int SEARCH_DEPTH = 3;
 
   final Path path;
   private final Path folder;
@@ -228,6 +232,39 @@ public final class LogFolder {
       }
     }
     return found;
+  }
+
+  /** A wider search than {@link #archived(long)}, which is too slow for every look. */
+  List<LogFile> search() throws IOException {
+    var found = new ArrayList<LogFile>();
+    for (FeedName name : names) {
+      search(name, name.folder, SEARCH_DEPTH, found);
+    }
+    var ids = new HashSet<FileId>();
+    found.removeIf(file -> !ids.add(file.id()));
+    return found;
+  }
+
+  private void search(FeedName name, Path in, int depth, List<LogFile> found) throws IOException {
+    try (var subfolders = Files.newDirectoryStream(in, Files::isDirectory)) {
+      for (LogFile file : files(in, name::mayBeRotated)) {
+        String plain = file.path().toString().replaceFirst("\\.gz$", "");
+        if (file.path().toString().equals(plain)) {
+          found.add(file);
+        } else if (!Files.exists(Path.of(plain))) {
+          found.add(
+              new LogFile(
+                  file.path(), file.id(), file.modifiedMillis(), file.size(), file.rank(), ".gz"));
+        }
+      }
+      for (Path each : subfolders) {
+        if (depth > 0 && !Files.exists(each.resolve(name.path.getFileName()))) {
+          search(name, each, depth - 1, found);
+        }
+      }
+    } catch (NoSuchFileException | AccessDeniedException goneOrForeign) {
+      // If the copy is there, the follower asks for it.
+    }
   }
 
   private List<LogFile> files(Path in, Predicate<Path> wanted) throws IOException {

@@ -152,6 +152,25 @@ final class OpenFile implements Closeable {
     return from.at(offset, line, hash(head(offset) + tail(offset)), firstLine(offset));
   }
 
+  /** The record, moved past the whole lines that both files start with, within so many bytes. */
+  FileOffset afterSharedLines(FileOffset start, OpenFile other, long within) throws IOException {
+    long offset = 0;
+    long line = 0;
+    int differs = -1;
+    for (long from = 0; from < within && differs < 0; from += Sender.PIECE_BYTES) {
+      int most = (int) Math.min(Sender.PIECE_BYTES, within - from);
+      byte[] own = read(from, most);
+      differs = Arrays.mismatch(own, other.read(from, most));
+      for (int i = 0; i < (differs < 0 ? own.length : differs); i++) {
+        if (own[i] == '\n') {
+          offset = from + i + 1;
+          line++;
+        }
+      }
+    }
+    return moved(start, offset, line);
+  }
+
   private long firstLine(long within) throws IOException {
     String head = head(within);
     int end = head.indexOf('\n');

@@ -49,6 +49,33 @@ class LayoutsTest extends FeedStory {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "old/feed/%s.1",
+        "%s-2027-01-05T10:00:00",
+        "%s-2027-w01-1799",
+        "%s20270105100000",
+        "%s20270105.gz"
+      })
+  void aRunningFollowerFindsACopyWithAnUnusualPath(String pattern) throws IOException {
+    Path to = dir.resolve(pattern.formatted(feed.getFileName()).replace(".gz", ""));
+    Files.createDirectories(to.resolveSibling(""));
+    append(feed, "a", "b");
+    follow();
+    append(feed, "c");
+    copy(to);
+    truncate();
+    if (pattern.endsWith(".gz")) {
+      pack(to);
+    }
+    append(feed, "d");
+    assertAllSavedOnce();
+    stop();
+    append(feed, "e");
+    assertAllSavedOnce();
+  }
+
   @Test
   void weekdaysThatStartOverAreReadAfterOneAnswer() throws IOException {
     append(feed, "a");

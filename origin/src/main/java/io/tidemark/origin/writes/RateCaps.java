@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds a table and each of its writers to their {@link RateLimits}, at the leader. Each may run a
  * second ahead of its cap. A write of any size is taken while there is any room, and paid for by
- * the wait that follows. Safe on any thread.
+ * the wait that follows. While that wait is long, small writes may use half of the cap. Safe on any thread.
  */
 public final class RateCaps {
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LONG_WAIT_NANOS = 10 * SECOND_NANOS;
   private static final String WHOLE_TABLE = "";
+  private static final String SMALL_WRITES = "small";
 
   private final Clock clock;
 
@@ -76,13 +78,23 @@ public final class RateCaps {
       sweptNanos = now;
       paidAtNanos.values().removeIf(paid -> paid < now);
     }
-    if (paidAtNanos.getOrDefault(WHOLE_TABLE, now) - now >= SECOND_NANOS) {
+    boolean overtakes =
+        owed(WHOLE_TABLE, now) > LONG_WAIT_NANOS
+            && changes <= limits.table()
+            && owed(SMALL_WRITES, now) < SECOND_NANOS;
+    if (owed(WHOLE_TABLE, now) >= SECOND_NANOS && !overtakes) {
       return refusal("this table", limits.table());
-    } else if (paidAtNanos.getOrDefault(writer, now) - now >= SECOND_NANOS) {
+    } else if (owed(writer, now) >= SECOND_NANOS) {
       return refusal("each writer of this table", limits.writer());
+    } else if (overtakes) {
+      charge(SMALL_WRITES, 2 * changes, limits.table());
     }
     charge(writer, changes);
     return null;
+  }
+
+  private long owed(String payer, long now) {
+    return paidAtNanos.getOrDefault(payer, now) - now;
   }
 
   private synchronized void charge(String writer, long changes) {

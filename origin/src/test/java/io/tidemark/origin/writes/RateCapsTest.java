@@ -49,12 +49,28 @@ class RateCapsTest {
   }
 
   @Test
-  @ExpectedToFail("the whole table pays for a write that is larger than its cap")
   void aSmallWriterDoesNotWaitOutALargeImport() {
     var limits = new RateLimits(100, 0);
     assertThat(passes("import", 100_000, limits)).isTrue();
     sim.runFor(Duration.ofMinutes(1));
     assertThat(passes("small", 1, limits)).isTrue();
+  }
+
+  @Test
+  void theCapStillHoldsAndTheImportGoesOn() {
+    var limits = new RateLimits(100, 0);
+    int large = 0;
+    int small = 0;
+    for (int second = 0; second < 1000; second++) {
+      large += passes("import", 10_000, limits) ? 10_000 : 0;
+      while (passes("small", 10, limits)) {
+        small += 10;
+      }
+      sim.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(large).isGreaterThanOrEqualTo(50_000);
+    assertThat(small).isGreaterThan(40_000);
+    assertThat(large + small).isLessThanOrEqualTo(110_100);
   }
 
   @Test

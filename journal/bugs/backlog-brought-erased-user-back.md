@@ -2,8 +2,9 @@
 
 - **Found by** an independent test that followed the manual.
 - **How it showed:** The connector was down during an erasure, and then saved an earlier record of the user. Nothing said so.
-- **Cause:** `write` did not look at the feeds.
-- **Fix:** Before an erasure, `write` waits until each feed has proved that it saved all that it had. If one has not within 10 s, it erases, names the feed and fails.
-- **Test:** `FeedCommandsTest.anErasureIsSavedButFailsWhileAFeedIsBehind`.
-- **Cost:** An erasure can wait for 10 s. Erasures over HTTP, from `Writer` or from `write --follow` do not look at the feeds.
-- **Still open** for those three, as `FeedCommandsTest.aBacklogDoesNotUndoAnErasureOverHttp` shows. A record made just before an erasure and one made just after reach the origins alike, and only the first must be left out. Two designs were weighed and not built. Refusing erasures while a feed is behind would keep the row in service for the whole outage. Setting aside every such record would refuse right ones, and a followed file has no source to set them aside under.
+- **Cause:** Nothing related an erasure to how far a feed had come.
+- **First attempt:** `write` waited for the feeds, and failed if one stayed behind. That was only a warning, and HTTP and `Writer` had none.
+- **Fix:** A feed's token carries the log's head, as one more clock, so its proof says which erasures it has passed. While a feed is over a second behind, the origin that takes its write leaves out changes to keys that others have erased since. A source's are set aside, and a follower asks. `write` still waits, and no longer fails.
+- **Test:** `ErasedBacklogTest`. It replaces two cases of `FeedCommandsTest`, one of which expected that failure of `write`.
+- **Cost:** A record that is newer than the erasure, and in the same backlog, is set aside too. An origin reads the log from the feed's last proof to the last erasure, once for each backlog.
+- **Still open:** A standby has no proofs of its primary's feeds, and 0.4.0's proofs have no position. To doubt every erasure then would set aside right records of returning users at each failover and upgrade.

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands on feeds and their records confirm only what they did. */
 class FeedCommandsTest {
@@ -128,32 +127,5 @@ class FeedCommandsTest {
 
   private boolean isProved() {
     return origin.call(Call.get("/v1/feeds")).path("feeds").path(0).path("lag_ms").isNumber();
-  }
-
-  @Test
-  void anErasureIsSavedButFailsWhileAFeedIsBehind() throws IOException {
-    declare("segments");
-    Path erase = file("{'op': 'erase', 'key': 'ann'}\n");
-    Outcome early = origin.run("write", erase);
-    assertThat(early.code()).isOne();
-    assertThat(early.err()).contains("segments of the table default");
-    assertThat(origin.rows()).isEmpty();
-    try (var origins = new Origins(List.of(origin.url()), null);
-        var _ = Prover.start(origins, "segments", () -> Map.of("segments-2", -1L))) {
-      assertThat(origin.run("write", erase, "--all-tables").code()).isZero();
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      withExceptions = AssertionError.class,
-      value = "the origins cannot date a feed's records, and only `write` waits for them")
-  void aBacklogDoesNotUndoAnErasureOverHttp() throws IOException {
-    declare("segments");
-    origin.write(json("{'writer': 'clerk', 'seq': 1, 'changes': [{'op': 'erase', 'key': 'ann'}]}"));
-    origin.write(
-        json(
-            "{'source': 'segments-2', 'after': -1, 'through': 0, 'changes': [{'op': 'put', 'key': 'ann', 'tags': {'a': '1'}, 'offset': 0}]}"));
-    assertThat(origin.rows()).isEmpty();
   }
 }

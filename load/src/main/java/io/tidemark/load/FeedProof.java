@@ -1,5 +1,6 @@
 package io.tidemark.load;
 
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.feed.Prover;
@@ -20,8 +21,6 @@ public final class FeedProof implements AutoCloseable {
   /** Leaves room for the rest of a feed's name, in any script. */
   private static final int NAME_CHARACTERS = 50;
 
-  private static final int HASH_DIGITS = 8;
-
   private final Origins origins;
   private final String name;
   private volatile CompletableFuture<Void> wanted = CompletableFuture.completedFuture(null);
@@ -30,16 +29,12 @@ public final class FeedProof implements AutoCloseable {
   public FeedProof(Origins origins, Path file, String bookmark) {
     this.origins = origins;
     int[] start = file.getFileName().toString().codePoints().limit(NAME_CHARACTERS).toArray();
-    name = new String(start, 0, start.length) + ending(bookmark);
-  }
-
-  private static String ending(String bookmark) {
-    return "@" + bookmark.substring(Math.max(0, bookmark.length() - HASH_DIGITS));
+    name = new String(start, 0, start.length) + Bookmark.feedEnding(bookmark);
   }
 
   /** Whether this is the feed of the file with that bookmark. */
   public static boolean isOf(String feed, String bookmark) {
-    return feed.endsWith(ending(bookmark));
+    return feed.endsWith(Bookmark.feedEnding(bookmark));
   }
 
   /** Declares the feed, unless that is done, and returns whether it did. */

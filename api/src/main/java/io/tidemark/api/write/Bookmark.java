@@ -44,6 +44,7 @@ public record Bookmark(
    */
   public static final String UNSURE = "?";
 
+  private static final int FEED_DIGITS = 8;
   private static final Pattern LOAD_NOTE = Pattern.compile("1 (\\d{1,18}) \\S+ (\\d{1,18}) ");
 
   /** Whether it is a named load's own, whose note starts with its format, and no pointer. */
@@ -66,6 +67,11 @@ public record Bookmark(
           Long.parseLong(fields.group(2)),
           note.endsWith(LOADED) ? 1 : 0
         };
+  }
+
+  /** How the name of a followed file's feed ends. */
+  public static String feedEnding(String name) {
+    return "@" + name.substring(Math.max(0, name.length() - FEED_DIGITS));
   }
 
   public static boolean isLoaded(String name, String note) {

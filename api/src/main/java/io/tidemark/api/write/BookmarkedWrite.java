@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param follows what the sender takes the bookmark to hold
  * @param sender a process's random number, which tells its retry from another's equal write
+ * @param erased for keys that were erased after the backup of a restore
+ * @param erasedMeanwhile for keys that were erased while a followed file's lines waited
  */
 public record BookmarkedWrite(
     String name,
@@ -24,9 +26,21 @@ public record BookmarkedWrite(
     String note,
     long sender,
     Erased erased,
+    Erased erasedMeanwhile,
     List<Change> changes) {
   public static final String PATH = "/v1/bookmarks";
   private static final int FORMAT = 2;
+
+  public BookmarkedWrite(
+      String name,
+      long seq,
+      Follows follows,
+      String note,
+      long sender,
+      Erased erased,
+      List<Change> changes) {
+    this(name, seq, follows, note, sender, erased, erased, changes);
+  }
 
   /**
    * The hash of the note that a write follows. A number alone does not say that, since a name that
@@ -54,7 +68,9 @@ public record BookmarkedWrite(
   public byte[] toBytes() {
     var out = new Encoder().u8(FORMAT).string(name).varint(seq);
     out.i64(follows.hash).constant(erased);
-    return out.string(note).i64(sender).list(changes, Change::encode).toBytes();
+    out.string(note).i64(sender).list(changes, Change::encode);
+    new FieldWriter(out).uint(1, erasedMeanwhile.ordinal(), erased.ordinal());
+    return out.toBytes();
   }
 
   public static BookmarkedWrite fromBytes(byte[] bytes) {
@@ -66,12 +82,16 @@ public record BookmarkedWrite(
           long seq = in.varint();
           Follows follows = new Follows(in.i64());
           Erased erased = in.constant(Erased.values());
-          var write =
-              new BookmarkedWrite(
-                  name, seq, follows, in.string(), in.i64(), erased, in.list(Change::decode));
+          String note = in.string();
+          long sender = in.i64();
+          List<Change> changes = in.list(Change::decode);
           // The layout so far is that of release 0.3.0, to which a follower hands files back.
-          WriteFields.checked(in.fields());
-          return write;
+          long meanwhile = WriteFields.checked(in.fields()).uint(1, erased.ordinal());
+          Decoder.require(
+              meanwhile >= 0 && meanwhile < Erased.values().length,
+              "unknown choice for erased keys");
+          return new BookmarkedWrite(
+              name, seq, follows, note, sender, erased, Erased.values()[(int) meanwhile], changes);
         });
   }
 }

@@ -99,7 +99,7 @@ public final class WriteCommand extends TablesAction {
       paramLabel = "ask|skip|save",
       defaultValue = "ask",
       description =
-          "After a restore, what to do with a line for a key that was erased since the backup. Default: ${DEFAULT-VALUE}.")
+          "What to do with a line that may be older than its key's erasure, after a restore or in a follower's backlog. Default: ${DEFAULT-VALUE}.")
   Erased erased;
 
   @Override
@@ -190,12 +190,10 @@ public final class WriteCommand extends TablesAction {
       if (!named && !input.isEmpty() && path != null && isNamedFile(path)) {
         announceUnnamed(input, path);
       }
-      var backlogs = new Backlogs();
+      awaitFeeds(new Backlogs(), input, cluster.table());
       boolean oneWrite = input.isEmpty() || (!named && input.fitsOneWrite());
-      Backlogs.Erasure<Sender> work =
-          () -> oneWrite ? saveInOneWrite(input, cluster.table()) : saveInPieces(input, path);
-      report(after(backlogs, input, cluster.table(), work), oneWrite);
-      backlogs.requireNone();
+      report(
+          oneWrite ? saveInOneWrite(input, cluster.table()) : saveInPieces(input, path), oneWrite);
     }
   }
 
@@ -247,14 +245,11 @@ public final class WriteCommand extends TablesAction {
   }
 
   /** Only input with an erasure waits for the feeds. */
-  private Sender after(
-      Backlogs backlogs, Spool input, TableName table, Backlogs.Erasure<Sender> work)
-      throws IOException {
-    if (!input.hasErasures()) {
-      return work.save();
-    }
-    try (Origins origins = cluster.connect(table)) {
-      return backlogs.after(origins, work);
+  private void awaitFeeds(Backlogs backlogs, Spool input, TableName table) throws IOException {
+    if (input.hasErasures()) {
+      try (Origins origins = cluster.connect(table)) {
+        backlogs.await(origins);
+      }
     }
   }
 
@@ -273,13 +268,12 @@ public final class WriteCommand extends TablesAction {
         throw new Failure("nothing was saved: split the input, as " + WriteSize.TOO_LARGE);
       }
       var backlogs = new Backlogs();
-      int code =
-          forEach(
-              knownTables(),
-              table ->
-                  outcome(after(backlogs, input, table, () -> saveInOneWrite(input, table)), true));
-      backlogs.requireNone();
-      return code;
+      return forEach(
+          knownTables(),
+          table -> {
+            awaitFeeds(backlogs, input, table);
+            return outcome(saveInOneWrite(input, table), true);
+          });
     }
   }
 

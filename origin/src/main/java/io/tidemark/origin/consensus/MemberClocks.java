@@ -12,8 +12,8 @@ import java.util.LinkedHashMap;
  * it was applied here, however long it waited on the way. Safe on any thread.
  */
 final class MemberClocks {
-  /** Removed members make way, so that with its own they always fit a token. */
-  private static final int KEPT = Moment.CLOCKS - 1;
+  /** Removed members make way, so that with its own and the head they always fit a token. */
+  private static final int KEPT = Moment.CLOCKS - 2;
 
   private record Known(long id, PeerClock bound) {}
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +49,8 @@ public final class Proofs {
 
   /** Needs no majority: a member that is behind only gives a looser bound. */
   public Moment now() {
-    return clocks.now();
+    UUID logId = applier.logId();
+    return logId == null ? clocks.now() : clocks.now().withPosition(logId, applier.head());
   }
 
   public List<Feed> feeds() {
@@ -107,7 +109,12 @@ public final class Proofs {
 
   /** Records that the log holds all that the feed's sources had at the moment. */
   public CompletableFuture<Outcome> record(String feed, List<String> newSources, Moment moment) {
-    return submit.apply(new Proposal.Proof(feed, newSources, clocks.extended(moment)));
+    Moment extended = clocks.extended(moment);
+    UUID logId = applier.logId();
+    if (logId != null && moment.position(logId).isPresent()) {
+      extended = extended.withPosition(logId, moment.position(logId).getAsLong());
+    }
+    return submit.apply(new Proposal.Proof(feed, newSources, extended));
   }
 
   /** No write that is saved from now on is dated before this; 0 if that is not known. */

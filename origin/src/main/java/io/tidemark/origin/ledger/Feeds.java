@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The feeds that have declared themselves continuous, and how far each has proved to be saved. */
@@ -39,6 +41,11 @@ public final class Feeds {
       return provedNanos == null
           ? Tick.UNPROVED
           : PeerClock.longest(Math.max(0, atNanos - provedNanos));
+    }
+
+    /** It has saved all that it had when the log stood here; empty if its proofs did not say. */
+    public OptionalLong provedPosition(UUID logId) {
+      return proved.equals(Moment.NONE) ? OptionalLong.of(0) : proved.position(logId);
     }
   }
 

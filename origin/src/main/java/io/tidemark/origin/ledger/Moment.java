@@ -6,6 +6,8 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,6 +31,19 @@ public record Moment(Map<Long, Long> readings) {
       merged.pollFirstEntry();
     }
     return new Moment(Collections.unmodifiableMap(merged));
+  }
+
+  /** With a log's head as one more clock, which earlier releases keep as they do any other. */
+  public Moment withPosition(UUID logId, long head) {
+    var more = new LinkedHashMap<>(readings);
+    more.put(logId.getMostSignificantBits(), head);
+    return new Moment(Collections.unmodifiableMap(more));
+  }
+
+  /** The least that this log's head was; empty for a token of another log or an earlier release. */
+  public OptionalLong position(UUID logId) {
+    Long head = readings.get(logId.getMostSignificantBits());
+    return head == null ? OptionalLong.empty() : OptionalLong.of(head);
   }
 
   /** The moment this long before. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds a table and each of its writers to their {@link RateLimits}, at the leader. Each may run a
  * second ahead of its cap. A write of any size is taken while there is any room, and paid for by
- * the wait that follows. While that wait is long, small writes may use half of the cap. Safe on any thread.
+ * the wait that follows. While that wait is long, small writes may use half of the cap. Safe on any
+ * thread.
  */
 public final class RateCaps {
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();

@@ -100,14 +100,18 @@ public record StoredErasures(BuildSite site, Job job) {
     return found;
   }
 
+  /** See {@link ErasureEvent#followed}. */
+  public static long followed(Batch.Contents contents) {
+    return contents.stated().sources().stream()
+        .filter(source -> source.name().equals(Copy.SOURCE))
+        .mapToLong(Cursors.Source::offset)
+        .findAny()
+        .orElse(ErasureEvent.NOT_COPIED);
+  }
+
   private static List<ErasureEvent> events(Batch batch) {
     Batch.Contents contents = batch.contents();
-    long followed =
-        contents.stated().sources().stream()
-            .filter(source -> source.name().equals(Copy.SOURCE))
-            .mapToLong(Cursors.Source::offset)
-            .findAny()
-            .orElse(ErasureEvent.NOT_COPIED);
+    long followed = followed(contents);
     var events = new ArrayList<ErasureEvent>();
     long after = batch.after();
     for (Write write : contents.writes()) {

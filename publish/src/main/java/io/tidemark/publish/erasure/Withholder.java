@@ -9,14 +9,11 @@ import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
-import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
 import io.tidemark.origin.control.Erasures;
-import io.tidemark.origin.ledger.FeedNotes;
 import io.tidemark.origin.ledger.Feeds;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Moment;
-import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.publish.build.BuildSite;
@@ -24,7 +21,6 @@ import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.StoredErasures;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -41,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * seed and never changes. Safe on any thread.
  */
 public final class Withholder {
+  private static final String WHEN = "after the backup that was restored";
+
   private final BuildSite site;
   private final LateReplays replays;
   private final Supplier<@Nullable RestorePoint> seed;
@@ -177,26 +175,13 @@ public final class Withholder {
           faults.add(Receipt.Fault.keyErased(parts.size(), i));
           break;
         }
-        changes.set(i, nothing(change));
+        changes.set(i, Withholding.nothing(change));
       }
       parts.add(Write.of(changes));
     }
     return faults.isEmpty() || save.separate()
         ? new Proposal.Save(save.claim(), parts, save.separate(), save.faults()).without(faults)
-        : refused(save, faults.getFirst().change());
-  }
-
-  private static Proposal refused(Proposal.Save save, int change) {
-    String message =
-        "changes[%d]: its key was erased after the backup that was restored, and this change may be older than that; send the write without it"
-            .formatted(change);
-    return new Proposal.Decline(
-        save.claim(), new Outcome.Refused(Outcome.Reason.KEY_ERASED, message, change));
-  }
-
-  /** It keeps the change's place, by which the sender is told of faults. */
-  private static Change nothing(Change change) {
-    return Change.removeTags(change.key(), List.of());
+        : Withholding.refused(save, faults.getFirst().change(), WHEN);
   }
 
   /** Whether its feed has shown this log to hold all that the source had. */
@@ -230,57 +215,22 @@ public final class Withholder {
         }
         if (!withheld.isSure(key, sender, offset)) {
           if (Screen.isWriter(sender)) {
-            return refused(save, i);
+            return Withholding.refused(save, i, WHEN);
           }
           doubtful.add(offset);
         }
         if (keepsPlaces) {
-          changes.add(erases ? Change.delete(change.key()) : nothing(change));
+          changes.add(erases ? Change.delete(change.key()) : Withholding.nothing(change));
         }
       }
       parts.add(new Write(changes, write.source(), write.offsets(), write.gap()));
     }
+    // A hash cannot be looked for in a record that is set aside again, so none keeps its copy.
     IdempotencyKey claim =
         save.claim() instanceof IdempotencyKey.Offsets offsets
-            ? screened(offsets, withheld, doubtful)
+            ? Withholding.settingAside(
+                offsets, doubtful, one -> withheld.reaches(sender, one.offset()))
             : save.claim();
     return new Proposal.Save(claim, parts, save.separate(), save.faults());
-  }
-
-  /** One entry for each write, as a write may have many thousands. */
-  private static Unusable undated(NavigableSet<Long> offsets) {
-    String message =
-        "changes to an erased key were left out here, as it is not known whether they are older than its erasure. Read them from their feed, send any newer ones to it again, and dismiss this";
-    return new Unusable(
-        offsets.getFirst(),
-        offsets.getLast(),
-        offsets.size(),
-        "erasure_undated",
-        message,
-        null,
-        null);
-  }
-
-  /** A hash cannot be looked for in a record that is set aside again, so none keeps its copy. */
-  private static IdempotencyKey screened(
-      IdempotencyKey.Offsets claim, Withheld withheld, NavigableSet<Long> doubtful) {
-    FeedNotes notes = claim.notes();
-    List<Unusable> bare =
-        notes.unusable().stream()
-            .map(one ->
-                one.mayQuote() && withheld.reaches(claim.source(), one.offset())
-                    ? one.redacted()
-                    : one)
-            .collect(Collectors.toCollection(ArrayList::new));
-    if (!doubtful.isEmpty()) {
-      bare.add(undated(doubtful));
-    }
-    return new IdempotencyKey.Offsets(
-        claim.source(),
-        claim.after(),
-        claim.through(),
-        claim.setAside() + doubtful.size(),
-        claim.identity(),
-        notes.withUnusable(bare));
   }
 }

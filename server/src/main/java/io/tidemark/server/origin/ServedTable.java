@@ -34,6 +34,7 @@ import io.tidemark.publish.Publisher;
 import io.tidemark.publish.build.EmptyVersion;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.RoomClaims;
+import io.tidemark.publish.erasure.BacklogScreen;
 import io.tidemark.publish.erasure.Withholder;
 import io.tidemark.server.routes.AdminRoutes;
 import io.tidemark.server.routes.CutRoutes;
@@ -129,6 +130,9 @@ final class ServedTable {
     rollbacks = new Rollbacks(state, publisher.on(threads));
     var seeds = new RestoreRoutes(consensus, publisher.site(), awaitsRestore);
     var withholder = new Withholder(publisher.site(), consensus::seed, consensus.proofs()::feeds);
+    var backlogs =
+        new BacklogScreen(
+            publisher.site(), consensus.proofs()::feeds, consensus.proofs()::lagNanos);
     observer =
         new StatusAssembler(
             host.self().name(),
@@ -161,7 +165,7 @@ final class ServedTable {
     new WriteRoutes(
             consensus,
             () -> lacksEmptyVersion.getAsBoolean() ? "this new table to go live" : seeds.awaited(),
-            withholder::filter)
+            proposal -> withholder.filter(backlogs.filter(proposal)))
         .addTo(http);
     new FeedRoutes(consensus).addTo(http);
     publishes.register(http, consensus::isLeader);

@@ -86,7 +86,13 @@ final class WriteBody {
             Hashing.xxh3_64().hashBytesToLong(bytes),
             write.follows(),
             write.erased());
-    return new Proposal.Save(claim, List.of(Write.of(write.changes())), false, List.of());
+    return new Proposal.Save(
+        claim,
+        List.of(Write.of(write.changes())),
+        false,
+        List.of(),
+        false,
+        write.erasedMeanwhile());
   }
 
   private static void countSent(WriteSize size, Change change) {

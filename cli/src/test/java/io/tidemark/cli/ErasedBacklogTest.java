@@ -1,0 +1,152 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.http.Call;
+import io.tidemark.origin.ledger.Moment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What waited in a feed during an erasure does not bring the row back, and all else is saved. */
+class ErasedBacklogTest {
+  @TempDir Path dir;
+  private OneOrigin origin;
+  private int offset = -1;
+  private int seq;
+
+  @BeforeEach
+  void start() throws IOException {
+    origin = new OneOrigin(dir, json("{'key': 'ann', 'tags': {'city': 'Oslo'}}\n"));
+    prove("null");
+  }
+
+  @AfterEach
+  void stop() {
+    origin.close();
+  }
+
+  private static String json(String text) {
+    return text.replace('\'', '"');
+  }
+
+  private String token() {
+    return origin.call(Call.post("/v1/feeds/token")).get("token").toString();
+  }
+
+  private void prove(String token) {
+    String proof = json("{'feed': 's', 'token': %s, 'ends': {'s-0': %d}}").formatted(token, offset);
+    origin.call(Call.post("/v1/feeds/proof").json(proof.getBytes(UTF_8)));
+  }
+
+  private void fallBehind() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> origin.call(Call.get("/v1/feeds")).at("/feeds/0/lag_ms").asLong() > 1100);
+  }
+
+  private void erase(String key) {
+    origin.write(
+        json("{'writer': 'clerk', 'seq': %d, 'changes': [{'op': 'erase', 'key': '%s'}]}")
+            .formatted(++seq, key));
+  }
+
+  private static String put(String key) {
+    return "'op': 'put', 'key': '%s', 'tags': {'a': '1'}".formatted(key);
+  }
+
+  private void send(String change) {
+    offset++;
+    origin.write(
+        json(
+            "{'source': 's-0', 'after': %d, 'through': %d, 'changes': [{%s, 'offset': %d}]}"
+                .formatted(offset - 1, offset, change, offset)));
+  }
+
+  @Test
+  void aBacklogIsSetAsideUntilAProofHasPassedTheErasure() {
+    String early = token();
+    prove(early);
+    erase("ann");
+    fallBehind();
+    send(put("ann"));
+    prove(early);
+    erase("bob");
+    send(put("bob"));
+    send(put("cy"));
+    assertThat(origin.rows()).singleElement().asString().contains("cy");
+    assertThat(origin.run("set-aside", "--json").out())
+        .contains("erasure_undated")
+        .doesNotContain("bob");
+
+    prove(token());
+    fallBehind();
+    send(put("ann"));
+    assertThat(origin.rows()).hasSize(2);
+  }
+
+  @Test
+  void soIsThatOfANewFeedAfterTheLogHasDroppedTheErasure() throws IOException {
+    erase("ann");
+    origin.close();
+    origin = new OneOrigin(dir, Duration.ofSeconds(1));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> !origin.run("status", "--json").out().matches("(?s).*\"log_after\" ?: ?0.*"));
+    send(put("ann"));
+    send(put("cy"));
+    assertThat(origin.rows()).singleElement().asString().contains("cy");
+  }
+
+  @Test
+  void aFeedsOwnErasureIsInOrderAndHidesNoOther() {
+    erase("ann");
+    for (String key : new String[] {"ann", "bob"}) {
+      send("'op': 'erase', 'key': '%s'".formatted(key));
+      send(put(key));
+    }
+    assertThat(origin.rows()).singleElement().asString().contains("bob");
+  }
+
+  @Test
+  void writeErasesThoughAFeedIsDown() throws IOException {
+    Path input = Files.writeString(dir.resolve("input"), json("{'op': 'erase', 'key': 'ann'}\n"));
+    assertThat(origin.run("write", input).code()).isZero();
+    send(put("ann"));
+    assertThat(origin.rows()).isEmpty();
+  }
+
+  @Test
+  void aFollowerAsksAboutOthersErasuresAlone() throws IOException {
+    erase("ann");
+    // The bad line ends the follower before it can prove.
+    String lines = "{'op': 'erase', 'key': 'bob'}\n";
+    Path file = Files.writeString(dir.resolve("feed"), json(lines + "bad\n"));
+    assertThat(origin.run("write", "--follow", file).err()).contains("line 2");
+    lines += "{" + put("bob") + "}\n";
+    Files.writeString(file, json(lines + "bad\n"));
+    assertThat(origin.run("write", "--follow", file).err()).contains("line 3");
+    Files.writeString(file, json(lines + "{" + put("ann") + "}\nbad\n"));
+    assertThat(origin.run("write", "--follow", file).err()).contains("line 3", "--erased skip");
+    assertThat(origin.run("write", "--follow", file, "--erased", "skip").err()).contains("line 4");
+    assertThat(origin.rows()).singleElement().asString().contains("bob");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "that proof has no position")
+  void aFeedThatLastProvedToAnotherLogOrReleaseBringsNoRowBack() {
+    prove('"' + new Moment(Map.of(1L, 1L)).token() + '"');
+    erase("ann");
+    send(put("ann"));
+    assertThat(origin.rows()).isEmpty();
+  }
+}

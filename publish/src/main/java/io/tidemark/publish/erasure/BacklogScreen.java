@@ -1,0 +1,131 @@
+package io.tidemark.publish.erasure;
+
+import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.KeyHash;
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.Erased;
+import io.tidemark.core.Change;
+import io.tidemark.core.Write;
+import io.tidemark.origin.ledger.Feeds.Feed;
+import io.tidemark.origin.ledger.IdempotencyKey;
+import io.tidemark.origin.ledger.Proposal;
+import io.tidemark.publish.build.BuildSite;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * Keeps a continuous feed's backlog from bringing back a row that was erased while it waited. Such
+ * a change may be older than the erasure, so it is set aside if it has a source, and a followed
+ * file's is refused. Safe on any thread.
+ */
+public final class BacklogScreen {
+  /** A feed that lags by less is taken to send each record as it is made. */
+  private static final Duration BEHIND = Duration.ofSeconds(1);
+
+  private final BuildSite site;
+  private final Supplier<List<Feed>> feeds;
+  private final ToLongFunction<Feed> lagNanos;
+  private final Map<String, MissedErasures> byFeed = new ConcurrentHashMap<>();
+
+  public BacklogScreen(BuildSite site, Supplier<List<Feed>> feeds, ToLongFunction<Feed> lagNanos) {
+    this.site = site;
+    this.feeds = feeds;
+    this.lagNanos = lagNanos;
+  }
+
+  /** The proposal as it may be saved. It blocks only for a feed that is behind an erasure. */
+  public Proposal filter(Proposal proposal) {
+    return proposal instanceof Proposal.Save save
+            && (site.erasures().state().last() > 0 || Write.anyErasure(save.parts()))
+        ? feedOf(save.claim()).map(feed -> filter(save, feed)).orElse(save)
+        : proposal;
+  }
+
+  private Optional<Feed> feedOf(IdempotencyKey claim) {
+    return switch (claim) {
+      case IdempotencyKey.Offsets offsets ->
+          feeds.get().stream().filter(feed -> feed.sources().contains(offsets.source())).findAny();
+      case IdempotencyKey.Marked marked when marked.name().startsWith(Bookmark.OF_FILE) ->
+          feeds.get().stream()
+              .filter(feed -> feed.name().endsWith(Bookmark.feedEnding(marked.name())))
+              .findAny();
+      default -> Optional.empty();
+    };
+  }
+
+  private Proposal filter(Proposal.Save save, Feed feed) {
+    OptionalLong proved = feed.provedPosition(site.catalog().logId());
+    if (proved.isEmpty()) {
+      return save;
+    }
+    MissedErasures missed = missedBy(feed, proved.getAsLong());
+    Proposal screened = save;
+    if (site.erasures().state().last() > missed.after
+        && lagNanos.applyAsLong(feed) > BEHIND.toNanos()) {
+      ErasureList erased = missed.keys(feed.sources());
+      screened = erased.size() == 0 ? save : withhold(save, erased);
+    }
+    if (screened instanceof Proposal.Save && save.claim() instanceof IdempotencyKey.Marked) {
+      save.parts().stream()
+          .flatMap(part -> part.changes().stream())
+          .filter(change -> change.op() == Change.Op.ERASE)
+          .forEach(change -> missed.expectOwn(change.key()));
+    }
+    return screened;
+  }
+
+  private MissedErasures missedBy(Feed feed, long proved) {
+    MissedErasures old = byFeed.get(feed.name());
+    if (old != null && old.after == proved && !old.isOvertaken()) {
+      return old;
+    } else if (old == null) {
+      byFeed.keySet().retainAll(feeds.get().stream().map(Feed::name).toList());
+    }
+    var missed = new MissedErasures(site, proved);
+    byFeed.put(feed.name(), missed);
+    return missed;
+  }
+
+  private static Proposal withhold(Proposal.Save save, ErasureList erased) {
+    KeyHash.Hasher hasher = erased.hasher();
+    var parts = new ArrayList<Write>();
+    var doubtful = new TreeSet<Long>();
+    for (Write write : save.parts()) {
+      var changes = new ArrayList<>(write.changes());
+      for (int i = 0; i < changes.size(); i++) {
+        Change change = changes.get(i);
+        if (!bringsData(change) || erased.find(hasher.of(change.key())) == null) {
+          continue;
+        } else if (save.claim() instanceof IdempotencyKey.Offsets claim) {
+          doubtful.add(write.offsets().isEmpty() ? claim.through() : write.offsets().get(i));
+        } else if (save.erased() == Erased.SAVE) {
+          return save;
+        } else if (save.erased() == Erased.ASK) {
+          return Withholding.refused(save, i, "while this file had lines that were not saved");
+        }
+        changes.set(i, Withholding.nothing(change));
+      }
+      parts.add(new Write(changes, write.source(), write.offsets(), write.gap()));
+    }
+    IdempotencyKey claim =
+        save.claim() instanceof IdempotencyKey.Offsets offsets
+            ? Withholding.settingAside(offsets, doubtful, new HashedMentions(erased)::mayName)
+            : save.claim();
+    return new Proposal.Save(claim, parts, save.separate(), save.faults());
+  }
+
+  private static boolean bringsData(Change change) {
+    return switch (change.op()) {
+      case DELETE, REMOVE_TAGS, ERASE -> false;
+      default -> true;
+    };
+  }
+}

@@ -1,0 +1,110 @@
+package io.tidemark.publish.erasure;
+
+import io.tidemark.api.erasure.ErasureEvent;
+import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.KeyHash;
+import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
+import io.tidemark.origin.control.Erasures;
+import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.Logged;
+import io.tidemark.publish.build.StoredErasures;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The keys that other senders have erased since one feed last proved. Safe on any thread. */
+final class MissedErasures {
+  /** The feed has saved all that it had when the log stood here. */
+  final long after;
+
+  private final BuildSite site;
+
+  /** A followed file's changes have no source, so its own erasures are known by their keys. */
+  private final Set<ChunkId> own = new HashSet<>();
+
+  private @Nullable ErasureList keys;
+  private long read;
+
+  MissedErasures(BuildSite site, long after) {
+    this.site = site;
+    this.after = after;
+  }
+
+  synchronized void expectOwn(byte[] key) {
+    own.add(ChunkId.of(key));
+  }
+
+  /** Blocks while it reads what has been erased since the last call. */
+  synchronized ErasureList keys(Set<String> ownSources) {
+    Erasures state = site.erasures().state();
+    ErasureList known = keys != null ? keys : listed(state, ownSources);
+    long from = keys != null ? read : Math.max(after, state.listedAt());
+    var found = new ArrayList<ErasureList.Entry>();
+    find(from, state.last(), known.hasher(), ownSources, found);
+    read = Math.max(from, state.last());
+    keys = found.isEmpty() ? known : known.with(found, read);
+    return keys;
+  }
+
+  /** Whether the log has dropped what it has yet to read. */
+  synchronized boolean isOvertaken() {
+    return keys != null && read < Math.min(site.log().after(), site.erasures().state().last());
+  }
+
+  private ErasureList listed(Erasures state, Set<String> ownSources) {
+    if (state.list() == null || state.listedAt() <= after) {
+      return ErasureList.empty(site.catalog().logId());
+    }
+    ErasureList all = new StoredErasures(site, new Job()).at(state, 0, _ -> {});
+    long dropped = Math.max(site.log().after(), all.erasureHistory().since());
+    var found = new ArrayList<ErasureList.Entry>();
+    all.entries()
+        .filter(entry -> entry.position() > after && entry.position() <= dropped)
+        .forEach(found::add);
+    long from = Math.max(after, dropped);
+    KeyHash.Hasher hasher = all.hasher();
+    for (ErasureEvent event : all.erasureHistory().events()) {
+      find(Math.max(from, event.after()), event.through(), hasher, ownSources, found);
+    }
+    return all.withoutKeys().with(found, state.listedAt());
+  }
+
+  private void find(
+      long from,
+      long through,
+      KeyHash.Hasher hasher,
+      Set<String> ownSources,
+      List<ErasureList.Entry> found) {
+    site.log()
+        .range(from, through)
+        .forEachRemaining(batch -> {
+          var erasures = new ArrayList<ErasureList.Entry>();
+          Logged.forEach(
+              batch,
+              from,
+              through,
+              logged -> {
+                if (logged.change().op() == Change.Op.ERASE && !isOwn(logged, ownSources)) {
+                  erasures.add(
+                      new ErasureList.Entry(hasher.of(logged.change().key()), logged.position()));
+                }
+              });
+          // A standby has no proofs of the feeds that it takes over, and would doubt all that it
+          // copied.
+          if (!erasures.isEmpty()
+              && StoredErasures.followed(batch.contents()) == ErasureEvent.NOT_COPIED) {
+            found.addAll(erasures);
+          }
+        });
+  }
+
+  private boolean isOwn(Logged erasure, Set<String> ownSources) {
+    return erasure.source().isEmpty()
+        ? own.remove(ChunkId.of(erasure.change().key()))
+        : ownSources.contains(erasure.source());
+  }
+}

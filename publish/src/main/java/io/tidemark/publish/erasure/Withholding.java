@@ -1,0 +1,65 @@
+package io.tidemark.publish.erasure;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Unusable;
+import io.tidemark.origin.ledger.FeedNotes;
+import io.tidemark.origin.ledger.IdempotencyKey;
+import io.tidemark.origin.ledger.Outcome;
+import io.tidemark.origin.ledger.Proposal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** What becomes of a change that may be older than its key's erasure. */
+final class Withholding {
+  private Withholding() {}
+
+  static Proposal refused(Proposal.Save save, int change, String when) {
+    String message =
+        "changes[%d]: its key was erased %s, and this change may be older than that; send the write without it"
+            .formatted(change, when);
+    return new Proposal.Decline(
+        save.claim(), new Outcome.Refused(Outcome.Reason.KEY_ERASED, message, change));
+  }
+
+  /** It keeps the change's place, by which the sender is told of faults. */
+  static Change nothing(Change change) {
+    return Change.removeTags(change.key(), List.of());
+  }
+
+  /** One entry for each write, as a write may have many thousands. */
+  private static Unusable undated(NavigableSet<Long> offsets) {
+    String message =
+        "changes to an erased key were left out here, as it is not known whether they are older than its erasure. Read them from their feed, send any newer ones to it again, and dismiss this";
+    return new Unusable(
+        offsets.getFirst(),
+        offsets.getLast(),
+        offsets.size(),
+        "erasure_undated",
+        message,
+        null,
+        null);
+  }
+
+  /** The claim with these offsets set aside, and with no copy of the records that it redacts. */
+  static IdempotencyKey settingAside(
+      IdempotencyKey.Offsets claim, NavigableSet<Long> doubtful, Predicate<Unusable> redacts) {
+    FeedNotes notes = claim.notes();
+    List<Unusable> bare =
+        notes.unusable().stream()
+            .map(one -> one.mayQuote() && redacts.test(one) ? one.redacted() : one)
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (!doubtful.isEmpty()) {
+      bare.add(undated(doubtful));
+    }
+    return new IdempotencyKey.Offsets(
+        claim.source(),
+        claim.after(),
+        claim.through(),
+        claim.setAside() + doubtful.size(),
+        claim.identity(),
+        notes.withUnusable(bare));
+  }
+}

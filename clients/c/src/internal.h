@@ -58,7 +58,7 @@ struct tidemark_table {
   char *path;
   int64_t boot_offset_nanos;
   _Atomic int64_t latest_time, guessed_time;
-  _Atomic uint64_t time_log;
+  _Atomic uint64_t time_log, adoptions;
   _Atomic int64_t check_at_nanos;  // By the coarse clock, as is `former_until_nanos`.
   atomic_size_t holders;
   // `tables_lock` guards changes to the rest.

@@ -320,9 +320,7 @@ static int64_t raise_to(_Atomic int64_t *highest, int64_t time) {
   return was < time ? time : was;
 }
 
-int64_t tidemark_time(tidemark_view *view) {
-  if (!view->open) return -1;
-  if (view->time >= 0) return view->time;
+static int64_t advance_time(const tidemark_view *view) {
   tidemark_table *table = view->table;
   uint64_t log = header_word(view->file, AT_LOG);
   if (log != UNSTATED && log != table->time_log && atomic_exchange(&table->time_log, log) != UNSTATED) {
@@ -338,11 +336,24 @@ int64_t tidemark_time(tidemark_view *view) {
       if (guessed - now <= MOST_SKEW_SECONDS) raise_to(&table->latest_time, guessed);
       atomic_store(&table->guessed_time, 0);
     }
-    return view->time = raise_to(&table->latest_time, now);
+    return raise_to(&table->latest_time, now);
   }
   // The wall clock may be wrong, so it stands in only until the log's time is known.
   int64_t guess = raise_to(&table->guessed_time, nanos(CLOCK_REALTIME) / BILLION);
-  return view->time = guess > known ? guess : known;
+  return guess > known ? guess : known;
+}
+
+int64_t tidemark_time(tidemark_view *view) {
+  if (!view->open) return -1;
+  if (view->time >= 0) return view->time;
+  if ((int64_t)view->state[LOG_LEAD] == INT64_MIN) return view->time = advance_time(view);
+  tidemark_table *table = view->table;
+  uint64_t adoptions = view->state[DIRECTORY] >> 32;
+  if (table->adoptions != adoptions) atomic_store(&table->latest_time, 0);
+  view->time = advance_time(view);
+  // Noted afterwards, so that the next view forgets the time of one from before an adoption.
+  if (table->adoptions != adoptions) atomic_store(&table->adoptions, adoptions);
+  return view->time;
 }
 
 int64_t tidemark_staleness_ms(const tidemark_view *view) {

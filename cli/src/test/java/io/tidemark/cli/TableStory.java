@@ -72,13 +72,16 @@ public abstract class TableStory {
   }
 
   protected SidecarNode sidecar(String... tables) throws Exception {
-    var node =
-        SidecarNode.start(
-            NodeOptions.loopback(dir.resolve("sidecar"), "sidecar", List.of(origin.url())),
-            Subscriber.builder().tables(tables),
-            null);
+    SidecarNode node = startSidecar(tables);
     node.subscriber().table(tables[0]).awaitPosition(1, LIMIT);
     return node;
+  }
+
+  protected SidecarNode startSidecar(String... tables) throws Exception {
+    return SidecarNode.start(
+        NodeOptions.loopback(dir.resolve("sidecar"), "sidecar", List.of(origin.url())),
+        Subscriber.builder().tables(tables),
+        null);
   }
 
   /** A build of the one row k. */

@@ -6,7 +6,6 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
-import io.tidemark.core.TablePolicy;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
@@ -198,7 +197,7 @@ final class Incarnation {
         bulk.bytesSent() + (before == null ? 0 : before.bulkBytesSent()),
         bulk.bytesReceived() + (before == null ? 0 : before.bulkBytesReceived()),
         bulk.bytesReceived(Role.SUBSCRIBER) + (before == null ? 0 : before.bulkBytesFromPeers()),
-        catalog == null ? TablePolicy.DEFAULT : catalog.policy(),
+        replica.policy(),
         catalog == null ? List.of() : catalog.features());
   }
 

@@ -111,6 +111,10 @@ public final class ClusterFollower {
                   && ownSource().filter(own -> own.path("retired").asBoolean(false)).isPresent();
         }
         requireTables(upstream.origins());
+        // A cluster that takes one more table is in use, and cannot be started afresh.
+        if (origins.table().isDefault() && !tables.isSeeded()) {
+          features.requireNoneAhead();
+        }
         if (resumes && !options.allowDoubles()) {
           RunBookmarks.requireNoneRepeated(upstream, new Upstream(origins));
         }

@@ -5,8 +5,11 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Features;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
 import java.time.Duration;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Tells this cluster which features the followed one has enabled. It enables no others, as it must
@@ -22,6 +25,29 @@ final class FeatureWord {
   FeatureWord(Upstream upstream, Origins origins) {
     this.upstream = upstream;
     this.origins = origins;
+  }
+
+  /** Refuses a cluster that enabled a feature before it could know whose nodes it is to serve. */
+  void requireNoneAhead() {
+    JsonNode there = features(upstream.origins());
+    if (there.isEmpty()) {
+      return; // Release 0.3.0.
+    }
+    for (JsonNode here : features(origins)) {
+      JsonNode name = here.path("name");
+      if (here.path("enabled").asBoolean()
+          && there
+              .valueStream()
+              .noneMatch(its -> its.path("name").equals(name) && its.path("lacked_by").isEmpty())) {
+        throw new Failure(
+            "this cluster has enabled the feature %s, which nodes of the followed one lack, so it could not take them over. Upgrade them first, or start this cluster again on empty folders with --await-restore"
+                .formatted(name.asString()));
+      }
+    }
+  }
+
+  private static JsonNode features(Origins cluster) {
+    return Replies.tree(cluster.call(Call.get("/v1/fleet"))).path("features");
   }
 
   /** It is repeated, as only the memory of the origin that hears it keeps it. */

@@ -8,6 +8,7 @@ import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Shards;
+import io.tidemark.core.TablePolicy;
 import io.tidemark.core.VersionId;
 import io.tidemark.core.VersionStates;
 import io.tidemark.core.io.Disk;
@@ -23,6 +24,7 @@ import io.tidemark.stream.tree.FormerLogReader;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -63,6 +65,7 @@ public final class Replica {
   private final Rebuilding rebuilding;
   private Target target;
   private Runnable stopListening = () -> {};
+  private volatile @Nullable TablePolicy ownPolicy;
   private @Nullable Health told;
   private boolean toldReady;
   private boolean stepScheduled;
@@ -396,6 +399,9 @@ public final class Replica {
     Catalog catalog = parts.feed().catalog();
     Served served = parts.served();
     Outcomes outcomes = planner.outcomes();
+    if (catalog != null && !served.foreign()) {
+      ownPolicy = catalog.policy();
+    }
     boolean wasReady = ready();
     standing.post(
         new ReplicaHealth.Facts(
@@ -468,6 +474,13 @@ public final class Replica {
   /** On the loop only: the catalog that it goes by. */
   public @Nullable Catalog catalog() {
     return parts.feed().catalog();
+  }
+
+  /** That of the served history, unless no catalog of that one was ever in reach. */
+  public TablePolicy policy() {
+    Catalog offered = catalog();
+    return Objects.requireNonNullElse(
+        ownPolicy, offered == null ? TablePolicy.DEFAULT : offered.policy());
   }
 
   /** The name of its primary parent; null when it has none. */

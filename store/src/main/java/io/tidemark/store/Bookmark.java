@@ -192,6 +192,10 @@ public final class Bookmark {
   }
 
   static LeftState leftWith(FileState last) {
-    return new LeftState(last.version(), last.position(), ByteBuffer.wrap(body(noteOf(last))));
+    return new LeftState(
+        last.version(),
+        last.position(),
+        last.times().adoptions(),
+        ByteBuffer.wrap(body(noteOf(last))));
   }
 }

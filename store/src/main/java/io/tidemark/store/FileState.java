@@ -41,8 +41,14 @@ record FileState(
    * @param wallLeadMillis by how much the wall clock led that clock: see {@link Pauses}
    * @param logLeadMillis by how much the log's time did: see {@link ViewClock}
    * @param leastSeconds the earliest time that a view may have
+   * @param adoptions how often the time has started again, with another history's
    */
-  record Times(long freshAsOfNanos, long wallLeadMillis, long logLeadMillis, long leastSeconds) {
+  record Times(
+      long freshAsOfNanos,
+      long wallLeadMillis,
+      long logLeadMillis,
+      long leastSeconds,
+      long adoptions) {
     /** The same, by a clock that is so far ahead. */
     Times shifted(long nanos) {
       long millis = nanos / 1_000_000;
@@ -50,7 +56,8 @@ record FileState(
           freshAsOfNanos == Table.UNKNOWN ? Table.UNKNOWN : freshAsOfNanos + nanos,
           wallLeadMillis - millis,
           logLeadMillis == ViewClock.UNSET ? ViewClock.UNSET : logLeadMillis - millis,
-          leastSeconds);
+          leastSeconds,
+          adoptions);
     }
   }
 
@@ -62,7 +69,7 @@ record FileState(
     Times stored = times.shifted(-TimeNamespace.OFFSET_NANOS);
     long[] words = {
       step,
-      directory,
+      directory | times.adoptions << Integer.SIZE,
       version,
       position,
       rows,
@@ -98,7 +105,8 @@ record FileState(
         words[3],
         words[4],
         words[5],
-        new Times(words[6], words[7], words[8], words[9]).shifted(TimeNamespace.OFFSET_NANOS),
+        new Times(words[6], words[7], words[8], words[9], words[1] >>> Integer.SIZE)
+            .shifted(TimeNamespace.OFFSET_NANOS),
         new Digest(words[10], words[11]),
         new Place(words[12], words[13], words[14]));
   }

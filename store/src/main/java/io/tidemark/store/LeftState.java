@@ -3,4 +3,4 @@ package io.tidemark.store;
 import java.nio.ByteBuffer;
 
 /** The last state in a shared file, with the note of its {@link Bookmark}. */
-public record LeftState(long version, long position, ByteBuffer note) {}
+public record LeftState(long version, long position, long adoptions, ByteBuffer note) {}

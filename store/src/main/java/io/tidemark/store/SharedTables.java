@@ -68,7 +68,7 @@ public final class SharedTables {
         onUnfit.accept(String.valueOf(e.getMessage()));
       }
       Table table = create(owned, groups, settings, clock);
-      table.engine().shared().bookmark.displacing(left);
+      table.engine().shared().displace(left);
       return owning(owned, table);
     } catch (IOException | RuntimeException | Error e) {
       owned.close();

@@ -32,6 +32,7 @@ final class Sharing {
   private @Nullable FileState wiped;
 
   private int directory;
+  private long adoptions;
   private boolean shown;
   private long checkedNanos;
 
@@ -62,9 +63,21 @@ final class Sharing {
 
   /** Goes on with its time for views, and returns when its state was surely fresh. */
   long inheritTimes(FileState.Times times) {
+    adoptions = times.adoptions();
     engine.viewClock.set(times.logLeadMillis(), 0);
     engine.viewClock.atLeast(times.leastSeconds());
     return Pauses.earliest(times.freshAsOfNanos(), times.wallLeadMillis(), clock);
+  }
+
+  /** Takes the place of a file that could not be taken over, and that readers still have. */
+  void displace(@Nullable LeftState left) {
+    bookmark.displacing(left);
+    adoptions = left == null ? 0 : left.adoptions();
+  }
+
+  /** Has readers forget the time of their earlier views, from the next state on. */
+  void restartTime() {
+    adoptions++;
   }
 
   /** Moves on to a directory that no valid view reads, in which every shard must then be listed. */
@@ -97,7 +110,8 @@ final class Sharing {
         engine.pauses.earliest(freshAsOfNanos),
         wallLeadMillis,
         engine.viewClock.leadMillis(),
-        engine.viewClock.knownSeconds());
+        engine.viewClock.knownSeconds(),
+        adoptions);
   }
 
   void publish(State state, Digest digest) {

@@ -794,8 +794,11 @@ public final class Table implements AutoCloseable {
     requireWhole();
     taps.endRuns();
     torn = true;
-    if (otherLog) {
+    if (otherLog && engine.offeredClock != null) {
       engine.viewClock = engine.stageClock();
+      if (engine.sharing != null) {
+        engine.sharing.restartTime();
+      }
     }
     forgetOfferedTime();
     if (otherLog || stagedPosition < position) {

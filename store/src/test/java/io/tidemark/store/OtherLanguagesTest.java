@@ -523,6 +523,23 @@ class OtherLanguagesTest {
   }
 
   @Test
+  void soItDoesWithAnotherHistoryOfTheSameLog() throws IOException {
+    table.describeLog(new UUID(0, 1), 0);
+    table.timeIsAtLeast(30);
+    table.freshAsOf(0);
+    assertThat(openBoth().time()).isEqualTo(30);
+
+    table.setOfferedTime(Long.MIN_VALUE / 4, 0);
+    Stage adopted = table.stage(1, 0);
+    adopted.replace(new Model().snapshot(0, Shards.COUNT));
+    adopted.switchOver(true);
+    table.close();
+    openWriter();
+    table.freshAsOf(0);
+    assertThat(openBoth().time()).isZero();
+  }
+
+  @Test
   void itLeavesAHaltedVersionInADeletedFileOnlyForALaterOne() throws IOException {
     var log = new UUID(0, 1);
     Timeline.refreshBySnapshot(table);

@@ -167,8 +167,10 @@ public record FleetStatus(
    * A change that a release after 0.4.0 brought, and that every node must have.
    *
    * @param reason what it waits for; empty once it is enabled
+   * @param lackedBy a few nodes that have reported without it; null from release 0.4.0
    */
-  public record Feature(String name, boolean enabled, String reason) {}
+  public record Feature(
+      String name, boolean enabled, String reason, @Nullable List<String> lackedBy) {}
 
   public record Expiry(String node, Instant at) {}
 

@@ -120,6 +120,21 @@ public final class FeatureGate {
     return waiting;
   }
 
+  /** A few of the nodes that hold a feature back, and that have reported without it. */
+  public List<String> lackedBy(String feature) {
+    return all()
+        .flatMap(gate -> gate.lackingHere(feature).stream().filter(gate::hasHeard))
+        .distinct()
+        .limit(MAX_NAMED)
+        .toList();
+  }
+
+  private boolean hasHeard(String node) {
+    return voters.get().contains(node)
+        ? standings.apply(node) != null
+        : surveys.get().sightings().containsKey(node);
+  }
+
   /** What the leader is to propose now, if anything. */
   public Optional<Command> due() {
     return offered().stream()

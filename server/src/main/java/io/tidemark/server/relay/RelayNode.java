@@ -29,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
@@ -89,7 +90,12 @@ public final class RelayNode implements RunningNode {
         });
     http.server().wholeNode().get(TableWatch.CARRIED_PATH, Permission.OBSERVE, this::carried);
     http.start(this::whyNotReady, this::whyNotReady, this::status, Json.object());
-    watch = new TableWatch(new Origins(options.origins(), credentials), cluster, this);
+    watch =
+        new TableWatch(
+            new Origins(options.origins(), credentials),
+            cluster,
+            this,
+            new DroppedLogs(host.disk()));
   }
 
   public static RelayNode start(NodeOptions options, BulkSettings bulk, StreamSettings stream)
@@ -158,11 +164,14 @@ public final class RelayNode implements RunningNode {
   }
 
   private Response carried(Request request) {
-    return Response.json(
-        tables.entrySet().stream()
-            .filter(table -> table.getValue().logId() != null && request.mayUse(table.getKey()))
-            .map(table -> table.getKey().toString())
-            .toList());
+    var logs = new TreeMap<String, UUID>();
+    tables.forEach((name, table) -> {
+      UUID log = table.logId();
+      if (log != null && request.mayUse(name)) {
+        logs.put(name.toString(), log);
+      }
+    });
+    return Response.json(logs);
   }
 
   /**

@@ -10,7 +10,6 @@ import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,13 +17,13 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Asks the origins which tables there are, and has a relay take and give up tables to match. */
 final class TableWatch implements AutoCloseable {
-  /** Where a relay lists the names of its tables. */
+  /** Where a relay gives the log of each of its tables, by name. */
   static final String CARRIED_PATH = "/v1/carried-tables";
 
   private static final Logger LOG = LoggerFactory.getLogger(TableWatch.class);
@@ -33,10 +32,11 @@ final class TableWatch implements AutoCloseable {
   private final Origins origins;
   private final HttpDirectory cluster;
   private final RelayNode relay;
-  private final Set<TableName> dropped = new HashSet<>();
+  private final DroppedLogs dropped;
   private final CountDownLatch closed = new CountDownLatch(1);
 
-  TableWatch(Origins origins, HttpDirectory cluster, RelayNode relay) {
+  TableWatch(Origins origins, HttpDirectory cluster, RelayNode relay, DroppedLogs dropped) {
+    this.dropped = dropped;
     this.cluster = cluster;
     this.origins = origins;
     this.relay = relay;
@@ -44,9 +44,11 @@ final class TableWatch implements AutoCloseable {
   }
 
   private void run() {
+    dropped.load();
     try {
       do {
         try {
+          dropped.saveIfDue();
           look();
         } catch (IOException | RuntimeException e) {
           // Each table's own status says that it is cut off, or that the disk fails.
@@ -69,11 +71,18 @@ final class TableWatch implements AutoCloseable {
     }
     list.tables().forEach(table -> listed.put(new TableName(table.name()), table.logId()));
     listed.keySet().forEach(relay::take);
-    dropped.removeAll(listed.keySet());
     for (Map.Entry<TableName, RelayedTable> held : relay.tables().entrySet()) {
-      if (!held.getKey().isDefault()
-          && isDropped(held.getKey(), held.getValue(), listed.get(held.getKey()))) {
-        dropped.add(held.getKey());
+      if (held.getKey().isDefault() || !held.getValue().hasReadItsDisk()) {
+        continue;
+      }
+      UUID current = listed.get(held.getKey());
+      Set<UUID> logs = held.getValue().logsHeld();
+      Set<UUID> gone =
+          logs.stream()
+              .filter(log -> !log.equals(current) && isDropped(held.getKey(), log))
+              .collect(Collectors.toSet());
+      if (!gone.isEmpty() || (logs.isEmpty() && current == null)) {
+        dropped.addAll(gone);
         relay.drop(held.getKey());
       }
     }
@@ -82,31 +91,23 @@ final class TableWatch implements AutoCloseable {
   /** A relay's list may be old or partial, so it only ever adds tables. */
   private void takeCarried(CompletableFuture<byte[]> answer) {
     try {
-      for (String name : Json.mapper().readValue(answer.join(), String[].class)) {
-        if (!dropped.contains(new TableName(name))) {
-          relay.take(new TableName(name));
-        }
-      }
+      Json.mapper()
+          .readTree(answer.join())
+          .forEachEntry((name, log) -> {
+            if (!dropped.has(UUID.fromString(log.asString()))) {
+              relay.take(new TableName(name));
+            }
+          });
     } catch (RuntimeException e) {
       LOG.debug("a relay did not list its tables: {}", Failures.describe(e));
     }
   }
 
   /** Origins that have lost their disks do not list it either, and children may still need it. */
-  private boolean isDropped(TableName name, RelayedTable table, @Nullable UUID listed) {
-    if (!table.hasReadItsDisk()) {
-      return false;
-    }
-    Set<UUID> logs = table.logsHeld();
-    return logs.isEmpty()
-        ? listed == null
-        : logs.stream()
-            .anyMatch(log ->
-                !log.equals(listed)
-                    && ask(
-                        HttpDirectory.askedBy(
-                            relay.node().name(), name, HttpDirectory.DROPPED_PATH + log),
-                        Boolean.class));
+  private boolean isDropped(TableName name, UUID log) {
+    return ask(
+        HttpDirectory.askedBy(relay.node().name(), name, HttpDirectory.DROPPED_PATH + log),
+        Boolean.class);
   }
 
   /** On a connection that stays open, unless the origins that it knows are gone. */

@@ -237,8 +237,12 @@ public record StatusAssembler(
 
   private List<FleetStatus.Feature> features(Catalog catalog) {
     var features = new ArrayList<FleetStatus.Feature>();
-    catalog.features().forEach(name -> features.add(new FleetStatus.Feature(name, true, "")));
-    gate.waiting().forEach((name, why) -> features.add(new FleetStatus.Feature(name, false, why)));
+    catalog
+        .features()
+        .forEach(name -> features.add(new FleetStatus.Feature(name, true, "", List.of())));
+    gate.waiting()
+        .forEach((name, why) ->
+            features.add(new FleetStatus.Feature(name, false, why, gate.lackedBy(name))));
     return features;
   }
 

@@ -57,6 +57,13 @@ class FeatureGateTest {
   }
 
   @Test
+  void onlyNodesThatHaveReportedWithoutItAreSaidToLackIt() {
+    voters.put("b", OLD);
+    voters.remove("c");
+    assertThat(gate.lackedBy("later")).containsExactly("b", "sub-3");
+  }
+
+  @Test
   void aVoterThatIsOldOrSilentHoldsItBackForEver() {
     story.actors.get("sub-3").nodeInfo = NEW;
     voters.put("b", OLD);

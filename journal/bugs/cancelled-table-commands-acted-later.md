@@ -6,4 +6,4 @@
 - **Fix:** They take one, and the origin confirms through the log that it is open. `/v1/table-tickets` serves admins who have no grant for the default table.
 - **Test:** `TablesTest`.
 - **Cost:** Two more requests for each command.
-- **Not done:** The ticket is not part of the entry itself, so an origin that stops between the confirmation and its proposal can still act late.
+- **Later:** The ticket was not part of the entry, so an origin that stopped between the confirmation and its proposal could still act late. The entry now names the ticket and its deadline, and the ticket's end is also an entry of the directory (`TableDirectoryTest`). That costs one more entry for each command.

@@ -5,10 +5,12 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidemark.core.io.Clock;
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -48,6 +50,17 @@ public final class SystemClock implements Clock {
   @Override
   public long nanos() {
     return read(CLOCK_BOOTTIME);
+  }
+
+  @Override
+  public String bootId() {
+    try {
+      return Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).stream()
+          .findFirst()
+          .orElse("");
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   /** The coarse monotonic clock would not see a suspension. */

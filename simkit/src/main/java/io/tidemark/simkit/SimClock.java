@@ -11,6 +11,7 @@ public final class SimClock implements Clock {
   private long baseNanos;
   private long baseTrueNanos;
   private double drift;
+  private String bootId = "";
   private long wallOffsetMillis;
 
   SimClock(Simulation sim) {
@@ -27,6 +28,15 @@ public final class SimClock implements Clock {
   @Override
   public long wallMillis() {
     return FIRST_WALL_MILLIS + sim.nanos() / 1_000_000 + wallOffsetMillis;
+  }
+
+  @Override
+  public String bootId() {
+    return bootId;
+  }
+
+  public void bootId(String id) {
+    bootId = id;
   }
 
   /** Makes the wall clock jump, to be wrong by this much. */

@@ -8,6 +8,7 @@ import io.tidemark.client.http.Origins;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -81,7 +82,7 @@ public final class Ticket implements AutoCloseable {
 
   /** The same for a change to the list of tables, which takes no grant for the default table. */
   public static JsonNode onceForTables(Origins cluster, Call call) {
-    for (String path : List.of(PATH, TableList.TICKETS_PATH)) {
+    for (String path : List.of(TableList.TICKETS_PATH, PATH)) {
       Ticket ticket;
       try {
         ticket = new Ticket(cluster, call, path);
@@ -147,16 +148,26 @@ public final class Ticket implements AutoCloseable {
     // One whose answer is lost may count too.
     lifetime = term.plus(age());
     try {
-      origins.call(
-          Call.post(path + "/" + name)
-              .query("lifetime_ms", lifetime.toMillis())
-              .retryFor(before.retryFor()));
+      manage(at ->
+          Call.post(at).query("lifetime_ms", lifetime.toMillis()).retryFor(before.retryFor()));
     } catch (RefusedException e) {
       if (!e.code().equals(ENDED)) {
         throw e;
       }
       lifetime = granted;
       lapsedEarly |= age().compareTo(lifetime) < 0;
+    }
+  }
+
+  /** An origin of release 0.4.0 knows the same tickets by their general path alone. */
+  private void manage(Function<String, Call> callAt) {
+    try {
+      origins.call(callAt.apply(path + "/" + name));
+    } catch (RefusedException e) {
+      if (e.status() != 404 || path.equals(PATH)) {
+        throw e;
+      }
+      origins.call(callAt.apply(PATH + "/" + name));
     }
   }
 
@@ -184,7 +195,7 @@ public final class Ticket implements AutoCloseable {
     Duration left =
         lifetime.plus(lifetime.dividedBy(8)).minusNanos(System.nanoTime() - openedNanos);
     try {
-      origins.call(Call.of("DELETE", path + "/" + name).retryFor(left));
+      manage(at -> Call.of("DELETE", at).retryFor(left));
     } catch (UnavailableException lapsed) {
       // The command's own outcome is the one to report.
     }

@@ -33,6 +33,8 @@ public sealed interface LineMessage {
    * members, and as a sign of life.
    *
    * @param standby whether its log began as a copy of a running one
+   * @param alone whether it takes itself for the only voter, and no operator has vouched for its
+   *     history by opening adoption
    */
   record Standing(
       UUID logId,
@@ -40,8 +42,19 @@ public sealed interface LineMessage {
       boolean leads,
       @Nullable Former former,
       OriginUrls origins,
-      boolean standby)
+      boolean standby,
+      boolean alone)
       implements LineMessage {
+    public Standing(
+        UUID logId,
+        long term,
+        boolean leads,
+        @Nullable Former former,
+        OriginUrls origins,
+        boolean standby) {
+      this(logId, term, leads, former, origins, standby, false);
+    }
+
     public Standing(UUID logId, long term, boolean leads) {
       this(logId, term, leads, null, OriginUrls.NONE, false);
     }
@@ -81,7 +94,7 @@ public sealed interface LineMessage {
               to -> {
                 to.uuid(1, m.logId).uint(2, m.term).bool(3, m.leads);
                 to.message(4, m.former, Former::write).message(5, m.origins, OriginUrls::write);
-                to.bool(6, m.standby);
+                to.bool(6, m.standby).bool(7, m.alone);
               });
       case Answer m -> out.message(2, to -> to.uint(1, m.id).uint(2, m.status).bytes(3, m.body));
     }
@@ -101,7 +114,8 @@ public sealed interface LineMessage {
               in.bool(3),
               in.optionalMessage(4, Former::read),
               OriginUrls.read(in.view(5).fields()),
-              in.bool(6));
+              in.bool(6),
+              in.bool(7));
       case 2 -> new Answer(in.uint(1), in.upTo(2, 599), in.bytes(3));
       default -> null;
     };

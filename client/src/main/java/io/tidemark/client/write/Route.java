@@ -45,6 +45,9 @@ final class Route {
   private List<OriginConnection> members = List.of();
   private @Nullable OriginConnection current;
 
+  /** The last word on the members. */
+  private LineMessage.@Nullable Standing naming;
+
   Route(List<OriginConnection> lines, LogPin logPin) {
     this.lines = lines;
     this.given = List.copyOf(lines);
@@ -90,7 +93,8 @@ final class Route {
       }
     }
     logPin.review(logs, failed, nowNanos);
-    open.removeIf(line -> !standing(line).logId().equals(logPin.log()));
+    open.removeIf(
+        line -> !standing(line).logId().equals(logPin.log()) || isOutgrown(standing(line)));
     long term = 0;
     for (OriginConnection line : open) {
       term = Math.max(term, standing(line).term());
@@ -105,16 +109,37 @@ final class Route {
 
   /** As the origins of the log that is written to name them. */
   OriginUrls newestOrigins() {
-    OriginUrls newest = OriginUrls.NONE;
+    LineMessage.Standing newest = null;
     for (OriginConnection line : lines) {
       LineMessage.Standing standing = line.standing();
       if (standing != null
           && standing.logId().equals(logPin.log())
-          && standing.origins().version() > newest.version()) {
-        newest = standing.origins();
+          && !isOutgrown(standing)
+          && (newest == null || standing.origins().version() > newest.origins().version())) {
+        newest = standing;
       }
     }
-    return newest;
+    if (newest == null) {
+      return OriginUrls.NONE;
+    }
+    // Only a leader shows that the members have gone back: another origin may merely lag.
+    if (newest.leads() || !knowsLaterMembersThan(newest)) {
+      naming = newest;
+    }
+    return newest.origins();
+  }
+
+  /**
+   * Whether it leads alone on a disk from before others joined, so that its writes will be lost.
+   */
+  private boolean isOutgrown(LineMessage.Standing standing) {
+    return standing.alone() && knowsLaterMembersThan(standing);
+  }
+
+  private boolean knowsLaterMembersThan(LineMessage.Standing standing) {
+    return naming != null
+        && naming.logId().equals(standing.logId())
+        && naming.origins().version() > standing.origins().version();
   }
 
   private boolean isBetter(
@@ -167,6 +192,9 @@ final class Route {
     if (isForeign(line)) {
       return "it belongs to another cluster, with log %s, and this client writes to log %s"
           .formatted(log, logPin.log());
+    }
+    if (isOutgrown(standing(line))) {
+      return "its disk is from when it was the only origin, and others have joined since. If they are lost for good, run `tidemark adopt`";
     }
     Failure failure = failures.get(line);
     return failure != null && nowNanos - failure.atNanos < 10 * AVOID_NANOS

@@ -50,12 +50,16 @@ final class Leader implements Role {
    * For a leader that steps down unheard. Only it could have counted its copies of these entries,
    * so it may forget them, as if they had never reached its disk. Kept, they would be committed
    * after the outage, with dates from before it.
+   *
+   * @return the last entry that it kept, or null if it dropped none
    */
-  void dropUncommitted() {
+  @Nullable EntryId dropUncommitted() {
     long kept = Math.max(first, self.commit());
-    if (log.lastIndex() > kept && self.hasCommittedMembers()) {
-      self.storage.forgetAfter(kept);
+    if (log.lastIndex() <= kept || !self.hasCommittedMembers()) {
+      return null;
     }
+    self.storage.forgetAfter(kept);
+    return log.last();
   }
 
   /** Keeps a follower for each other member. */

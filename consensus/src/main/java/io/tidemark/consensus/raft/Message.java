@@ -81,8 +81,16 @@ public sealed interface Message {
   /** It counts only for a log that holds {@code committed}, as one of another history may not. */
   record Vote(long term, long round, EntryId committed) implements InTerm, OfElection {}
 
-  /** The answer to anything from an earlier term. */
-  record Stale(long term) implements InTerm {}
+  /**
+   * The answer to anything from an earlier term, or the word of a leader that has stepped down.
+   *
+   * @param lastKept from such a leader: it committed none of its entries after this one
+   */
+  record Stale(long term, @Nullable EntryId lastKept) implements InTerm {
+    Stale(long term) {
+      this(term, null);
+    }
+  }
 
   /** The entries through {@code sent} are on their way, and weigh {@code flightBytes}. */
   record Heartbeat(long term, long round, long commit, long sent, long flightBytes)

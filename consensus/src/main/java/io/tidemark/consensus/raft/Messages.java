@@ -79,7 +79,8 @@ final class Messages {
       case Message.Vote m ->
           out.message(
               14, to -> to.uint(1, m.term()).fixed(2, m.round()).message(3, m.committed()::write));
-      case Message.Stale m -> out.message(15, to -> to.uint(1, m.term()));
+      case Message.Stale m ->
+          out.message(15, to -> to.uint(1, m.term()).message(2, m.lastKept(), EntryId::write));
       case Message.Ask m ->
           out.message(
               16, to -> to.fixed(1, m.life()).fixed(2, m.nonce()).message(3, m.log()::write));
@@ -153,7 +154,7 @@ final class Messages {
       case 12 -> new Message.PreVoteGranted(in.fixed(1), in.message(2, EntryId::read));
       case 13 -> new Message.AskVote(in.uint(1), in.fixed(2), in.message(3, EntryId::read));
       case 14 -> new Message.Vote(in.uint(1), in.fixed(2), in.message(3, EntryId::read));
-      case 15 -> new Message.Stale(in.uint(1));
+      case 15 -> new Message.Stale(in.uint(1), in.optionalMessage(2, EntryId::read));
       case 16 -> new Message.Ask(in.fixed(1), in.fixed(2), in.message(3, Outline::read));
       case 17 ->
           new Message.Answer(

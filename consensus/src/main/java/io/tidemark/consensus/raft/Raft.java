@@ -57,6 +57,9 @@ public final class Raft {
   /** Of the last leader that turned out to be of another history. */
   private @Nullable Long shunnedEpoch;
 
+  /** What it tells its peers after it has dropped entries as a leader, until there is another. */
+  private @Nullable EntryId lastKept;
+
   public Raft(Settings settings, Stored stored, long clock, RandomGenerator random, Output out) {
     self = new Self(settings, stored, clock, random, out);
     start = new SafeStart(self);
@@ -75,7 +78,7 @@ public final class Raft {
     if (role instanceof Leader leader) {
       if (!leader.hasQuorum()) {
         self.note(Event.LOST_QUORUM);
-        leader.dropUncommitted();
+        lastKept = leader.dropUncommitted();
         health.onPoorlyLed();
         role = null;
       } else if (pulsed) {
@@ -83,6 +86,8 @@ public final class Raft {
       }
     } else if (role instanceof Follower follower) {
       unlessForked(follower, follower::tick);
+    } else if (pulsed && lastKept != null) {
+      self.peers().forEach(this::sayWhatWasKept);
     }
     if (isLed()) {
       health.onLed();
@@ -93,6 +98,27 @@ public final class Raft {
       } else if (isStuck()) {
         health.strandedPeer().ifPresent(salvage::tick);
       }
+    }
+  }
+
+  private void sayWhatWasKept(String peer) {
+    if (lastKept != null) {
+      self.send(peer, new Stale(lastKept.term(), lastKept));
+    }
+  }
+
+  /**
+   * Drops what the leader of this term has dropped. Nobody else can have counted these copies, as
+   * this member has been in no later term. If its disk is old, it only becomes a little older.
+   */
+  private void dropAfter(EntryId kept) {
+    EntryId last = self.log.last();
+    if (self.term() == kept.term()
+        && last.hasLeaderOf(kept)
+        && kept.isBelow(last)
+        && !kept.isBelow(self.storage.committed())) {
+      role = null;
+      self.storage.forgetAfter(kept.index());
     }
   }
 
@@ -141,6 +167,7 @@ public final class Raft {
         if (start.isNews(from, ask)) {
           sawIncarnation(self.name, self.random.nextLong());
         }
+        sayWhatWasKept(from);
         start.answer(from, ask);
       }
       case Answer answer -> {
@@ -151,6 +178,7 @@ public final class Raft {
       case Pulse pulse -> health.onPulse(from, pulse);
       case PreVote ask -> onPreVote(from, ask);
       case PreVoteGranted granted -> onGranted(from, granted);
+      case Stale(long _, EntryId kept) when kept != null -> dropAfter(kept);
       case InTerm inTerm -> onTermed(from, envelope.epoch(), inTerm);
     }
   }
@@ -283,6 +311,7 @@ public final class Raft {
 
   private void assume(Role next) {
     role = next;
+    lastKept = null;
     election.onLed();
     health.onChange();
   }

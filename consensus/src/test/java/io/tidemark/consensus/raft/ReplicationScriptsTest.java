@@ -304,6 +304,41 @@ class ReplicationScriptsTest {
     assertThat(s.isCommitted(id)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerForgetsWhatItsLeaderNeverCommitted(boolean killed) {
+    var s = new Script(3);
+    s.c.kill();
+    Wires.Cut unheard = s.wires.drop((from, _, _) -> from.equals(s.b));
+    EntryId id = s.propose(s.a);
+    s.pass(50);
+    assertThat(s.b.hasSynced(id)).isTrue();
+    Runnable stop = killed ? s.b::kill : s.b::pause;
+    Runnable goOn = killed ? s.b::start : s.b::resume;
+    stop.run();
+    s.pass(10_000);
+    unheard.lift();
+    s.favour(s.b);
+    goOn.run();
+    s.c.start();
+    s.saveEverywhere();
+    assertThat(s.isCommitted(id)).isFalse();
+  }
+
+  @Test
+  void norDoFrozenFollowersKeepWhatWaitedForThem() {
+    var s = new Script(3);
+    s.b.pause();
+    s.c.pause();
+    EntryId id = s.propose(s.a);
+    s.pass(10_000);
+    s.favour(s.b);
+    s.b.resume();
+    s.c.resume();
+    s.saveEverywhere();
+    assertThat(s.isCommitted(id)).isFalse();
+  }
+
   @Test
   void whatALeaderTookAsAnOutageBeganIsNotCommittedAfterIt() {
     var s = new Script(3);

@@ -21,6 +21,11 @@ public interface Clock {
   /** Wall time, which may be wrong by any amount and may jump. It never lowers staleness. */
   long wallMillis();
 
+  /** Names the span in which {@link #nanos} is one clock for every process. Empty if unknown. */
+  default String bootId() {
+    return "";
+  }
+
   /** The time that a hardware clock has shown {@link #nanos} to have missed, in all. */
   default long missedMillis() {
     return 0;

@@ -171,6 +171,29 @@ class OpenLinesTest {
   }
 
   @Test
+  void anOriginThatLeadsAloneOnItsFirstDiskGetsNoWriteUntilItIsAdopted() throws Exception {
+    start(() -> completedFuture(200));
+    Origin first = fakes.getFirst();
+    var added = new Origin("1", () -> completedFuture(200));
+    fakes.add(added);
+    var members = new OriginUrls(2, fakes.stream().map(fake -> fake.server.url()).toList());
+    first.announce(new LineMessage.Standing(LOG, 1, true, null, members, false));
+    await().until(() -> added.greeted);
+
+    first.announce(new LineMessage.Standing(LOG, 9, true, null, OriginUrls.NONE, false, true));
+    await().until(() -> deliver("a", LONG).equals("1"));
+    added.server.close();
+    assertThatThrownBy(() -> deliver("b", Duration.ofMillis(500)))
+        .hasMessageContaining("when it was the only origin");
+    assertThat(first.asked).doesNotContain("b");
+
+    first.announce(new LineMessage.Standing(LOG, 9, true));
+    assertThat(deliver("c", LONG)).isEqualTo("0");
+    first.announce(new LineMessage.Standing(LOG, 10, true, null, OriginUrls.NONE, false, true));
+    await().until(() -> deliver("d", LONG).equals("0") && writeSender.log().term() == 10);
+  }
+
+  @Test
   void aNodeWithoutLinesIsRefusedByName() throws Exception {
     try (var old = new HttpServer()) {
       old.start();

@@ -174,12 +174,9 @@ public final class RaftGroup {
     mayClaimFrom = leaders;
   }
 
-  /**
-   * The longest outage that a lone origin takes its wall clock's word for. Call it before the
-   * start.
-   */
-  public void limitDowntime(Duration most) {
-    replication.limitDowntime(most);
+  /** To be called before the start. */
+  public void measureDowntime(Downtime by) {
+    replication.measureDowntime(by);
   }
 
   /** See {@link LeaderClock#compareWith}. */
@@ -310,6 +307,7 @@ public final class RaftGroup {
       }
       tables.values().forEach(table -> table.proofs().restate());
       replication.raiseMark();
+      replication.noteTime();
       seekClocks();
       if (wallClocks.askIfDue()) {
         membership

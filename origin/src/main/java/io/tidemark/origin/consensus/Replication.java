@@ -21,8 +21,6 @@ import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.writes.EntryBatcher;
 import io.tidemark.origin.writes.LeaderClock;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -65,7 +63,7 @@ final class Replication implements Machine {
   /** Until this process has led, or has run beside other voters. */
   private boolean wasDown = true;
 
-  private Duration maxDowntime = ChronoUnit.FOREVER.getDuration();
+  private @Nullable Downtime downtime;
 
   /** The last entry that changed the directory or a named table. */
   private long lastChange = -1;
@@ -167,8 +165,15 @@ final class Replication implements Machine {
   }
 
   /** To be called before the start. */
-  void limitDowntime(Duration most) {
-    maxDowntime = most;
+  void measureDowntime(Downtime by) {
+    downtime = by;
+  }
+
+  /** Leaves the log's time for this member's next process. */
+  void noteTime() {
+    if (downtime != null && status.members().isOnlyVoter(self) && leads(TableDefinition.DEFAULT)) {
+      downtime.note(clock.unixMillis(defaultTable().wallMillis()));
+    }
   }
 
   /** See {@link LeaderClock#compareWith}. */
@@ -187,15 +192,20 @@ final class Replication implements Machine {
   void setClock() {
     long lastMillis = defaultTable().unixMillis();
     clock.follow(defaultTable().wallMillis(), lastMillis);
-    var down = Duration.ofMillis(env.clock().wallMillis() - lastMillis);
-    if (awaitsClocks() && wasDown && lastMillis > 0 && down.compareTo(maxDowntime) > 0) {
-      raft.failed().completeExceptionally(new DoubtfulClockException(down));
+    if (!awaitsClocks()) {
       return;
     }
-    if (awaitsClocks()
-        && clock.takeOver(defaultTable().wallMillis(), defaultTable().unixMillis(), wasDown)) {
+    long downUntil = wasDown ? env.clock().wallMillis() : 0;
+    try {
+      downUntil = wasDown && downtime != null ? downtime.endMillis(lastMillis) : downUntil;
+    } catch (DoubtfulClockException e) {
+      raft.failed().completeExceptionally(e);
+      return;
+    }
+    if (clock.takeOver(defaultTable().wallMillis(), lastMillis, downUntil)) {
       wasDown = false;
       datedTerm = status.term();
+      noteTime();
       listener.onChange();
     }
   }
@@ -226,7 +236,7 @@ final class Replication implements Machine {
     var outcomes = new ArrayList<Outcome>();
     for (Proposal proposal : entry.proposals()) {
       TableCommand command = TableCommand.of(proposal);
-      Outcome refusal = directory.refusal(command);
+      Outcome refusal = directory.refusal(command, entry.wallMillis());
       if (command instanceof TableCommand.Beat(var beat, var digests)) {
         slots.forEach((number, slot) -> slot.tick(id.point(), entry, beat, digests.get(number)));
       } else if (refusal == null) {

@@ -36,6 +36,11 @@ public record Tickets(List<Ticket> all, long steeredMillis) {
     return open(name, nowMillis).isPresent();
   }
 
+  /** When it lapses; 0 unless it is open. */
+  public long untilMillis(String name) {
+    return open(name, 0).map(Ticket::untilMillis).orElse(0L);
+  }
+
   private Optional<Ticket> open(String name, long nowMillis) {
     return all.stream()
         .filter(each -> each.name.equals(name) && !each.ended && nowMillis < each.untilMillis)

@@ -28,6 +28,15 @@ public sealed interface TableCommand {
   record Limit(long number, @Nullable Long table, @Nullable Long writer) implements TableCommand {}
 
   /**
+   * A command that is refused from that time on, or once its ticket has ended. The tickets are the
+   * default table's, whose entries are applied apart from these, so the end is repeated here. Both
+   * need {@link io.tidemark.core.Features#STRICT_RULES}.
+   */
+  record Ticketed(UUID ticket, long untilMillis, TableCommand command) implements TableCommand {}
+
+  record EndTicket(UUID ticket) implements TableCommand {}
+
+  /**
    * One member's tick for every table at once.
    *
    * @param digests by table number. A table that is missing has those that the member last stated
@@ -39,8 +48,11 @@ public sealed interface TableCommand {
   }
 
   static TableCommand of(Proposal proposal) {
-    return FieldReader.of(((Proposal.Command) proposal).bytes())
-        .oneOf("command about tables", TableCommand::read);
+    return readOne(FieldReader.of(((Proposal.Command) proposal).bytes()));
+  }
+
+  private static TableCommand readOne(FieldReader in) {
+    return in.oneOf("command about tables", TableCommand::read);
   }
 
   private void write(FieldWriter out) {
@@ -62,6 +74,10 @@ public sealed interface TableCommand {
       case Limit c ->
           out.message(
               3, to -> to.uint(1, c.number).optionalUint(2, c.table).optionalUint(3, c.writer));
+      case Ticketed c ->
+          out.message(
+              6, to -> to.uuid(1, c.ticket).uint(2, c.untilMillis).message(3, c.command::write));
+      case EndTicket c -> out.message(7, to -> to.uuid(1, c.ticket));
       case Beat c ->
           out.message(
               4,
@@ -94,6 +110,8 @@ public sealed interface TableCommand {
       case 5 ->
           new RestoreDrops(
               in.values(1, Decoder::uuid), in.strings(2).stream().map(TableName::read).toList());
+      case 6 -> new Ticketed(in.uuid(1), in.uint(2), in.message(3, TableCommand::readOne));
+      case 7 -> new EndTicket(in.uuid(1));
       default -> null;
     };
   }

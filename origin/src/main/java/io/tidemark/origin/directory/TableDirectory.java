@@ -7,6 +7,7 @@ import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
 import io.tidemark.core.TableName;
 import io.tidemark.origin.ledger.Outcome;
+import io.tidemark.origin.ledger.Proposal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param created how many tables have ever been created
  * @param limits by table number, the default table's too
- * @param requests the ids of the latest creations, so that a late copy revives no dropped table
+ * @param requests the ids of the latest creations, so that a late copy revives no dropped table,
+ *     and of the latest tickets that have ended
  * @param dropped the logs of the latest tables that were dropped, which nodes may therefore delete
  * @param droppedNames their names, unless used again since. No host waits for those
  */
@@ -45,8 +47,13 @@ public record TableDirectory(
     return limits.getOrDefault(number, RateLimits.NONE);
   }
 
-  /** Why the command must not be applied, or null. */
-  public Outcome.@Nullable Refused refusal(TableCommand command) {
+  /** Why the command must not be applied at this time, or null. */
+  public Outcome.@Nullable Refused refusal(TableCommand command, long nowMillis) {
+    if (command instanceof TableCommand.Ticketed under) {
+      return nowMillis >= under.untilMillis() || requests.contains(under.ticket())
+          ? Proposal.Ticketed.LATE
+          : refusal(under.command(), nowMillis);
+    }
     if (!(command instanceof TableCommand.Create create) || requests.contains(create.id())) {
       return null;
     } else if (create.name().isDefault() || get(create.name()).isPresent()) {
@@ -73,6 +80,10 @@ public record TableDirectory(
               .orElse(this);
       case TableCommand.Limit limit -> limit(limit);
       case TableCommand.RestoreDrops earlier -> after(earlier);
+      case TableCommand.Ticketed under -> apply(under.command(), point);
+      case TableCommand.EndTicket(UUID ticket) ->
+          new TableDirectory(
+              created, tables, limits, appended(requests, ticket), dropped, droppedNames);
       case TableCommand.Beat _ -> this;
     };
   }

@@ -34,6 +34,8 @@ public record MemberChanges(
     ControlState state,
     Member member,
     Function<String, @Nullable String> otherTables) {
+  private static final String FETCHING = "it is fetching a table";
+
   /** How the members stand. */
   public MemberPlan plan() {
     Status status = membership.status();
@@ -63,7 +65,7 @@ public record MemberChanges(
     if (!standing.ready()) {
       return "it is not ready: " + standing.problem();
     }
-    return member.isAllThereIs(standing.stored()) ? null : "it is fetching a table";
+    return member.isAllThereIs(standing.stored()) ? null : FETCHING;
   }
 
   /** Throws {@link RefusedException} if it must not be done. */
@@ -83,6 +85,10 @@ public record MemberChanges(
         moved
             ? new MemberPlan.Propose(members.with(self.name(), self.address()))
             : plan.toAdd(name, address);
+    if (step instanceof MemberPlan.Done && FETCHING.equals(plan.troubles().get(name))) {
+      // A version was committed just as it became a voter.
+      return completedFuture(Optional.of(name + " to fetch a table"));
+    }
     return step instanceof MemberPlan.Wait && Status.SILENT.equals(plan.troubles().get(name))
         ? membership
             .obstacle(name)

@@ -51,12 +51,12 @@ public final class LeaderClock {
   /**
    * Sets the time for a new term. Until that has succeeded, no entry may be dated.
    *
-   * @param wasDown whether the ledger's time may have stood still since before this process
-   *     started. A lone origin has no witness, but tags must expire while it is down, so it then
-   *     reads its wall clock
+   * @param downUntilMillis the Unix time now, if the ledger's time may have stood still since
+   *     before this process started; otherwise 0. A lone origin goes on from it, as tags must
+   *     expire while it is down
    * @return false if too few of the voters' clocks have been heard
    */
-  public boolean takeOver(long ledgerMillis, long ledgerUnixMillis, boolean wasDown) {
+  public boolean takeOver(long ledgerMillis, long ledgerUnixMillis, long downUntilMillis) {
     boolean alone = voters.getAsInt() == 1;
     long[] peers = peerClocks.get();
     if (!alone && peers.length + 1 < witnesses()) {
@@ -64,8 +64,8 @@ public final class LeaderClock {
     }
     inheritDowntime(ledgerMillis, ledgerUnixMillis);
     long millis = millis(ledgerMillis, peers);
-    if (alone && wasDown) {
-      downMillis = Math.max(downMillis, clock.wallMillis() - millis);
+    if (alone) {
+      downMillis = Math.max(downMillis, downUntilMillis - millis);
     }
     return true;
   }
@@ -163,6 +163,11 @@ public final class LeaderClock {
     isSure |= voters.getAsInt() == 1;
     isInDoubt = !isSure;
     return NANOSECONDS.toMillis(timeNanos);
+  }
+
+  /** The time by which tags expire. */
+  public long unixMillis(long ledgerMillis) {
+    return millis(ledgerMillis) + downMillis;
   }
 
   /** By how much Unix time leads this time: all the downtime from when there was one origin. */

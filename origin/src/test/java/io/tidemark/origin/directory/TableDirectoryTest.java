@@ -22,7 +22,7 @@ class TableDirectoryTest {
   /** Every command and every state passes through its encoding. */
   private Outcome.Reason apply(TableCommand sent) {
     TableCommand command = TableCommand.of(sent.toProposal());
-    Outcome.Refused refusal = directory.refusal(command);
+    Outcome.Refused refusal = directory.refusal(command, 1000);
     if (refusal != null) {
       return refusal.reason();
     }
@@ -32,6 +32,23 @@ class TableDirectoryTest {
             .directory();
     assertThat(directory).isEqualTo(next);
     return null;
+  }
+
+  @Test
+  void aDropThatReachesTheLogAfterItsTicketHasEndedOrLapsedIsRefused() {
+    apply(create(1, "ids"));
+    var drop = new TableCommand.Drop(directory.tables().getFirst().logId());
+    var ended = new UUID(1, 1);
+    var other = new UUID(1, 2);
+    apply(new TableCommand.EndTicket(ended));
+    assertThat(apply(new TableCommand.Ticketed(ended, 2000, drop)))
+        .isEqualTo(Outcome.Reason.TICKET_ENDED);
+    assertThat(apply(new TableCommand.Ticketed(other, 1000, drop)))
+        .isEqualTo(Outcome.Reason.TICKET_ENDED);
+    assertThat(directory.tables()).hasSize(1);
+
+    assertThat(apply(new TableCommand.Ticketed(other, 2000, drop))).isNull();
+    assertThat(directory.tables()).isEmpty();
   }
 
   @Test

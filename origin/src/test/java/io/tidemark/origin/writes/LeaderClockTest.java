@@ -96,17 +96,17 @@ class LeaderClockTest implements Clock {
     var leader = leader(0);
     leader.follow(last, elapsed.toMillis());
     ownSkewMillis = 3_000;
-    leader.takeOver(last, elapsed.toMillis(), false);
+    leader.takeOver(last, elapsed.toMillis(), 0);
     assertThat(leader.isInDoubt()).isFalse();
   }
 
   @Test
   @ExpectedToFail("a day's downtime looks the same")
-  void aLoneOriginThatRestartsADayAheadExpiresNothingEarly() {
+  void aLoneOriginThatRebootsADayAheadExpiresNothingEarly() {
     elapsed = Duration.ofDays(100);
     ownSkewMillis = Duration.ofDays(1).toMillis();
     var lone = new LeaderClock(this, () -> 1, () -> new long[0]);
-    lone.takeOver(elapsed.toMillis(), elapsed.toMillis(), true);
+    lone.takeOver(elapsed.toMillis(), elapsed.toMillis(), wallMillis());
     assertThat(lone.downMillis()).isZero();
   }
 
@@ -139,10 +139,10 @@ class LeaderClockTest implements Clock {
   void nobodyLeadsPeersBeforeTheirClocksAreHeard() {
     elapsed = Duration.ofDays(10);
     ownSkewMillis = DAYS;
-    assertThat(leader().takeOver(0, 0, true)).isFalse();
-    assertThat(leader().takeOver(1000, 1000, true)).isFalse();
+    assertThat(leader().takeOver(0, 0, wallMillis())).isFalse();
+    assertThat(leader().takeOver(1000, 1000, wallMillis())).isFalse();
     var leader = leader(0);
-    assertThat(leader.takeOver(0, 0, true)).isTrue();
+    assertThat(leader.takeOver(0, 0, wallMillis())).isTrue();
     assertThat(leader.millis(0)).isEqualTo(elapsed.toMillis());
   }
 
@@ -151,7 +151,7 @@ class LeaderClockTest implements Clock {
     ownSkewMillis = DAYS;
     for (boolean wasDown : new boolean[] {false, true}) {
       var lone = new LeaderClock(this, () -> 1, () -> new long[0]);
-      lone.takeOver(1000, 1000, wasDown);
+      lone.takeOver(1000, 1000, wasDown ? wallMillis() : 0);
       assertThat(lone.millis(1000) + lone.downMillis()).isEqualTo(wasDown ? DAYS : 1000);
     }
   }
@@ -161,7 +161,7 @@ class LeaderClockTest implements Clock {
     elapsed = Duration.ofDays(10);
     long ledger = elapsed.toMillis() - DAYS;
     var leader = leader(0, 0);
-    leader.takeOver(ledger, elapsed.toMillis(), false);
+    leader.takeOver(ledger, elapsed.toMillis(), 0);
     assertThat(leader.millis(ledger)).isEqualTo(ledger);
     assertThat(leader.downMillis()).isEqualTo(DAYS);
   }
@@ -169,7 +169,7 @@ class LeaderClockTest implements Clock {
   @Test
   void aLoneOriginFollowsItsCorrectedClockOnlyIfTheFleetAgrees() {
     var lone = new LeaderClock(this, () -> 1, () -> new long[0]);
-    lone.takeOver(1000, 1000, true);
+    lone.takeOver(1000, 1000, wallMillis());
     ownSkewMillis = DAYS;
     lone.compareWith(new long[0], 1000);
     lone.compareWith(new long[] {DAYS, 1000}, 1000);

@@ -21,6 +21,7 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
 import io.tidemark.origin.consensus.DoubtfulClockException;
+import io.tidemark.origin.consensus.Downtime;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.fleet.Survey;
@@ -160,7 +161,11 @@ public final class OriginNode implements RunningNode {
     host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
     CompletableFuture.anyOf(origin.failed(), named.failed())
         .whenComplete((_, failure) -> stop(node.dir(), Failures.cause(failure)));
-    consensus.group().limitDowntime(options.maxDowntime());
+    consensus
+        .group()
+        .measureDowntime(
+            new Downtime(
+                loops.consensus().raft(), host.disk().folder("member"), options.maxDowntime()));
     origin.member().reportClaims(room::ownBytes);
     room.shareWith(origin.peers()::claimedElsewhereBytes);
     origin.start(first.rollbacks());

@@ -165,7 +165,8 @@ final class ServedTable {
     new WriteRoutes(
             consensus,
             () -> lacksEmptyVersion.getAsBoolean() ? "this new table to go live" : seeds.awaited(),
-            proposal -> withholder.filter(backlogs.filter(proposal)))
+            proposal -> withholder.filter(backlogs.filter(proposal)),
+            () -> state.control().adoptStep() > 0)
         .addTo(http);
     new FeedRoutes(consensus).addTo(http);
     publishes.register(http, consensus::isLeader);

@@ -64,7 +64,8 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
           return isDropped(
               request, name, request.mayUse(name) && directory().droppedNames().contains(name));
         });
-    new TicketRoutes(defaultTable.proposer(), consensus()::wallMillis).registerForTables(http);
+    new TicketRoutes(defaultTable.proposer(), consensus()::wallMillis)
+        .registerForTables(http, this::endTicket);
     http.get(Drops.PATH, Permission.OBSERVE, this::drops);
     http.post(Drops.PATH, Permission.ADMIN, this::restoreDrops);
     http.onUnknownTable(this::awaitIfKnown);
@@ -176,7 +177,27 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     if (ticket != null) {
       ControlAnswers.await(defaultTable.proposer().under(ticket).sync());
     }
-    ControlAnswers.await(consensus().group().change(command));
+    ControlAnswers.await(
+        consensus().group().change(ticket == null ? command : under(ticket, command)));
+  }
+
+  private TableCommand under(String ticket, TableCommand command) {
+    long untilMillis = defaultTable.state().applied().tickets().untilMillis(ticket);
+    return isStrict() ? new TableCommand.Ticketed(idOf(ticket), untilMillis, command) : command;
+  }
+
+  private void endTicket(String ticket) {
+    if (isStrict()) {
+      ControlAnswers.await(consensus().group().change(new TableCommand.EndTicket(idOf(ticket))));
+    }
+  }
+
+  private boolean isStrict() {
+    return defaultTable.state().features().contains(Features.STRICT_RULES);
+  }
+
+  private static UUID idOf(String ticket) {
+    return uuid("a ticket", ticket);
   }
 
   private Response create(Request request) {

@@ -12,6 +12,7 @@ import io.tidemark.origin.ledger.Proposal;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,15 +22,16 @@ public record TicketRoutes(CommandSender proposer, LongSupplier ledgerMillis) {
   private static final Duration LONGEST_LIFETIME = Duration.ofDays(1);
 
   public void register(HttpServer http) {
-    register(http, "/v1/tickets", Permission.PUBLISH);
+    register(http, "/v1/tickets", Permission.PUBLISH, _ -> {});
   }
 
   /** The default table's tickets, for those who may change other tables and not that one. */
-  void registerForTables(HttpServer wholeNode) {
-    register(wholeNode, TableList.TICKETS_PATH, Permission.ADMIN);
+  void registerForTables(HttpServer wholeNode, Consumer<String> onEnded) {
+    register(wholeNode, TableList.TICKETS_PATH, Permission.ADMIN, onEnded);
   }
 
-  private void register(HttpServer http, String path, Permission permission) {
+  private void register(
+      HttpServer http, String path, Permission permission, Consumer<String> onEnded) {
     http.post(path, permission, this::open);
     http.post(
         path + "/{ticket}",
@@ -39,7 +41,11 @@ public record TicketRoutes(CommandSender proposer, LongSupplier ledgerMillis) {
     http.delete(
         path + "/{ticket}",
         permission,
-        request -> answer(named(request), new Command.EndTicket(named(request))));
+        request -> {
+          Response ended = answer(named(request), new Command.EndTicket(named(request)));
+          onEnded.accept(named(request));
+          return ended;
+        });
   }
 
   /** The ticket that a request acts under, if any. */

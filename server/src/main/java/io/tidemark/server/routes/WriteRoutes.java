@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -56,6 +57,7 @@ public final class WriteRoutes {
 
   private final WriteIntake intake = new WriteIntake(this::submit);
   private final Consensus member;
+  private final BooleanSupplier isAdopting;
   private final Function<Proposal, @Nullable Proposal> screen;
   private final Supplier<@Nullable String> awaited;
 
@@ -84,7 +86,7 @@ public final class WriteRoutes {
   }
 
   public WriteRoutes(Consensus member) {
-    this(member, () -> null, proposal -> proposal);
+    this(member, () -> null, proposal -> proposal, () -> false);
   }
 
   /**
@@ -94,7 +96,9 @@ public final class WriteRoutes {
   public WriteRoutes(
       Consensus member,
       Supplier<@Nullable String> awaited,
-      Function<Proposal, @Nullable Proposal> screen) {
+      Function<Proposal, @Nullable Proposal> screen,
+      BooleanSupplier isAdopting) {
+    this.isAdopting = isAdopting;
     this.screen = screen;
     this.awaited = awaited;
     this.member = member;
@@ -167,7 +171,8 @@ public final class WriteRoutes {
           member.isLeader(),
           seed == null ? null : new LineMessage.Former(seed.formerLog(), seed.formerPosition()),
           member.membership().urls(),
-          seed == null && member.seed() != null);
+          seed == null && member.seed() != null,
+          member.members().voters().size() == 1 && !isAdopting.getAsBoolean());
     }
 
     @Override

@@ -1,0 +1,108 @@
+package io.tidemark.origin.consensus;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Failures;
+import io.tidemark.core.MalformedException;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a lone origin for how long it was down. It keeps a note of how the log's time stands to the
+ * machine's boot clock, which nobody can set. So only after a reboot is the wall clock its only
+ * witness. For Raft's loop, once it is open.
+ */
+public final class Downtime {
+  private static final Logger LOG = LoggerFactory.getLogger(Downtime.class);
+  private static final String FILE = "boot-clock";
+  private static final int FORMAT = 1;
+
+  /** Clocks this close agree. */
+  private static final long AGREED_MILLIS = 500;
+
+  private final Env env;
+  private final Disk disk;
+  private final Duration most;
+  private final String boot;
+
+  /** The log's time when the machine booted. */
+  private @Nullable Long bootMillis;
+
+  private boolean writing;
+
+  /**
+   * Reads the note, which blocks.
+   *
+   * @param most the longest outage to believe
+   */
+  public Downtime(Env env, Disk member, Duration most) {
+    this.env = env;
+    this.disk = member;
+    this.most = most;
+    boot = env.clock().bootId();
+    try {
+      byte[] note = member.load(FILE);
+      if (note != null) {
+        var in = new Decoder(note).format("note of the boot clock", FORMAT);
+        bootMillis = in.string().equals(boot) ? in.i64() : null;
+      }
+    } catch (IOException | MalformedException e) {
+      LOG.warn("Only the wall clock can tell the downtime: {}", Failures.describe(e));
+    }
+  }
+
+  /**
+   * The time to go on from, for a log whose last entry has this time.
+   *
+   * @throws DoubtfulClockException if that is too much later
+   */
+  long endMillis(long lastMillis) {
+    long end = env.clock().wallMillis();
+    long measured = bootMillis == null ? end : bootMillis + upMillis();
+    // A log that has passed the measure shows that the note is out of date.
+    if (end - measured > AGREED_MILLIS && lastMillis - measured <= AGREED_MILLIS) {
+      LOG.warn(
+          "The wall clock is {} ms ahead of the downtime that the boot clock has measured. It counts once most subscribers and relays agree with it",
+          end - measured);
+      end = measured;
+    }
+    var down = Duration.ofMillis(end - lastMillis);
+    if (lastMillis > 0 && down.compareTo(most) > 0) {
+      throw new DoubtfulClockException(down);
+    }
+    return end;
+  }
+
+  /** Is told the log's time often, and writes only if that has stepped. */
+  void note(long unixMillis) {
+    long next = unixMillis - upMillis();
+    if (writing
+        || boot.isEmpty()
+        || (bootMillis != null && Math.abs(next - bootMillis) < AGREED_MILLIS / 2)) {
+      return;
+    }
+    writing = true;
+    env.offload(
+            () -> {
+              disk.save(FILE, new Encoder().u8(FORMAT).string(boot).i64(next).toBytes());
+              return next;
+            })
+        .whenComplete((_, failure) -> {
+          writing = false;
+          if (failure == null) {
+            bootMillis = next;
+          }
+        });
+  }
+
+  private long upMillis() {
+    return NANOSECONDS.toMillis(env.clock().nanos());
+  }
+}

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -238,12 +239,13 @@ class WriteAndFollowTest extends WriteStory {
     assertThat(saved()).isEqualTo(2);
   }
 
-  @Test
-  void aFlagIsIgnoredIfTheLastStartIsNotOnRecord() throws Exception {
+  @ParameterizedTest(name = "flag {index}")
+  @ValueSource(strings = {"--again", "--resume"})
+  void aFlagIsIgnoredIfTheLastStartIsNotOnRecord(String flag) throws Exception {
     origin.run("write", "--follow", Files.writeString(feed, line + "bad\n"), "--again");
     forget("start/" + feed);
     Files.move(Files.copy(feed, dir.resolve("edited")), feed, ATOMIC_MOVE);
-    assertThat(origin.run("write", "--follow", feed, "--again").err()).contains("is ignored");
+    assertThat(origin.run("write", "--follow", feed, flag).err()).contains("is ignored");
     assertThat(saved()).isEqualTo(1);
   }
 
@@ -255,6 +257,17 @@ class WriteAndFollowTest extends WriteStory {
     forget("target/" + feed);
     Files.writeString(release("second"), "bad\n");
     assertThat(origin.run("write", "--follow", feed).err()).contains("first", "has more");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "nothing names the old folder")
+  void andAboutOneElsewhere() throws Exception {
+    feed = Files.writeString(release("old/first"), line + "bad\n");
+    origin.run("write", "--follow", feed);
+    forget("start/" + feed.toRealPath());
+    forget("target/" + feed);
+    Files.writeString(release("new/second"), "bad\n");
+    assertThat(origin.run("write", "--follow", feed).err()).contains("has more");
   }
 
   /** Empties a record that release 0.4.0 did not keep. */

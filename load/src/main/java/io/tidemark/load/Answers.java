@@ -28,7 +28,7 @@ record Answers(Path given, Path path, Bookmarks bookmarks, Supplier<LineMessage.
     String inThisLog = log.get().logId() + "/";
     String now = inThisLog + flag + Bookmark.LOADED;
     boolean isNew =
-        last == null ? countsUnrecorded(flag) : last.startsWith(inThisLog) && !last.equals(now);
+        last == null ? isFirstStart() : last.startsWith(inThisLog) && !last.equals(now);
     lastStart.set(now);
     return isNew;
   }
@@ -38,12 +38,9 @@ record Answers(Path given, Path path, Bookmarks bookmarks, Supplier<LineMessage.
     return !hasBookmark() && log.get().hasFormer();
   }
 
-  /**
-   * Earlier releases did not record their starts. After one of those, {@code --again} could repeat
-   * a whole file, while {@code --resume} is how an upgraded follower is told that its file moved.
-   */
-  private boolean countsUnrecorded(Choice flag) {
-    return hasBookmark() ? flag != Choice.AGAIN : !log.get().hasFormer();
+  /** Earlier releases did not record their starts. */
+  private boolean isFirstStart() {
+    return !hasBookmark() && !log.get().hasFormer();
   }
 
   private boolean hasBookmark() {

@@ -114,19 +114,26 @@ abstract class ReleasedSite {
     String line = "{\"op\": \"put\", \"key\": \"fourth\", \"tags\": {\"t\": \"line\"}}\n";
     Files.writeString(file, line, APPEND);
     NodeProcess origin = cluster.origins.getFirst();
+    // The file is a copy, with another inode. A first start after an upgrade obeys no flag.
+    assertThat(exitOf(file, origin)).contains("--resume");
+    assertThat(exitOf(file, origin, "--resume")).isNull();
+    assertThat(read(origin, "lines")).contains("{\"n\":\"3\"}");
+  }
+
+  /** What a follower said as it exited; null if it saved the new line and went on. */
+  private String exitOf(Path file, NodeProcess origin, String... flags) throws Exception {
     var command = new ArrayList<>(Jvm.command(List.of("brief"), List.of("-Xmx256m"), Main.class));
     command.addAll(List.of("write", "--follow", file.toString(), "--name", "lines"));
-    command.add("--resume"); // The file is a copy, with another inode.
+    command.addAll(List.of(flags));
     command.addAll(List.of("--origin", origin.url()));
     Path said = dir.resolve("write.log");
     Process writer =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(said.toFile()).start();
     try {
       soon().until(() -> !writer.isAlive() || read(origin, "fourth").contains("line"));
-      assertThat(writer.isAlive()).as(Files.readString(said)).isTrue();
+      return writer.isAlive() ? null : Files.readString(said);
     } finally {
       writer.destroyForcibly().onExit().join();
     }
-    assertThat(read(origin, "lines")).contains("{\"n\":\"3\"}");
   }
 }

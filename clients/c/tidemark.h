@@ -77,7 +77,8 @@ void tidemark_detach(tidemark_table *table);
 
 // A view that is not yet open, or NULL if memory is short. Keep one for each thread.
 tidemark_view *tidemark_view_new(tidemark_table *table);
-// Moves the view to the newest state, which it shows for about 10 seconds. Call it for each request.
+// Moves the view to the newest state, which it shows for about 10 seconds, or for 1 while the agent is
+// short of memory or catching up. Call it for each request.
 tidemark_status tidemark_view_open(tidemark_view *view);
 void tidemark_view_free(tidemark_view *view);
 

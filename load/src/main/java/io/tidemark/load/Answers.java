@@ -27,8 +27,7 @@ record Answers(Path given, Path path, Bookmarks bookmarks, Supplier<LineMessage.
     String last = lastStart.read().place();
     String inThisLog = log.get().logId() + "/";
     String now = inThisLog + flag + Bookmark.LOADED;
-    boolean isNew =
-        last == null ? isFirstStart() : last.startsWith(inThisLog) && !last.equals(now);
+    boolean isNew = last == null ? isFirstStart() : last.startsWith(inThisLog) && !last.equals(now);
     lastStart.set(now);
     return isNew;
   }

@@ -398,7 +398,6 @@ class KafkaNightsTest {
   }
 
   @Test
-  @ExpectedToFail("a connector of 0.2.0 keeps no note of the epochs that Kafka lost")
   void recordsWhoseLossTheFormerReleaseSawAreNotSavedAgain() throws Exception {
     create("former", Map.of(0, List.of(1, 2)));
     produceAHundredOfWhichOneBrokerHasFifty();

@@ -75,6 +75,9 @@ final class Partition {
     generation = standing == null ? 0 : standing.generation();
     // A mark that a follower has copied may reach past the offset.
     epochs = standing == null ? Epochs.UNKNOWN : Epochs.parse(standing.mark()).through(offset);
+    if (generation > 0) {
+      epochs = epochs.wentBackBy(leader.epoch());
+    }
   }
 
   long offset() {

@@ -50,6 +50,8 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
    *     source. Up to there that log may be read, until the source goes back
    */
   public record Lost(int firstEpoch, int lastEpoch, long lastOffset, Optional<Point> answered) {
+    private static final Lost NOTHING = new Lost(1, 0, 0, Optional.empty());
+
     public boolean mayHold(int epoch, long offset) {
       return epoch >= firstEpoch && epoch <= lastEpoch && offset <= lastOffset;
     }
@@ -170,6 +172,18 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
 
   public Epochs through(long offset) {
     return new Epochs(starts.stream().filter(start -> start.offset <= offset).toList(), lost);
+  }
+
+  /**
+   * What is known of a source that has gone back at some time. Release 0.2.0 did not note what was
+   * lost, so then all records of leaders before the present one count as saved and lost.
+   */
+  public Epochs wentBackBy(int presentEpoch) {
+    Lost any =
+        presentEpoch > 0
+            ? new Lost(0, presentEpoch - 1, ANY_OFFSET, Optional.empty())
+            : Lost.NOTHING;
+    return lost.isPresent() || starts.isEmpty() ? this : new Epochs(starts, Optional.of(any));
   }
 
   /** What is known once the source has gone back from the offset {@code last} to {@code common}. */

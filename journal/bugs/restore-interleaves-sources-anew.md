@@ -12,6 +12,9 @@ subscriber keeps the old order up to its position, and the procedure takes that 
 
 **Tried and dropped:** Merging by the records' timestamps was considered. The first reading did not go by them, so it would not give the same order.
 
-**Test:** None: two legal orders differ.
+**Two runs:** After a backup, two sources each set one tag of one key. In one run the first is saved first, and in the other the second. The backup and the
+records are the same, and the fleets served different values. Refusing both would refuse every restore of a table with two sources.
+
+**Test:** `StandbyRulesTest.sourcesThatAreReadAgainAfterARestoreEndAsBefore`, which is expected to fail.
 
 **Cost:** None.

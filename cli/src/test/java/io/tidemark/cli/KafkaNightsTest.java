@@ -40,7 +40,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The connector through the loss of brokers, of records and of the origins. */
@@ -405,13 +404,18 @@ class KafkaNightsTest {
     loseFifty();
     origin.write(
         """
-        {"source": "former-0", "after": 99, "through": 49, "rewind": true, "mark": "0@0", "changes": []}\
+        {"source": "former-0", "after": 99, "through": 49, "rewind": true, "generation": 0, "mark": "0@0", "changes": []}\
         """);
     electUncleanly(2, 1);
 
-    ingest("--until-end");
+    Outcome asked = ingest("--until-end");
 
     assertThat(increments()).doesNotHaveDuplicates();
+    assertThat(asked.err()).contains("brought back records");
+    answer(99);
+    produce(0, 101, 110);
+    assertThat(ingest("--until-end").code()).isZero();
+    assertThat(increments()).isEqualTo(upTo(110));
   }
 
   private void answer(long last) throws IOException {

@@ -165,7 +165,20 @@ public record Health(
         memory);
   }
 
+  /** The same with the earlier one's epochs, if that listed more of them on the way to one head. */
+  public Health recalling(Health earlier) {
+    boolean longer =
+        earlier.history.epochs().size() > history.epochs().size()
+            && earlier.history.head().equals(history.head())
+            && earlier.history.position() == history.position();
+    return longer ? saying(activity, problems, earlier.history) : this;
+  }
+
   private Health saying(String doing, List<Problem> all) {
+    return saying(doing, all, history);
+  }
+
+  private Health saying(String doing, List<Problem> all, EpochHistory past) {
     return new Health(
         state,
         logId,
@@ -181,7 +194,7 @@ public record Health(
         logStalenessMillis,
         leftBehind,
         all,
-        history,
+        past,
         rejectedCommit,
         memory);
   }

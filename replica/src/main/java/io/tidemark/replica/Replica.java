@@ -49,14 +49,12 @@ public final class Replica {
   private static final int IDLE_FACTOR = 4;
   private static final int WORK_SLICE = 500;
 
-  /** Enough for {@code adopt} to see where the histories of the waiting hosts parted. */
-  private static final int REPORTED_EPOCHS = 16;
-
   /** What metrics count. Loads and repairs are since the start. */
   public record Counts(
       long snapshotLoads, long repairs, long anomalies, long rowBytes, long memoryBytes) {}
 
   private final ReplicaParts parts;
+  private final ReportedHistory reported = new ReportedHistory();
   private final Table table;
   private final Keeper keeper;
   private final Planner planner;
@@ -406,7 +404,7 @@ public final class Replica {
     standing.post(
         new ReplicaHealth.Facts(
             served.logId(),
-            served.history().latest(served.foreign() ? REPORTED_EPOCHS : 1),
+            reported.of(served.history(), served.foreign(), parts.env().clock().nanos()),
             readiness.ready() && !parts.integrity().incomplete(),
             parts.integrity().diverged() && !parts.integrity().incomplete(),
             served.foreign(),

@@ -64,18 +64,7 @@ public record Report(
 
   /** This report after it has waited somewhere, so that its staleness stays an upper bound. */
   public Report aged(long millis) {
-    return new Report(
-        node,
-        place,
-        incarnation,
-        sequence,
-        nodeInfo,
-        health.aged(millis),
-        upstream,
-        children,
-        leaving,
-        wallMillis,
-        unknown);
+    return with(health.aged(millis));
   }
 
   /** This report with a reading of its node's wall clock. */
@@ -96,13 +85,17 @@ public record Report(
 
   /** This report with more problems. */
   public Report with(List<Problem> more) {
+    return with(health.with(more));
+  }
+
+  public Report with(Health other) {
     return new Report(
         node,
         place,
         incarnation,
         sequence,
         nodeInfo,
-        health.with(more),
+        other,
         upstream,
         children,
         leaving,

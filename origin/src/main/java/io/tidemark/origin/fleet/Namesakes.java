@@ -68,7 +68,10 @@ public final class Namesakes {
           counted.set(
               i,
               new Sighting(
-                  report, now, counted.get(i).firstHeardNanos(), counted.get(i).restarts()));
+                  report.with(report.health().recalling(known.health())),
+                  now,
+                  counted.get(i).firstHeardNanos(),
+                  counted.get(i).restarts()));
         }
         return;
       }

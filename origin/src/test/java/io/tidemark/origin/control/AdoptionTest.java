@@ -12,6 +12,8 @@ import io.tidemark.core.Point;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
 import io.tidemark.core.Validity;
+import io.tidemark.net.SystemClock;
+import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.origin.ledger.RestorePoint;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -162,6 +165,26 @@ class AdoptionTest {
             cost(new RestorePoint("follow", LOST, 90, 1, true, 0, 0, List.of(FIRST)))
                 .changesGivenUp())
         .isNull();
+  }
+
+  @Test
+  void changesAreCountedAcrossManyLeadersThoughLaterReportsListFew() {
+    var whole =
+        EpochHistory.ofChange(
+            IntStream.range(0, 40).mapToObj(i -> new Epoch(i + 1, i + 1, 10L * i)).toList(), 500);
+    var watch = new FleetWatch(SystemClock.INSTANCE, 10, Map::of, () -> 0);
+    int sequence = 0;
+    for (EpochHistory listed : List.of(whole, whole.latest(16), whole.latest(16))) {
+      heard("a", LOST, 1, listed, 0, false);
+      Report said = fleet.get("a").report();
+      watch.hear(
+          List.of(
+              new Report(said.node(), 0, 1, ++sequence, NODE_INFO, said.health(), "", 0, false)));
+    }
+    fleet.putAll(watch.survey().sightings());
+    assertThat(
+            cost(new RestorePoint("id", LOST, 5, 1, true, 0, 0, List.of(FIRST))).changesGivenUp())
+        .isEqualTo(495);
   }
 
   @Test

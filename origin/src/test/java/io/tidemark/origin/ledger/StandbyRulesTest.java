@@ -11,6 +11,7 @@ import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -84,6 +85,10 @@ class StandbyRulesTest {
               false,
               List.of()));
     }
+    return rowAfter(log);
+  }
+
+  private static Tags rowAfter(TestLedger log) {
     var row = new RowEditor().loadAbsent(new byte[] {'k'});
     log.batches.forEach(
         batch -> batch.writes().forEach(write -> write.changes().forEach(row::apply)));
@@ -94,6 +99,28 @@ class StandbyRulesTest {
   @ExpectedToFail("an increment is dated by its save, and not by its record")
   void recordsThatAreSentAgainAfterARestoreKeepTheirWindows() {
     assertThat(counter(1030, 1030, 1030)).isEqualTo(counter(1000, 1005, 1020));
+  }
+
+  private static Tags setBy(String... sources) {
+    var log = new TestLedger();
+    for (String source : sources) {
+      Change set = Change.setTags("k", Map.of("from", source));
+      log.apply(
+          new Proposal.Save(
+              new IdempotencyKey.Offsets(source, -1, 0, 0, ""),
+              List.of(new Write(List.of(set), source, List.of(0L))),
+              false,
+              List.of()));
+    }
+    return rowAfter(log);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the lost log had their order",
+      withExceptions = AssertionError.class)
+  void sourcesThatAreReadAgainAfterARestoreEndAsBefore() {
+    assertThat(setBy("b", "a")).isEqualTo(setBy("a", "b"));
   }
 
   /** As a leader of release 0.4.0 lets it, until the strict rules are enabled. */

@@ -1,0 +1,21 @@
+# Three faults that only an old release could mend
+
+**Found by** a review of the limits that the manual lists. [The manual](../../docs/reference/earlier-releases.md) has the safest steps for each.
+
+## A backup of 0.2.0 whose table lacks a source's first records
+
+- **One run:** a build created the source at offset 99, and 0.2.0 then rolled back to before it. The restore should report 100 missing records.
+- **The other:** the build that created the source had these very rows, as its job had filtered those records out.
+- **Why not refuse both:** the rows and the offset are all that the backup has. Every backup of that release with a source would be refused, or fail `check` until a build by offsets, which many tables never have. The restored table is exactly the one that was served.
+- **Test:** `AdmissionTest.aBackupOfTheFormerReleaseShowsThatItsTableIsFromBeforeAStart`, which is expected to fail.
+
+## A file that 0.2.0 saved, and that is then corrected
+
+- **One run:** one line of a saved file is corrected. Its other lines must not be saved again.
+- **The other:** the saved file was an unrelated one.
+- **Why not refuse both:** that release kept only a hash of the whole file, which matches in neither. Every new file would be refused for good.
+
+## A rollback on 0.3.0 after the way back
+
+The origins of 0.3.0 decide a rollback alone, and accept it for either of the two versions before the live one. No program of a later release is asked.
+So only further publishes can put the old table out of reach, and the manual asks for them. A command that made them would leave the same gap until it had finished.

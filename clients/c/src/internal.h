@@ -24,6 +24,7 @@ enum {
   AT_DICTIONARY = 256,
   AT_ERA = 264,
   AT_STAMP = 272,
+  AT_LOG_FRESH = 320,
   AT_STATES = 4096,
   AT_DIRECTORIES = 65536,
   AT_SLABS = 1 << 20,
@@ -64,7 +65,7 @@ struct tidemark_table {
   // `tables_lock` guards changes to the rest.
   mapping *_Atomic current, *_Atomic former;
   int64_t former_until_nanos;
-  uint64_t drops, reached_log;
+  uint64_t drops, reached_log, reached_log_millis;
   _Atomic int64_t declined_nanos;  // An earlier state must have been the head after this time, to be taken.
   uint64_t reached[STATE_WORDS];   // The last state of the file that it has, or had until the writer removed that.
   bool detached;

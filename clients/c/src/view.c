@@ -119,10 +119,22 @@ static bool would_go_back(const tidemark_table *table, const mapping *next) {
   return (to[POSITION] < from[POSITION] || to[VERSION] < from[VERSION]) && !proved;
 }
 
+static uint64_t log_fresh_millis(const mapping *file) {
+  uint64_t millis = header_word(file, AT_LOG_FRESH);
+  return millis == UNSTATED ? 0 : millis;
+}
+
+// Whether it has another log, which was the head later.
+static bool succeeds(const tidemark_table *table, const mapping *next) {
+  uint64_t log = header_word(next, AT_LOG);
+  bool other = log != UNSTATED && table->reached_log != UNSTATED && log != table->reached_log;
+  return other && log_fresh_millis(next) > table->reached_log_millis;
+}
+
 static void forget_if_dropped(tidemark_table *table, const mapping *next) {
   uint64_t drops = header_word(next, AT_DROPS);
   if (drops == UNSTATED) drops = 0;
-  if (drops > table->drops) {
+  if (drops > table->drops || succeeds(table, next)) {
     let_go(&table->current);
     table->reached[STEP] = 0;
   }
@@ -156,6 +168,7 @@ static tidemark_status follow(tidemark_table *table) {
   if (status && status != TIDEMARK_NOT_READY) return status;
   if (table->current && !copy_newest_state(table->current, table->reached)) table->reached[STEP] = 0;
   if (table->current) table->reached_log = header_word(table->current, AT_LOG);
+  if (table->current) table->reached_log_millis = log_fresh_millis(table->current);
   if (next) forget_if_dropped(table, next);
   if (next && would_go_back(table, next)) {
     tdm_release(next);

@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -300,6 +301,58 @@ class TableGrantsTest {
     await()
         .untilAsserted(
             () -> assertThat(as("admin", "status", "--json").out()).contains("the client nightly"));
+  }
+
+  @Test
+  void aSidecarWarnsOfItsOwnClientsCertificate() throws Exception {
+    issue("brief-host=subscriber");
+    try (var host = SidecarNode.start(node("brief-host", List.of(origin.node().http())))) {
+      host.subscriber().awaitReady(LIMIT);
+      issue("--valid-for", "20s", "brief=read");
+      await()
+          .atMost(LIMIT)
+          .untilAsserted(() -> {
+            as("brief", "get", "k", "--subscriber", host.node().http());
+            assertThat(as("admin", "check").out()).contains("its client brief expires");
+          });
+    }
+  }
+
+  @Test
+  void aRelayGivesUpATableThatItsRenewalLacks() throws Exception {
+    issue("narrowed=relay:users,spend");
+    try (var _ =
+        RelayNode.start(
+            node("narrowed", List.of(origin.node().http())),
+            BulkSettings.defaults(),
+            StreamSettings.defaults())) {
+      Path tables = dir.resolve("narrowed/tables");
+      await()
+          .atMost(LIMIT)
+          .until(
+              () -> Files.exists(tables.resolve("spend")) && Files.exists(tables.resolve("users")));
+      issue("narrowed=relay:users");
+      await().atMost(LIMIT).until(() -> !Files.exists(tables.resolve("spend")));
+      assertThat(tables.resolve("users")).exists();
+    }
+  }
+
+  @Test
+  void aRelayStaysReadyWhenATableOnItsListIsDropped() throws Exception {
+    issue("listing=relay");
+    TableStory.done(as("admin", "table", "create", "brief", "--no-builds"));
+    try (var listing =
+        RelayNode.start(
+            node("listing", List.of(origin.node().http())),
+            List.of(),
+            BulkSettings.defaults(),
+            StreamSettings.defaults(),
+            Set.of(new TableName("users"), new TableName("brief")))) {
+      await().atMost(LIMIT).ignoreExceptions().untilAsserted(() -> readiness(listing, "admin"));
+      TableStory.done(as("admin", "table", "drop", "brief", "--yes"));
+      await().atMost(LIMIT).until(() -> !Files.exists(dir.resolve("listing/tables/brief")));
+      await().atMost(LIMIT).ignoreExceptions().untilAsserted(() -> readiness(listing, "admin"));
+    }
   }
 
   @Test

@@ -91,6 +91,12 @@ final class DropWatch implements Directory {
     return nameDropped && held() == null;
   }
 
+  /** Whether the origins have a version of the table. */
+  boolean isPublished() {
+    Catalog catalog = confirmed();
+    return catalog != null && !catalog.versions().isEmpty();
+  }
+
   /** Whether the origins have the table, but no version of it. */
   boolean awaitsFirstPublish() {
     Catalog catalog = confirmed();

@@ -173,9 +173,9 @@ final class Supervisor {
     return dropped && !isReady();
   }
 
-  /** Whether the origins know this name, as that of a live table or of a dropped one. */
+  /** On the supervisors' thread: whether this is the name of a published table or a dropped one. */
   boolean isNameConfirmed() {
-    return isDropped() || status().health().state() == Health.State.LIVE;
+    return isDropped() || directory.isPublished() || status().health().state() == Health.State.LIVE;
   }
 
   /** On the supervisors' thread: whether the origins have this table, but no version of it. */

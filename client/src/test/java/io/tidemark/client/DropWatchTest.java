@@ -113,6 +113,14 @@ class DropWatchTest {
   }
 
   @Test
+  void aCatalogWithoutAVersionDoesNotConfirmTheName() {
+    DropWatch watch = watch();
+    watch.remember(origin.offer(NEW));
+    watch.lookup(NEW).join();
+    assertThat(watch.isPublished()).isFalse();
+  }
+
+  @Test
   void aCutOffRelayNeitherHidesADropNorBringsTheTableBack() {
     other.offer(OLD);
     origin.sayDropped(OLD, true);

@@ -37,6 +37,11 @@ public final class SidecarNode implements RunningNode {
       var http = new NodeHttp(Role.SUBSCRIBER, options);
       opened.push(http);
       opened.push(watches);
+      var readers = new ReaderCertificates();
+      http.server().onClient(readers::uses);
+      if (options.credentials() != null) {
+        options.credentials().watchClients(readers::problem);
+      }
       subscriber =
           tuned
               .origins(options.origins())
@@ -54,6 +59,7 @@ public final class SidecarNode implements RunningNode {
       if (resp != null) {
         var redis = new RedisServer(subscriber, resp, options.credentials(), options.insecure());
         opened.push(redis);
+        redis.onClient(readers::uses);
         respAddress = redis.address();
       }
       subscriber.tables().forEach(name -> serve(http, new TableName(name)));

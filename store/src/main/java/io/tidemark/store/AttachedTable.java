@@ -38,6 +38,7 @@ public final class AttachedTable implements AutoCloseable {
   private @Nullable FileState reached;
 
   private long reachedLog;
+  private long reachedLogMillis;
   private long drops;
   private boolean closed;
 
@@ -126,6 +127,7 @@ public final class AttachedTable implements AutoCloseable {
     FileSource current = source;
     reached = current == null ? reached : current.soundState();
     reachedLog = current == null ? reachedLog : current.log();
+    reachedLogMillis = current == null ? reachedLogMillis : current.logFreshMillis();
     int descriptor;
     try {
       descriptor = Libc.open(path, false);
@@ -142,8 +144,17 @@ public final class AttachedTable implements AutoCloseable {
       Libc.attempt("close", descriptor);
       return current;
     }
-    var next = new FileSource(descriptor, label, clock, viewClock);
-    if (next.drops() > drops) {
+    FileSource next;
+    try {
+      next = new FileSource(descriptor, label, clock, viewClock);
+    } catch (Space.NoAddressesException e) {
+      if (current == null) {
+        throw e;
+      }
+      letGo();
+      return follow();
+    }
+    if (next.drops() > drops || next.succeeds(reachedLog, reachedLogMillis)) {
       letGo();
       current = null;
       reached = null;

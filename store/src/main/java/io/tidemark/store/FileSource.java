@@ -66,11 +66,25 @@ final class FileSource implements ViewSource {
         && version <= undone;
   }
 
+  /** When it was last the head, on the machine's clock; 0 if it does not say. */
+  long logFreshMillis() {
+    long millis = FileLayout.load(file.origin + FileLayout.LOG_FRESH);
+    return millis == FileLayout.DAMAGED ? 0 : millis;
+  }
+
+  /** Whether it has another log than this one, and was the head later. */
+  boolean succeeds(long otherLog, long otherFreshMillis) {
+    return otherLog != FileLayout.DAMAGED
+        && log() != FileLayout.DAMAGED
+        && log() != otherLog
+        && logFreshMillis() > otherFreshMillis;
+  }
+
   /** See {@link AttachedTable#logFreshAsOfNanos}. */
   long logFreshAsOfNanos() {
     FileState state = soundState();
-    long millis = FileLayout.load(file.origin + FileLayout.LOG_FRESH);
-    return state == null || millis == 0 || millis == FileLayout.DAMAGED
+    long millis = logFreshMillis();
+    return state == null || millis == 0
         ? Table.UNKNOWN
         : Pauses.earliest(
             millis * 1_000_000 + TimeNamespace.OFFSET_NANOS, state.times().wallLeadMillis(), clock);

@@ -75,16 +75,17 @@ final class SharedPath implements AutoCloseable {
   }
 
   /** Twice the cap leaves room for free units that no slab fits into. */
-  private long limitBytes(TableSettings settings, long leastTmpfsBytes) throws IOException {
+  private long limitBytes(TableSettings settings, boolean isNew) throws IOException {
     long capBytes = Math.min(settings.memoryCapBytes(), MAX_FILE_BYTES);
     long limit = Math.clamp(2 * capBytes, MIN_FILE_BYTES, MAX_FILE_BYTES);
     long total = Files.getFileStore(path.toAbsolutePath().resolveSibling("")).getTotalSpace();
     if (total > 0) {
-      limit = Math.min(limit, Math.max(total, leastTmpfsBytes));
+      limit = Math.min(limit, Math.max(total, isNew ? ENLARGED_BYTES : 0));
     }
     Tmpfs.Part tmpfs = settings.tmpfs();
     if (tmpfs != null) {
-      limit = Math.min(limit, tmpfs.addressBytes());
+      // Giving up a few tables must not replace the files of all the others.
+      limit = Math.min(limit, isNew ? tmpfs.addressBytes() : tmpfs.addressBytes() / 3 * 2);
     }
     return Math.max(Space.UNIT_BYTES, limit & -Space.UNIT_BYTES);
   }
@@ -92,10 +93,17 @@ final class SharedPath implements AutoCloseable {
   /** Whether the file was made for a lower memory cap, or for a smaller tmpfs. */
   boolean isTooSmall(MappedFile file, TableSettings settings) {
     try {
-      return file.limitBytes < Math.min(settings.memoryCapBytes(), limitBytes(settings, 0));
+      return file.limitBytes
+          < Math.min(settings.memoryCapBytes(), limitBytes(settings, /* isNew= */ false));
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** Whether it was made for fewer tables, and would leave the others too few addresses. */
+  private static boolean isTooLarge(MappedFile file, TableSettings settings) {
+    Tmpfs.Part tmpfs = settings.tmpfs();
+    return tmpfs != null && file.limitBytes > tmpfs.mostAddressBytes();
   }
 
   private static MappedFile map(Path file, boolean writable) throws IOException {
@@ -135,6 +143,9 @@ final class SharedPath implements AutoCloseable {
     if (tooSmall || isCutShort(file)) {
       file.close();
       throw new IOException(tooSmall ? "it was made for a lower memory cap" : "it is cut short");
+    } else if (isTooLarge(file, settings)) {
+      file.close();
+      throw new IOException("it was made for fewer tables");
     }
     // The last writer may have died between marking it and replacing it.
     Block.write(file.origin + FileLayout.SUPERSEDED, new byte[1], 0, 1);
@@ -152,7 +163,7 @@ final class SharedPath implements AutoCloseable {
     Files.deleteIfExists(draft);
     var label =
         new FileLabel(
-            limitBytes(settings, ENLARGED_BYTES),
+            limitBytes(settings, /* isNew= */ true),
             ThreadLocalRandom.current().nextLong(),
             FileLabel.thisBoot());
     long drops = Files.size(lockOf(path));
@@ -271,7 +282,8 @@ final class SharedPath implements AutoCloseable {
           && Block.u8(file.origin + FileLayout.SUPERSEDED) != 0
           && lastStateOf(file) != null
           && !isCutShort(file)
-          && !isTooSmall(file, settings);
+          && !isTooSmall(file, settings)
+          && !isTooLarge(file, settings);
     } catch (IOException e) {
       return false;
     }

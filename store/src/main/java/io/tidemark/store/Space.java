@@ -34,6 +34,9 @@ final class Space {
    */
   static final long BYTES = MEMORY.byteSize() - MARGIN_BYTES;
 
+  /** How many of them files may take. */
+  static final long FILE_BYTES = BYTES - MIN_BYTES / 4;
+
   private static final BitSet TAKEN = new BitSet();
   private static int writableUnits = 1;
 
@@ -113,14 +116,22 @@ final class Space {
       Map.Entry<Long, Long> below = REGIONS.lowerEntry(end);
       if (end - size
           >= (below == null
-              ? Math.max(bytes(writableUnits), MIN_BYTES / 4)
+              ? Math.max(bytes(writableUnits), BYTES - FILE_BYTES)
               : below.getKey() + below.getValue())) {
         REGIONS.put(end - size, size);
         return end - size;
       }
     }
-    throw new IOException(
-        "this process has no addresses left for another shared table: lower the tables' memory caps");
+    throw new NoAddressesException();
+  }
+
+  static final class NoAddressesException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    NoAddressesException() {
+      super(
+          "this process has no addresses left for another shared table: lower the tables' memory caps");
+    }
   }
 
   /** Puts zeros in the place of whatever is mapped in a region. */

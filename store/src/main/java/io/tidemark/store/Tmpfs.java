@@ -68,6 +68,11 @@ public final class Tmpfs {
       return Space.BYTES / 8 * 7 / tables;
     }
 
+    /** The most that a file from a time of fewer tables may keep. */
+    long mostAddressBytes() {
+      return Math.max(addressBytes(), Space.FILE_BYTES / tables);
+    }
+
     /** Has the next writer move the table to a new file, unless one has just tried to. */
     boolean planMove(long nowNanos) {
       if (nowNanos < nextMoveNanos) {

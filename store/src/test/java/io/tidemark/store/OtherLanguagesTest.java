@@ -166,6 +166,29 @@ class OtherLanguagesTest {
   }
 
   @Test
+  void itTakesAnotherLogsFileAtAnyPositionOnlyIfThatWasTheHeadLater() throws IOException {
+    Timeline.refreshBySnapshot(table);
+    table.describeLog(new UUID(0, 1), 0);
+    table.logFreshAsOf(5_000_000_000L);
+    long former = openBoth().version();
+    for (long nanos : new long[] {4_000_000_000L, 6_000_000_000L}) {
+      table.close();
+      SharedTables.delete(path);
+      openWriter();
+      Timeline.refreshBySnapshot(table);
+      table.describeLog(new UUID(0, 2), 0);
+      table.logFreshAsOf(nanos);
+      attached.check();
+      long due = nanos > 5_000_000_000L ? table.version() : former;
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> reader.ask("open").ok().getFirst().equals("" + due));
+      assertThat(openBoth().version()).isEqualTo(due);
+    }
+    assertThat(table.version()).isLessThan(former);
+  }
+
+  @Test
   void aReaderSurvivesForksAndAChangeOfDirectory() throws IOException {
     ProcessBuilder python = Language.PYTHON.build(built, "driver");
     python.command(

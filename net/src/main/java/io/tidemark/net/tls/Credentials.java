@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -68,6 +69,7 @@ public final class Credentials {
   private volatile Identity identity;
   private volatile List<String> loaded;
   private volatile @Nullable String problem;
+  private volatile Supplier<@Nullable String> clientsProblem = () -> null;
   private String lastFault = "";
   private long faultyFromNanos;
 
@@ -120,9 +122,18 @@ public final class Credentials {
     return identity.validity();
   }
 
-  /** Why the files in the folder are not the ones in use; null if they are. It never blocks. */
+  /**
+   * Why the files in the folder are not the ones in use, or else what is wrong with a client's;
+   * null if all is well. It never blocks.
+   */
   public @Nullable String problem() {
-    return problem;
+    String own = problem;
+    return own != null ? own : clientsProblem.get();
+  }
+
+  /** Has {@link #problem} cover the node's clients. */
+  public void watchClients(Supplier<@Nullable String> problem) {
+    clientsProblem = problem;
   }
 
   /** Whether its own certificate gives one of these roles for the table. */

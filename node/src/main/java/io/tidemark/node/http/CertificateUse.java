@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.function.BiConsumer;
 
 /** Tells of one connection's certificate while that is in use. Safe on any thread. */
-final class CertificateUse {
+public final class CertificateUse {
   private static final long TELL_EVERY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SHOW_AGAIN_NANOS = Duration.ofMinutes(5).toNanos();
 
@@ -15,13 +15,13 @@ final class CertificateUse {
   private final long openedNanos = System.nanoTime();
   private volatile long toldNanos = openedNanos - TELL_EVERY_NANOS;
 
-  CertificateUse(String name, Validity validity, BiConsumer<String, Validity> listener) {
+  public CertificateUse(String name, Validity validity, BiConsumer<String, Validity> listener) {
     this.name = name;
     this.validity = validity;
     this.listener = listener;
   }
 
-  void note() {
+  public void note() {
     long now = System.nanoTime();
     if (now - toldNanos >= TELL_EVERY_NANOS) {
       toldNanos = now;

@@ -3,6 +3,7 @@ package io.tidemark.origin.fleet;
 import static java.util.stream.Collectors.toMap;
 
 import io.tidemark.bulk.Lack;
+import io.tidemark.core.Callers;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;

@@ -1,6 +1,7 @@
 package io.tidemark.origin.member;
 
 import io.tidemark.bulk.Bulk;
+import io.tidemark.core.CallerWatch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
@@ -11,7 +12,6 @@ import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
-import io.tidemark.origin.fleet.CallerWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.tables.ChunkKeeper;

@@ -50,6 +50,7 @@ public final class RelayNode implements RunningNode {
   private final Function<TableName, RelayedTable> opener;
   private final NavigableMap<TableName, RelayedTable> tables = new ConcurrentSkipListMap<>();
   private final TableWatch watch;
+  private volatile Set<TableName> droppedNames = Set.of();
   private boolean closed;
 
   private RelayNode(
@@ -73,9 +74,8 @@ public final class RelayNode implements RunningNode {
     }
     wanted =
         table ->
-            named.isEmpty()
-                ? credentials == null || credentials.mayUse(table, Set.of(Grant.RELAY))
-                : named.contains(table);
+            (named.isEmpty() || named.contains(table))
+                && (credentials == null || credentials.mayUse(table, Set.of(Grant.RELAY)));
     host = new NodeHost(Role.RELAY, options);
     StreamSettings shared = stream.sharedBy(tables::size, Runtime.getRuntime().maxMemory());
     opener = table -> new RelayedTable(host, table, directories.apply(table), bulk, shared);
@@ -153,6 +153,25 @@ public final class RelayNode implements RunningNode {
     }
   }
 
+  /** Gives up the tables that renewed credentials no longer grant. */
+  void dropUnwanted() throws IOException {
+    for (TableName table : tables.keySet()) {
+      if (!wanted.test(table)) {
+        drop(table);
+      }
+    }
+  }
+
+  /** The tables that it was told to carry. */
+  Set<TableName> named() {
+    return named;
+  }
+
+  /** It is ready without these. */
+  void excuse(Set<TableName> dropped) {
+    droppedNames = dropped;
+  }
+
   void drop(TableName table) throws IOException {
     RelayedTable held = tables.remove(table);
     if (held != null) {
@@ -196,6 +215,7 @@ public final class RelayNode implements RunningNode {
       return reason;
     }
     return named.stream()
+        .filter(name -> !droppedNames.contains(name))
         .flatMap(name -> Stream.ofNullable(whyNotReady(name)))
         .findFirst()
         .orElse(null);

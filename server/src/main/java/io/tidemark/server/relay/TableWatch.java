@@ -49,6 +49,7 @@ final class TableWatch implements AutoCloseable {
       do {
         try {
           dropped.saveIfDue();
+          relay.dropUnwanted();
           look();
         } catch (IOException | RuntimeException e) {
           // Each table's own status says that it is cut off, or that the disk fails.
@@ -71,6 +72,13 @@ final class TableWatch implements AutoCloseable {
     }
     list.tables().forEach(table -> listed.put(new TableName(table.name()), table.logId()));
     listed.keySet().forEach(relay::take);
+    relay.excuse(
+        relay.named().stream()
+            .filter(name ->
+                !name.isDefault()
+                    && !listed.containsKey(name)
+                    && isDropped(name, HttpDirectory.DROPPED_NAME_PATH + name))
+            .collect(Collectors.toSet()));
     for (Map.Entry<TableName, RelayedTable> held : relay.tables().entrySet()) {
       if (held.getKey().isDefault() || !held.getValue().hasReadItsDisk()) {
         continue;
@@ -79,7 +87,9 @@ final class TableWatch implements AutoCloseable {
       Set<UUID> logs = held.getValue().logsHeld();
       Set<UUID> gone =
           logs.stream()
-              .filter(log -> !log.equals(current) && isDropped(held.getKey(), log))
+              .filter(log ->
+                  !log.equals(current)
+                      && isDropped(held.getKey(), HttpDirectory.DROPPED_PATH + log))
               .collect(Collectors.toSet());
       if (!gone.isEmpty() || (logs.isEmpty() && current == null)) {
         dropped.addAll(gone);
@@ -104,10 +114,8 @@ final class TableWatch implements AutoCloseable {
   }
 
   /** Origins that have lost their disks do not list it either, and children may still need it. */
-  private boolean isDropped(TableName name, UUID log) {
-    return ask(
-        HttpDirectory.askedBy(relay.node().name(), name, HttpDirectory.DROPPED_PATH + log),
-        Boolean.class);
+  private boolean isDropped(TableName name, String path) {
+    return ask(HttpDirectory.askedBy(relay.node().name(), name, path), Boolean.class);
   }
 
   /** On a connection that stays open, unless the origins that it knows are gone. */

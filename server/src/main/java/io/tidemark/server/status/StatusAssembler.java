@@ -2,6 +2,7 @@ package io.tidemark.server.status;
 
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.FleetStatus.Member;
+import io.tidemark.core.Callers;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
@@ -15,7 +16,6 @@ import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
-import io.tidemark.origin.fleet.Callers;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Sighting;

@@ -10,15 +10,18 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.tidemark.client.Subscriber;
 import io.tidemark.core.TableName;
+import io.tidemark.core.Validity;
 import io.tidemark.net.Address;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.Sockets;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Peer;
 import io.tidemark.net.tls.Permission;
+import io.tidemark.node.http.CertificateUse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ public final class RedisServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 10_000;
 
   private final Subscriber subscriber;
+  private volatile BiConsumer<String, Validity> onClient = (_, _) -> {};
 
   /** Buffers are direct memory, of which the JVM allows as much as it does heap. */
   private final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
@@ -57,6 +61,11 @@ public final class RedisServer implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** Tells of each certificate that is in use. */
+  public void onClient(BiConsumer<String, Validity> listener) {
+    onClient = listener;
   }
 
   private String listenOn(Address tcp, @Nullable Credentials credentials, boolean insecure)
@@ -107,6 +116,7 @@ public final class RedisServer implements AutoCloseable {
     private final Credentials credentials;
     private final SslHandler tls;
     private @Nullable Peer peer;
+    private Runnable noteUse = () -> {};
 
     ReadersOnly(Credentials credentials, SslHandler tls) {
       this.credentials = credentials;
@@ -131,8 +141,10 @@ public final class RedisServer implements AutoCloseable {
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       if (peer == null) {
         peer = new Peer(credentials, tls.engine().getSession());
+        noteUse = new CertificateUse(peer.name(), peer.validity(), onClient)::note;
       }
       if (peer.holdsAny(Permission.READ.holders())) {
+        noteUse.run();
         context.fireChannelRead(bytes);
       } else {
         ReferenceCountUtil.release(bytes);

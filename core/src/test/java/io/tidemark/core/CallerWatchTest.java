@@ -1,9 +1,7 @@
-package io.tidemark.origin.fleet;
+package io.tidemark.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.TableName;
-import io.tidemark.core.Validity;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -1,7 +1,5 @@
-package io.tidemark.origin.fleet;
+package io.tidemark.core;
 
-import io.tidemark.core.TableName;
-import io.tidemark.core.Validity;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,7 +9,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
-/** Keeps one origin's {@link Callers}. Safe on any thread. */
+/** Keeps one node's {@link Callers}. Safe on any thread. */
 public final class CallerWatch {
   /** Each goes to the other origins with every pulse. */
   private static final int MOST = 32;

@@ -1,8 +1,5 @@
-package io.tidemark.origin.fleet;
+package io.tidemark.core;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Validity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,7 +46,7 @@ public record Callers(Map<String, String> missedTables, List<Use> uses) {
                     && next.certificate.untilSeconds() > old.certificate.untilSeconds());
   }
 
-  void write(FieldWriter out) {
+  public void write(FieldWriter out) {
     out.map(1, missedTables, (node, to) -> to.string(2, node));
     out.messages(
         2,
@@ -60,7 +57,7 @@ public record Callers(Map<String, String> missedTables, List<Use> uses) {
                 .uint(3, use.agoMillis));
   }
 
-  static Callers read(FieldReader in) {
+  public static Callers read(FieldReader in) {
     return new Callers(
         in.map(1, each -> each.string(2)),
         in.messages(

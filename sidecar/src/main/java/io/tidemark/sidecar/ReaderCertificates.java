@@ -1,0 +1,26 @@
+package io.tidemark.sidecar;
+
+import io.tidemark.core.CallerWatch;
+import io.tidemark.core.Validity;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** The certificates of a sidecar's clients, which no origin sees. Safe on any thread. */
+final class ReaderCertificates {
+  private final CallerWatch watch = new CallerWatch(System::nanoTime, _ -> true);
+
+  void uses(String name, Validity certificate) {
+    watch.uses(name, certificate);
+  }
+
+  /** Names the first to expire, if that is soon. */
+  @Nullable String problem() {
+    return watch.callers().unrenewed().stream()
+        .filter(use -> use.certificate().isExpiring(System.currentTimeMillis()))
+        .min(Comparator.comparing(use -> use.certificate().expiry()))
+        .map(use ->
+            "the certificate of its client %s expires at %s"
+                .formatted(use.name(), use.certificate().expiry()))
+        .orElse(null);
+  }
+}

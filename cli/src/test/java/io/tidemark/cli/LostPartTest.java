@@ -82,4 +82,21 @@ class LostPartTest {
   void andBothIfTheJobHasCountedItsRows() throws IOException {
     assertPublished(publish(7, 100, "--expect-rows", 700));
   }
+
+  @Test
+  void aJobThatHasCountedItsRowsDropsNoneWithoutACount() throws IOException {
+    assertPublished(publish(8, 100, "--expect-rows", 800));
+    assertThat(publish(8, 99).err()).contains("has no row count");
+    assertPublished(publish(8, 101));
+  }
+
+  @Test
+  void theFirstBuildAfterARestoreNeedsItsLastPartToo() throws IOException {
+    assertPublished(origin.run("backup", "--to", dir.resolve("backup")));
+    origin.close();
+    origin = new OneOrigin(dir.resolve("restored"));
+    assertPublished(origin.run("restore", "--from", dir.resolve("backup")));
+    assertThat(publish(7, 100).err()).contains("7 parts", "may have had more");
+    assertPublished(publish(8, 98));
+  }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedStandbyTest extends SharedTableStory {
   /** Once the primary answers, the follower ends, as the table here is in use. */
@@ -44,13 +43,11 @@ class NamedStandbyTest extends SharedTableStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its seed still awaits the followed table",
-      withExceptions = AssertionError.class)
   void aTableThatHadOnlyErasuresTakesABuildAfterAFailover() throws IOException {
     run("table", "create", "users");
     run("write", lines("{'op': 'erase', 'key': 'gone'}"), "--table", "users");
     try (var standby = new OneOrigin(dir.resolve("standby"))) {
+      standby.awaitStrictRules();
       done(standby.run("table", "create", "users", "--await-restore"));
       done(standby.run("follow", "--from", origin.url(), "--table", "users", "--until-end"));
       done(standby.run("sources", "retire", "tidemark.followed", "--table", "users"));

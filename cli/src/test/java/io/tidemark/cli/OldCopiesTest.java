@@ -115,6 +115,19 @@ class OldCopiesTest extends ForkedOrigins {
   }
 
   @Test
+  void afterAnAdoptionABarePositionNeedsItsCut() throws IOException {
+    ok(copy.run("adopt"));
+    assertThat(rowsAfterABuildFromALostVersion("cut", "point", "log_id", "chain"))
+        .contains(row("dora").strip());
+    write(copy, add("bob"));
+    Path own = dir.resolve("own.jsonl");
+    ok(copy.run("export", "--at", copy.head(), "--output", own));
+    assertThat(copy.run("publish", own, "--at", copy.head()).err()).contains("`adopt`");
+    ok(copy.run("cut"));
+    ok(copy.run("publish", own, "--at", copy.head()));
+  }
+
+  @Test
   void aStampWithNeitherCutNorPointCountsWhereNoLeaderHasChanged() throws IOException {
     try (var steady = new OneOrigin(Files.createDirectory(dir.resolve("steady")), row("ann"))) {
       Path input = dir.resolve("input");

@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -91,6 +92,18 @@ public final class OneOrigin implements AutoCloseable {
     Outcome published =
         run("publish", Files.writeString(dir.resolve("table.jsonl"), table), "--at", 0);
     assertThat(published.code()).as(published.err()).isZero();
+  }
+
+  void awaitStrictRules() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() ->
+            call(Call.get("/v1/fleet"))
+                .path("features")
+                .valueStream()
+                .anyMatch(each ->
+                    each.path("name").asString().equals("strict-rules")
+                        && each.path("enabled").asBoolean()));
   }
 
   public String url() {

@@ -3,7 +3,6 @@ package io.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.http.Call;
@@ -13,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -93,22 +91,9 @@ class StandbyTakeoverTest {
   }
 
   private void awaitStrictRules() {
-    awaitStrictRules(primary);
+    primary.awaitStrictRules();
     follow();
-    awaitStrictRules(standby);
-  }
-
-  private static void awaitStrictRules(OneOrigin origin) {
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() ->
-            origin
-                .call(Call.get("/v1/fleet"))
-                .path("features")
-                .valueStream()
-                .anyMatch(each ->
-                    each.path("name").asString().equals("strict-rules")
-                        && each.path("enabled").asBoolean()));
+    standby.awaitStrictRules();
   }
 
   @Test

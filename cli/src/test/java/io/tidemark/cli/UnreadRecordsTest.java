@@ -150,10 +150,8 @@ class UnreadRecordsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the ledger takes any build's offsets for the whole table's",
-      withExceptions = AssertionError.class)
   void aForcedBuildOfChangedRowsLetsNoWholeOneDropAReplay() throws IOException {
+    origin.awaitStrictRules();
     feed(0, "consent", "yes");
     move(0, 1, "\"changes\": [], \"unusable\": [{\"offset\": 1, \"error\": \"bad_change\"}]");
     String mended = "{\"changes\": [" + set("user", "consent", "no", "") + "]}";
@@ -181,6 +179,17 @@ class UnreadRecordsTest {
     origin.run("cut", "--stamp", late);
     origin.run("export", "--stamp", late, "--output", late.resolve("rows.jsonl"));
     assertPublishedAs(origin.run("publish", late, "--wait"), row("yes", "1"));
+  }
+
+  @Test
+  void aCutThatWasExportedTwiceBringsBackNeitherVersionAfterItsRollback() throws IOException {
+    origin.awaitStrictRules();
+    Path job = readAtACut("twice");
+    assertPublishedAs(
+        publish(row("yes", "bad"), "{\"position\": 0}", "--force", "--wait"), row("yes", "bad"));
+    origin.run("export", "--stamp", job, "--output", job.resolve("rows.jsonl"));
+    assertThat(origin.run("rollback", "--wait").code()).isZero();
+    assertThat(origin.run("publish", job).err()).contains("version 2, which has since been rolled");
   }
 
   private Path readAtACut(String name) {

@@ -50,26 +50,43 @@ record Likeness(Measures draft, long base) {
 
   /**
    * A lost last part leaves no gap in the names. It shows as fewer parts than the last whole build
-   * had, together with at least half of the rows that so many parts would hold.
+   * had, together with at least half of the rows that so many parts would hold. After a restore, a
+   * failover or an upgrade, that build may have had one more.
    */
   void checkParts(int parts, VersionHistory history, Weight lapsed) {
-    int before =
+    Basis last =
         history.ancestry(base).stream()
             .map(version -> version.terms().basis())
             .filter(basis -> basis != null && !basis.isChangedOnly())
             .findFirst()
-            .map(Basis::parts)
-            .orElse(0);
+            .orElse(null);
+    if (last == null) {
+      return;
+    }
+    int before = last.isWhole() ? last.parts() : parts > 1 ? parts + 1 : 0;
     long old = draft.base().rows();
     long fewer = old - (draft.totals().rows() - lapsed.rows());
     if (parts < before
         && fewer >= MIN_ROWS_OF_A_PART
         && 2.0 * fewer / old >= 1 - (double) parts / before) {
-      throw new RefusedException(
-          "unexpected_rows",
-          "a part may be missing: the build has %d parts where the last had %d, and %d rows fewer than version %d. If the table is whole, give its rows in the stamp or with --expect-rows, or add %s"
-              .formatted(parts, before, fewer, base, Guess.PARTS.flag()));
+      throw incomplete(
+          "has %d parts where the last %s, and %d rows fewer than version %d"
+              .formatted(
+                  parts, last.isWhole() ? "had " + before : "may have had more", fewer, base));
+    } else if (last.isWhole()
+        && last.counted()
+        && (parts < before || draft.difference().removed() > lapsed.rows())) {
+      throw incomplete(
+          "lacks parts or rows of version %d, and unlike the last one has no row count"
+              .formatted(base));
     }
+  }
+
+  private static RefusedException incomplete(String sign) {
+    return new RefusedException(
+        "unexpected_rows",
+        "a part may be missing: the build %s. If the table is whole, give its rows in the stamp or with --expect-rows, or add %s"
+            .formatted(sign, Guess.PARTS.flag()));
   }
 
   /** Counted against the smaller table, so that growing or shrinking is the size check's affair. */

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Point;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Hold;
@@ -11,17 +13,29 @@ import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Tenures;
 import io.tidemark.origin.control.VersionHistory;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a whole build from undoing the versions that came after the one which its job read. The
  * commit takes the number that follows this history, so no other version can come between.
+ *
+ * @param reached the build reflects every change up to this position
+ * @param lost the edits that are damaged on every origin
  */
-record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds, Tenures tenures) {
+record Lineage(
+    PublishRequest request,
+    long reached,
+    VersionHistory history,
+    List<Hold> holds,
+    Tenures tenures,
+    Set<ChunkId> lost) {
   /**
    * The version that a job was given.
    *
@@ -30,20 +44,163 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds,
    */
   private record Input(long version, @Nullable Hold hold, boolean read) {}
 
-  /** The hold on the version that was read, if later builds' changes are to be kept. */
-  @Nullable Hold kept() {
+  /** The edits of the later builds whose changes are to be kept. */
+  List<Transfer> kept() {
+    return keptBuilds().stream()
+        .map(build -> Objects.requireNonNull(build.terms().edits()))
+        .toList();
+  }
+
+  /** The history to compare the stamp with, which is rightly behind those of the kept builds. */
+  VersionHistory beforeKept() {
+    List<Published> kept = keptBuilds();
     Input input = input();
-    return input != null && canKeep(input) ? input.hold : null;
+    if (kept.isEmpty()) {
+      return history;
+    }
+    return history.through(
+        input != null
+            ? input.version
+            : ancestry().stream()
+                .dropWhile(kept::contains)
+                .mapToLong(Published::number)
+                .findFirst()
+                .orElse(0));
+  }
+
+  private List<Published> keptBuilds() {
+    Input input = input();
+    if (isExempt()) {
+      return List.of();
+    } else if (input != null) {
+      return canKeep(input) ? history.buildsSince(input.version).orElseThrow() : List.of();
+    }
+    // A job that stamps by offsets reads no version, so it has none of their changes.
+    List<Published> unseen = request.offsets() == null ? List.of() : unseen();
+    return unseen.stream().allMatch(this::hasEdits) ? unseen : List.of();
   }
 
   /** Refuses a build that would undo a rollback, or a build whose changes cannot be kept. */
   void check(Basis basis) {
+    if (isExempt()) {
+      return;
+    }
     Input input = input();
-    if (input == null || canKeep(input)) {
+    if (input != null) {
+      check(basis, input);
+      rereads(input).forEach(other -> check(basis, other));
+    }
+    boolean proven =
+        input != null && (input.hold != null || (request.cut() != null && request.point() != null));
+    if (!proven && keptBuilds().isEmpty()) {
+      checkByPosition(basis);
+    }
+  }
+
+  private boolean isExempt() {
+    return request.changedOnly() || request.forces(Guess.OLDER);
+  }
+
+  /** Nothing says what the job read, so it may be any version that was live at its position. */
+  private void checkByPosition(Basis basis) {
+    long cut =
+        holds.stream()
+            .filter(hold -> request.offsets() == null && isCutAtStamp(hold))
+            .mapToLong(hold -> input(hold).version)
+            .min()
+            .orElse(0);
+    String undone = numbers(unseen().stream().filter(build -> build.number() > cut));
+    if (!undone.isEmpty()) {
+      throw refusal(
+          "input that is not known to be later than version %s, which it would undo"
+              .formatted(undone));
+    }
+    if (request.offsets() != null || isPutBack(basis, 0)) {
+      return;
+    }
+    long settled =
+        Math.max(
+            cut, history.latest().map(history::wholeBuildBehind).map(Published::number).orElse(0L));
+    for (Published rollback : history.all()) {
+      if (rollback.number() > settled && rollback.terms().rollbackOf() != 0) {
+        history
+            .through(rollback.number() - 1)
+            .latest()
+            .filter(
+                left -> mayHaveRead(left, rollback) && history.buildsSince(left.number()).isEmpty())
+            .ifPresent(left -> {
+              throw refusal(
+                  "a position at which version %d was live, which has since been rolled back, and may bring its rows back"
+                      .formatted(left.number()));
+            });
+      }
+    }
+  }
+
+  /** An earlier run with this very stamp is not its input. */
+  private boolean mayHaveRead(Published left, Published rollback) {
+    long last =
+        left.status() == Published.Status.LIVE
+            ? Long.MAX_VALUE
+            : Math.max(rollback.position(), tenures.reach().getOrDefault(left.number(), 0L));
+    return begunAt(left) <= reached
+        && reached <= last
+        && (left.isChangedOnly() || (reached > 0 && !hasOwnStamp(left.terms().basis())));
+  }
+
+  /**
+   * The builds of changed rows that the stamp has not passed, and that the table still reflects.
+   */
+  private List<Published> unseen() {
+    var unseen = new ArrayList<Published>();
+    for (Published build : ancestry()) {
+      Basis basis = build.terms().basis();
+      if (basis == null) {
+        break;
+      } else if (basis.isChangedOnly()
+          ? begunAt(build) >= reached
+          : mayBeChangedOnly(build) && basis.first() > reached && !hasOwnStamp(basis)) {
+        unseen.add(build);
+      } else if (basis.kept() == 0) {
+        break;
+      }
+    }
+    return unseen;
+  }
+
+  private List<Published> ancestry() {
+    return history.ancestry(history.latest().map(Published::number).orElse(0L));
+  }
+
+  private static boolean mayBeChangedOnly(Published build) {
+    Basis basis = build.terms().basis();
+    return build.number() > 1 && basis != null && !basis.isWhole();
+  }
+
+  private boolean hasEdits(Published build) {
+    Transfer edits = build.terms().edits();
+    return edits != null && !lost.contains(edits.manifest());
+  }
+
+  private static String numbers(Stream<Published> builds) {
+    return builds.map(Published::number).sorted().map(Object::toString).collect(joining(", "));
+  }
+
+  /** The other versions that were exported at its cut, any of which the job may have used. */
+  private List<Input> rereads(Input first) {
+    return holds.stream()
+        .filter(cut -> isCutAtStamp(cut) && input(cut).equals(first))
+        .flatMap(cut -> holds.stream().filter(hold -> hold.marksAsReread(cut)))
+        .map(mark -> new Input(mark.version(), mark, true))
+        .toList();
+  }
+
+  private void check(Basis basis, Input input) {
+    if (canKeep(input)) {
       return;
     }
     List<Published> later = history.buildsSince(input.version).orElse(null);
-    boolean replaces = !input.read || isPutBack(basis, input);
+    boolean replaces = !input.read || isPutBack(basis, input.version);
     if (later == null && replaces) {
       return;
     } else if (later == null) {
@@ -53,11 +210,11 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds,
     }
     // Another run from the same cut is there to be replaced.
     String undone =
-        later.reversed().stream()
-            .filter(
-                build -> build.isChangedOnly() || !(replaces || hasOwnStamp(build.terms().basis())))
-            .map(build -> Long.toString(build.number()))
-            .collect(joining(", "));
+        numbers(
+            later.stream()
+                .filter(build ->
+                    (mayBeChangedOnly(build) && !isRunOf(basis, build))
+                        || !(replaces || hasOwnStamp(build.terms().basis()))));
     if (!undone.isEmpty()) {
       throw refusal("version %d, and would undo version %s".formatted(input.version, undone));
     }
@@ -65,15 +222,11 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds,
 
   private boolean canKeep(Input input) {
     List<Published> later = history.buildsSince(input.version).orElse(List.of());
-    return input.hold != null
-        && !later.isEmpty()
-        && later.stream().allMatch(Published::isChangedOnly);
+    return input.hold != null && !later.isEmpty() && later.stream().allMatch(this::hasEdits);
   }
 
   private @Nullable Input input() {
-    if (request.changedOnly() || request.forces(Guess.OLDER)) {
-      return null;
-    }
+
     String name = request.cut();
     // A position of 0 is what a stamp has by default.
     List<Input> held =
@@ -139,11 +292,18 @@ record Lineage(PublishRequest request, VersionHistory history, List<Hold> holds,
   }
 
   /** Files that were published from this very cut are being put back on purpose. */
-  private boolean isPutBack(Basis basis, Input input) {
+  private boolean isPutBack(Basis basis, long read) {
     return history.all().stream()
-        .filter(version -> version.number() > input.version && !version.status().stopped())
-        .map(version -> version.terms().basis())
-        .anyMatch(old -> old != null && hasOwnStamp(old) && old.files().equals(basis.files()));
+        .anyMatch(version ->
+            version.number() > read && !version.status().stopped() && isRunOf(basis, version));
+  }
+
+  private boolean isRunOf(Basis basis, Published version) {
+    Basis old = version.terms().basis();
+    return old != null
+        && !old.isChangedOnly()
+        && hasOwnStamp(old)
+        && old.files().equals(basis.files());
   }
 
   private boolean hasOwnStamp(@Nullable Basis other) {

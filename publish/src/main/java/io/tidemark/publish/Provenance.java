@@ -1,11 +1,14 @@
 package io.tidemark.publish;
 
+import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Point;
 import io.tidemark.origin.control.Basis;
+import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Chains;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +65,32 @@ public final class Provenance {
       throw new RefusedException(
           "another_history",
           "the stamp names no point and no cut that is held, so it may be from before the origins went back to older copies of their disks. Start again from a new cut, and keep its point. Or if they never did, delete \"cut\" and \"chain\" from the stamp");
+    }
+  }
+
+  /**
+   * An adoption shows that a history was lost, and a bare position fits that one as well. Once a
+   * job's whole table has been published since, the job has moved to this history.
+   */
+  static void checkTyped(PublishRequest request, Versions versions) {
+    boolean bare = request.point() == null && request.cut() == null && request.chain() == null;
+    if (bare
+        && request.at() > 0
+        && versions.adoptedMillis() > 0
+        && !request.forces(Guess.CUT)
+        && versions.holds().stream()
+            .noneMatch(hold ->
+                hold.kind() == Hold.Kind.CUT
+                    && hold.position() == request.at()
+                    && hold.takenMillis() >= versions.adoptedMillis())
+        && versions.history().all().stream()
+            .filter(version -> version.publishedMillis() >= versions.adoptedMillis())
+            .map(version -> version.terms().basis())
+            .noneMatch(basis -> basis != null && basis.isWhole())) {
+      throw new RefusedException(
+          "another_history",
+          "no new cut is held at position %d, so it may be from the history that was given up with `adopt`. Start again from a new cut, or if the job began after that, add %s"
+              .formatted(request.at(), Guess.CUT.flag()));
     }
   }
 

@@ -5,11 +5,11 @@ import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadNames;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Basis;
-import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.VersionHistory;
@@ -35,11 +35,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One publish, from its stamp through its upload and checks to its commit. */
@@ -87,6 +90,7 @@ public final class Publication implements Closeable {
       Provenance.checkLog(request.logId(), site);
       Provenance.checkPoint(request.point(), site);
       Provenance.checkCut(request, site);
+      Provenance.checkTyped(request, site.versions());
       Provenance.checkChain(request.at(), request.chain(), head, site);
       known = new Seam.Known(head, site.lastChanges().get());
       Map<String, Long> standing = site.sources().offsets();
@@ -215,16 +219,17 @@ public final class Publication implements Closeable {
             request.changedOnly() ? Basis.CHANGED_ONLY : seam.first(),
             files,
             request.ageMs() == null ? request.files().size() : 0,
-            0);
+            request.expectRows() != null,
+            0,
+            null);
     VersionHistory history = site.versions().history();
-    Hold read = lineage(history).kept();
-    // A stamp is rightly behind those of the builds whose changes are kept.
+
     var rivals =
         new Rivals(
             seam,
             request.logId() != null,
             files,
-            read == null ? history : history.through(read.version()),
+            lineage(seam, history).beforeKept(),
             site.versions().holds(),
             request.force());
     // The audit is mostly one thread's work, so it runs beside the build.
@@ -274,8 +279,15 @@ public final class Publication implements Closeable {
     return verdict.confirmed() && !request.changedOnly() ? "confirmed" : "could_not_tell";
   }
 
-  private Lineage lineage(VersionHistory history) {
-    return new Lineage(request, history, site.versions().holds(), site.versions().tenures());
+  private Lineage lineage(Seam seam, VersionHistory history) {
+    Set<ChunkId> lost =
+        history.all().stream()
+            .flatMap(version -> Stream.ofNullable(version.terms().edits()))
+            .map(edits -> edits.manifest())
+            .filter(site.versions()::isLost)
+            .collect(Collectors.toSet());
+    return new Lineage(
+        request, seam.first(), history, site.versions().holds(), site.versions().tenures(), lost);
   }
 
   private PublishResult build(
@@ -285,7 +297,8 @@ public final class Publication implements Closeable {
     VersionHistory history = site.versions().history();
     long base = history.latest().map(Published::number).orElse(0L);
     application.checkBase(history);
-    var lineage = lineage(history);
+    var lineage = lineage(seam, history);
+    var descent = new Plan.Descent(lineage.kept(), request.ageMs() != null);
     Baseline baseline = groundwork.known().baseline();
     Plan.Kin kin =
         request.changedOnly() ? new Plan.Kin(base, null) : baseline == null ? null : baseline.kin();
@@ -298,7 +311,7 @@ public final class Publication implements Closeable {
             /* restores= */ false,
             !request.dryRun(),
             groundwork.log(),
-            new Plan.Descent(lineage.kept(), request.ageMs() != null));
+            descent);
     try (Draft draft = Draft.build(site, plan, history.bases(false), job)) {
       BuildTotals arrived = rows.totals();
       if (arrived.rows() != sentRows) {
@@ -328,20 +341,21 @@ public final class Publication implements Closeable {
       }
       job.report("auditing the seam", 0);
       String verdict = job.await(audit);
+      if (!request.changedOnly() && request.checksParts()) {
+        likeness.checkParts(basis.parts(), history, draft.findings().lapsed());
+      }
       lineage.check(basis);
       if (base != 0 && !request.forces(Guess.SIZE)) {
         likeness.checkSize(draft.findings().lapsed());
       }
-      if (!request.changedOnly() && request.checksParts()) {
-        likeness.checkParts(basis.parts(), history, draft.findings().lapsed());
-      }
+
       if (request.dryRun()) {
         application.trial(draft.measures().position(), basis.files(), job);
       }
       Long version =
           request.dryRun()
               ? null
-              : application.commit(draft, basis.keeping(lineage.kept() == null ? 0 : base));
+              : application.commit(draft, basis.keeping(descent.kept().isEmpty() ? 0 : base));
       return draft.measures().result(version, base, verdict, uploadedBytes.get());
     }
   }

@@ -543,9 +543,6 @@ class ExpiringBuildsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a stamp with no cut names no version",
-      withExceptions = AssertionError.class)
   void aStampOfOnlyOffsetsUndoesNoHourlyBuild() throws IOException {
     publishPlain(300);
     feed("feed", count(1, 1000));

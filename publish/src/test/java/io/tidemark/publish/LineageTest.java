@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other versions are published between a nightly job's cut and its publish. */
 class LineageTest {
@@ -177,9 +176,6 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "with no change since, that position is in both versions",
-      withExceptions = AssertionError.class)
   void aTypedPositionUndoesNoRollback() throws IOException {
     hourly(model -> model.row("u1").put("v", "bad"));
     rollBack(1);
@@ -187,9 +183,6 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its delta shows a changed row, and no deletion",
-      withExceptions = AssertionError.class)
   void aRowThatWasWrittenWhileAnHourlyBuildDeletedItStaysDeleted() throws IOException {
     long at = read(cut());
     Model exported = table.copy();
@@ -256,5 +249,76 @@ class LineageTest {
         null,
         null,
         true);
+  }
+
+  @Test
+  void aWarehouseJobKeepsTheHourlyBuildsThatItsOffsetsHaveNotPassed() throws IOException {
+    hourly(model -> model.row("u4").put("v", "passed"));
+    var stamp = new Stamp(0, Map.of());
+    publish(table, origin.log.head());
+    Model nightly = table.copy();
+    nightly.row("u1").remove("seen");
+    for (int hour = 0; hour < 20; hour++) {
+      String key = "u" + (100 + hour);
+      hourly(model -> model.rows().remove(key));
+    }
+    hourly(model -> model.row("u3").put("v", "hourly"));
+    for (Model model : List.of(nightly, table)) {
+      model.row("u3").put("score", "9");
+      model.row("u4").put("v", "nightly");
+    }
+    for (int run = 0; run < 2; run++) {
+      origin.publish(nightly, TestOrigin.request(stamp, Set.of()));
+      assertThat(origin.table(origin.history().next() - 1).digest()).isEqualTo(table.digest());
+    }
+  }
+
+  @Test
+  void anHourlyBuildThatIsTooLargeForADeltaKeepsItsDeletions() throws IOException {
+    long at = read(cut());
+    Model nightly = table.copy();
+    nightly.row("u2").put("score", "9");
+    hourly(model -> {
+      model.rows().values().forEach(row -> row.put("v", "" + random.nextLong()));
+      model.rows().remove("u2");
+    });
+    assertThat(origin.history().live().orElseThrow().deltas()).isEmpty();
+    origin.write(Change.increment("u2", "n", 1));
+    table.row("u2").put("n", "1");
+    publish(nightly, at);
+    assertThat(origin.table(3).digest()).isEqualTo(table.digest());
+  }
+
+  @Test
+  void aTypedPositionUndoesNoHourlyBuildOfAnIdleTable() throws IOException {
+    Model nightly = idleHourly();
+    assertThatThrownBy(() -> publish(nightly, origin.log.head())).hasMessageContaining("version 2");
+    publish(table, cut().position());
+  }
+
+  @Test
+  void norOneThatReleaseFourTook() throws IOException {
+    long at = read(cut());
+    Model nightly = idleHourly();
+    origin.asReleaseFour();
+    assertThatThrownBy(() -> publish(nightly, at)).hasMessageContaining("would undo version 2");
+  }
+
+  @Test
+  void theWholeBuildsOfAnIdleTableGoOnAcrossAnUpgradeAndARollback() throws IOException {
+    publish(table, origin.log.head());
+    origin.asReleaseFour();
+    table.row("u5").put("v", "bad");
+    publish(table, origin.log.head());
+    rollBack(2);
+    table.row("u5").put("v", "good");
+    publish(table, origin.log.head());
+  }
+
+  private Model idleHourly() throws IOException {
+    Model before = table.copy();
+    table.row("u1").put("optout", "1");
+    origin.publishChanges(before, table, origin.log.head());
+    return before;
   }
 }

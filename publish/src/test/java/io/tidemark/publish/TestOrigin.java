@@ -20,6 +20,7 @@ import io.tidemark.core.StateDigest;
 import io.tidemark.core.VersionChain;
 import io.tidemark.core.Write;
 import io.tidemark.net.SystemClock;
+import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
@@ -257,6 +258,15 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
     return prints;
   }
 
+  /** Leaves of the newest version's basis what release 0.4.0 records. */
+  void asReleaseFour() {
+    Published last = published.removeLast();
+    Basis own = last.terms().basis();
+    var terms =
+        new Terms("", 0, false, false, new Basis(own.at(), own.offsets(), own.at(), own.files()));
+    published.add(version(last.number(), terms, 0, last.rows(), last.chain(), last.deltas(), true));
+  }
+
   /** The table of a version. */
   Table table(long version) {
     return tables.get((int) version - 1);
@@ -353,6 +363,16 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   @Override
   public boolean isLost(ChunkId manifest) {
     return lost.test(manifest);
+  }
+
+  @Override
+  public boolean isStrict() {
+    return true;
+  }
+
+  @Override
+  public long adoptedMillis() {
+    return 0;
   }
 
   @Override

@@ -80,6 +80,9 @@ abstract class LinesCommand extends Action {
     logId = file.logId();
     ties.put(prefix + "chain", file.chain());
     ties.put(prefix + "point", file.point());
+    if (prefix.isEmpty()) {
+      ties.put("cut", file.cut());
+    }
     return file.position();
   }
 

@@ -26,6 +26,8 @@ public record Audience(List<Report> members) {
   public static List<Node> awaited(Control control, Survey survey) {
     return control.roster().nodes(Role.SUBSCRIBER).stream()
         .filter(node -> !survey.hasLeft(node.name()))
+        .filter(node ->
+            survey.heard(node.name()) != null || !control.roster().benched().contains(node.name()))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
@@ -19,10 +20,19 @@ import org.jspecify.annotations.Nullable;
  *     build of changed rows
  * @param files the digest of the rows as they were given
  * @param parts how many files its job wrote; 0 if that is not known
+ * @param counted whether it came with a count of its rows
  * @param kept the newest later version whose changes were merged into it; 0 if none
+ * @param edits which rows and tags a build of changed rows changed; null once that is let go
  */
 public record Basis(
-    long at, @Nullable Map<String, Long> offsets, long first, String files, int parts, long kept) {
+    long at,
+    @Nullable Map<String, Long> offsets,
+    long first,
+    String files,
+    int parts,
+    boolean counted,
+    long kept,
+    @Nullable Transfer edits) {
   /** As {@link #first}, where release 0.4.0 keeps it and takes no harm from it. */
   public static final long CHANGED_ONLY = -1;
 
@@ -30,11 +40,20 @@ public record Basis(
   private static final String HASH = "";
 
   public Basis(long at, @Nullable Map<String, Long> offsets, long first, String files) {
-    this(at, offsets, first, files, 0, 0);
+    this(at, offsets, first, files, 0, false, 0, null);
   }
 
   public Basis keeping(long version) {
-    return new Basis(at, offsets, first, files, parts, version);
+    return new Basis(at, offsets, first, files, parts, counted, version, edits);
+  }
+
+  Basis withEdits(@Nullable Transfer other) {
+    return new Basis(at, offsets, first, files, parts, counted, kept, other);
+  }
+
+  /** Whether it is known to be a job's whole table. Neither a copy nor release 0.4.0 tells. */
+  public boolean isWhole() {
+    return parts > 0 && !isChangedOnly();
   }
 
   /** False also for one that release 0.4.0 took. */
@@ -62,7 +81,7 @@ public record Basis(
     var rest = new TreeMap<>(offsets);
     rest.entrySet().removeIf(own -> own.getValue() <= later.getOrDefault(own.getKey(), -1L));
     rest.put(HASH, offsets.containsKey(HASH) ? offsets.get(HASH) : hash(offsets));
-    return new Basis(at, rest, first, files, parts, kept);
+    return new Basis(at, rest, first, files, parts, counted, kept, edits);
   }
 
   private static long hash(Map<String, Long> offsets) {
@@ -78,6 +97,7 @@ public record Basis(
             offsets,
             (all, to) -> to.map(1, new TreeMap<>(all), (offset, into) -> into.uint(2, offset)));
     out.uint(3, first).string(4, files).uint(5, parts).uint(6, kept);
+    out.message(7, edits, Transfer::write).bool(8, counted);
   }
 
   static Basis read(FieldReader in) {
@@ -87,7 +107,9 @@ public record Basis(
         in.uint(3),
         in.string(4),
         in.upTo(5, Integer.MAX_VALUE),
-        in.uint(6));
+        in.bool(8),
+        in.uint(6),
+        in.optionalMessage(7, Transfer::read));
   }
 
   private static void encode(Map<String, Long> offsets, Encoder out) {

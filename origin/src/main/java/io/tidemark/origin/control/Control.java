@@ -109,7 +109,9 @@ public record Control(
       case Command.NoteAbsences c -> with(releases.note(c), now);
       case Command.Sweep c -> Retention.sweep(this, c, now);
       case Command.OpenAdoption c ->
-          with(adoption.opened(new Invitation(context.point(), c.formerLogs(), c.formerEpochs())));
+          with(
+              adoption.opened(
+                  new Invitation(context.point(), c.formerLogs(), c.formerEpochs()), now));
       case Command.Adopt c -> with(adoption.moved(c));
       case Command.ListErasures c -> listing(c, context);
     };
@@ -213,6 +215,9 @@ public record Control(
   public Set<ChunkId> retainedManifests() {
     Set<ChunkId> manifests = committedManifests();
     holds.all().forEach(hold -> manifests.addAll(hold.manifests()));
+    history().all().stream()
+        .flatMap(version -> Stream.ofNullable(version.terms().edits()))
+        .forEach(edits -> manifests.add(edits.manifest()));
     return manifests;
   }
 
@@ -282,7 +287,7 @@ public record Control(
         Releases.decode(in, format),
         new Holds(in.list(Hold::decode)),
         in.varint(),
-        new AdoptionState(in.upTo(Wave.LAST_STEP), Invitation.NONE),
+        new AdoptionState(in.upTo(Wave.LAST_STEP), Invitation.NONE, 0),
         format == 1 ? Erasures.NONE : Erasures.decode(in));
   }
 }

@@ -32,7 +32,8 @@ public record Entrance(VersionHistory history, Gate gate) {
 
   private Gate.Build build(Terms terms, Premises premises) {
     Basis basis = Objects.requireNonNullElse(terms.basis(), new Basis(0, null, 0, ""));
-    return new Gate.Build(history.next(), terms.id(), basis.at(), basis.offsets(), premises);
+    return new Gate.Build(
+        history.next(), terms.id(), basis.at(), basis.offsets(), premises, basis.isChangedOnly());
   }
 
   void judge(Terms terms, Premises premises) {

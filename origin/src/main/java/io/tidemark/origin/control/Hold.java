@@ -55,6 +55,15 @@ public record Hold(
     return kind == Kind.READ && name.equals(cut.readMark());
   }
 
+  /** The name of the hold that marks a later export of this cut, which gave another version. */
+  public String rereadMark(long exported) {
+    return readMark() + "/" + exported;
+  }
+
+  public boolean marksAsReread(Hold cut) {
+    return kind == Kind.READ && name.equals(cut.rereadMark(version));
+  }
+
   /** The position after which it keeps the log. */
   public long logAfter() {
     return chain == null ? position : Math.min(position, chain.snapshot().position());

@@ -100,8 +100,10 @@ public record Holds(List<Hold> all) {
     List<Hold> left = all.stream().filter(ended.negate()).toList();
     return new Holds(
         left.stream()
-            .filter(
-                hold -> hold.kind() != Hold.Kind.READ || left.stream().anyMatch(hold::marksAsRead))
+            .filter(hold ->
+                hold.kind() != Hold.Kind.READ
+                    || left.stream()
+                        .anyMatch(cut -> hold.marksAsRead(cut) || hold.marksAsReread(cut)))
             .toList());
   }
 

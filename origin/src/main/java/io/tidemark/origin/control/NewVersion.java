@@ -6,6 +6,7 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.StateDigest;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,12 @@ public record NewVersion(
 
   public NewVersion witnessed(StateDigest digest) {
     return new NewVersion(number, link, deltas, rows, rowBytes, terms, position, digest);
+  }
+
+  /** See {@link Basis#edits}. */
+  public NewVersion withEdits(Transfer edits) {
+    Terms edited = terms.with(Objects.requireNonNull(terms.basis()).withEdits(edits));
+    return new NewVersion(number, link, deltas, rows, rowBytes, edited, edits.position(), witness);
   }
 
   void write(FieldWriter out) {

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * One version and what has become of it.
  *
  * @param commit see {@link VersionId}
- * @param position that at which it was built, if its chain ends before that, as a rollback's does;
- *     or 0
+ * @param position that at which a rollback or a build of changed rows was made; otherwise 0
  * @param rows at the time of publishing, as is {@code rowBytes}
  * @param chain how it is stored; null once it has been cleaned up
  * @param note why it was halted, or why the leader has paused it; otherwise empty

@@ -19,6 +19,11 @@ final class Retention {
    */
   private static final int CHAINED = 3;
 
+  /**
+   * Where few changes come, the log may never pass a build's edits. Old ones get this much room.
+   */
+  private static final long OLD_EDITS_BYTES = 64 << 20;
+
   private Retention() {}
 
   static Control sweep(Control control, Command.Sweep sweep, long nowMillis) {
@@ -32,9 +37,13 @@ final class Retention {
         logAfter = control.logAfter();
       }
     }
-    var releases =
-        new Releases(
-            trim(control.history(), logAfter, sweep.smallDeltas()), control.releases().wave());
+    VersionHistory history = trim(control.history(), logAfter, sweep.smallDeltas());
+    long oldMillis =
+        holds.all().stream()
+            .filter(hold -> hold.kind() == Hold.Kind.CUT)
+            .mapToLong(Hold::takenMillis)
+            .reduce(nowMillis - sweep.retentionMillis(), Math::min);
+    var releases = new Releases(trimEdits(history, logAfter, oldMillis), control.releases().wave());
     Duration promised = new ErasureTimes(Duration.ofMillis(sweep.retentionMillis())).promised();
     return new Control(
         control.roster(),
@@ -96,6 +105,20 @@ final class Retention {
               ? all.stream().filter(delta -> delta.position() >= logAfter).toList()
               : List.of();
       trimmed.add(version.with(keepSnapshot ? version.chain() : null, deltas));
+    }
+    return new VersionHistory(List.copyOf(trimmed.reversed()));
+  }
+
+  /** Only a build that lacks changes from before some edits needs them, and so needs that log. */
+  private static VersionHistory trimEdits(VersionHistory history, long logAfter, long oldMillis) {
+    var trimmed = new ArrayList<Published>();
+    long oldBytes = 0;
+    for (Published version : history.all().reversed()) {
+      Basis basis = version.terms().basis();
+      Transfer edits = version.terms().edits();
+      oldBytes += edits != null && version.publishedMillis() < oldMillis ? edits.bytes() : 0;
+      boolean ends = edits != null && (edits.position() < logAfter || oldBytes > OLD_EDITS_BYTES);
+      trimmed.add(basis != null && ends ? version.with(basis.withEdits(null)) : version);
     }
     return new VersionHistory(List.copyOf(trimmed.reversed()));
   }

@@ -99,7 +99,7 @@ final class RolloutPilot implements Decider {
       done = true;
     } else if (wave.step() == 0) {
       List<String> recruits = recruits(wave, control.roster(), audience, impatient);
-      if (!recruits.isEmpty()) {
+      if (!recruits.isEmpty() && !awaitsCanary(wave, survey)) {
         return Optional.of(new Command.Draft(wave.version(), recruits));
       }
       done = canariesPassed(wave, control.roster(), audience, impatient, survey.nowNanos());
@@ -187,6 +187,15 @@ final class RolloutPilot implements Decider {
             new Command.Halt(
                 wave.version(),
                 "%s rejected it: %s".formatted(report.node().name(), report.health().reason())));
+  }
+
+  /** A held build is to reach no more hosts merely because its canaries are being restarted. */
+  private boolean awaitsCanary(Wave wave, Survey survey) {
+    return wave.held()
+        && wave.canaries().stream()
+            .anyMatch(name ->
+                survey.heard(name) == null
+                    && survey.silentFor(name).compareTo(settings.patience()) < 0);
   }
 
   /** Each slice has canaries of its own, as a build may be bad in one slice's rows alone. */

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  * Every node that counts, whether or not it is heard from.
  *
  * @param nodes by name, in order
- * @param benched the relays that count but, being silent, are not offered as parents
+ * @param benched the relays that count but, being silent, are not offered as parents; and the
+ *     agents that have stopped
  * @param slices those that subscribers hold, and those that they have left and may be missed: until
  *     one is forgotten, the table is cut another way, or no subscriber counts
  */

@@ -59,10 +59,13 @@ final class RosterKeeper implements Decider {
                 && reached.contains(relay.region())
                 && survey.silentFor(relay.name()).compareTo(settings.relaySilence()) > 0;
     List<String> benched =
-        roster.nodes(Role.RELAY).stream()
-            .filter(silent.or(relay -> survey.hasLeft(relay.name())))
+        roster.nodes().values().stream()
+            .filter(node -> node.role() != Role.ORIGIN)
+            .filter(node ->
+                survey.hasLeft(node.name()) || (node.role() == Role.RELAY && silent.test(node)))
             .map(Node::name)
             .filter(name -> !roster.benched().contains(name))
+            .limit(Roster.MAX_PER_ENTRY)
             .toList();
     return joined.isEmpty() && left.isEmpty() && benched.isEmpty()
         ? Optional.empty()

@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
@@ -32,6 +33,11 @@ public record Terms(
 
   public Terms(String id, long rollbackOf, boolean hold, boolean oneWave) {
     this(id, rollbackOf, hold, oneWave, null);
+  }
+
+  /** See {@link Basis#edits}. */
+  public @Nullable Transfer edits() {
+    return basis == null ? null : basis.edits();
   }
 
   Terms with(Basis other) {

@@ -52,6 +52,12 @@ public interface Versions {
   /** Whether no origin has this manifest whole, so that a read of it would never end. */
   boolean isLost(ChunkId manifest);
 
+  /** Whether every origin follows {@link io.tidemark.core.Features#STRICT_RULES}. */
+  boolean isStrict();
+
+  /** See {@link AdoptionState#openedMillis}. */
+  long adoptedMillis();
+
   /** Whether any link of the version's chain {@link #isLost}. */
   default boolean hasLostChain(long version) {
     return history().get(version).stream()
@@ -95,12 +101,16 @@ public interface Versions {
    */
   CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests, long base);
 
-  /** The same for a version's whole chain, and its deltas. */
+  /** The same for a version's whole chain, its deltas and its edits. */
   default CompletableFuture<Void> replicate(Shipment shipment, NewVersion version) {
     long base = version.link().base();
     return replicate(
         base != 0 && version.terms().rollbackOf() != 0 ? shipment.forRollback() : shipment,
-        Stream.concat(Stream.of(version.link()), version.deltas().stream())
+        Stream.of(
+                Stream.of(version.link()),
+                version.deltas().stream(),
+                Stream.ofNullable(version.terms().edits()))
+            .flatMap(each -> each)
             .map(Transfer::manifest)
             .distinct()
             .toList(),

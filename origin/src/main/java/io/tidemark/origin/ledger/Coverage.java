@@ -124,14 +124,22 @@ final class Coverage {
     replayed = pending == null ? replayed : pending.joined(replayed);
   }
 
-  /** Notes a build that holds the source through this offset, and so owns all up to it. */
-  void build(long offset, long version) {
+  /**
+   * Notes a build that holds the source through this offset, and so owns all up to it.
+   *
+   * @param partial whether it leaves most rows as they are, and so waives nothing for later builds
+   */
+  void build(long offset, long version, boolean partial) {
     if ((built < floor || holders.equals(Holders.UNTOLD)) && offset >= floor) {
       startedBy(version); // No table before it is known to have what the log passed unread.
     }
-    reach(offset, version);
+    if (!partial || offset >= floor) {
+      reach(offset, version);
+    }
     stamped(offset);
-    passReplays(offset, version);
+    if (!partial) {
+      passReplays(offset, version);
+    }
   }
 
   /**

@@ -14,7 +14,12 @@ public interface Gate {
    * @param at its stamp, together with {@code offsets}
    */
   record Build(
-      long number, String id, long at, @Nullable Map<String, Long> offsets, Premises premises) {}
+      long number,
+      String id,
+      long at,
+      @Nullable Map<String, Long> offsets,
+      Premises premises,
+      boolean changedOnly) {}
 
   /** The message says what happened and what to do. */
   record Refusal(String code, String message) {}

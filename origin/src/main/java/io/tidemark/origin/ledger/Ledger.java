@@ -235,7 +235,7 @@ public final class Ledger {
   private Gate gate() {
     return !sources.level().has(SENDER_HISTORY)
         ? Gate.OPEN
-        : new LedgerGate(sources, seed, head, wallMillis, cursorDeltas::described);
+        : new LedgerGate(sources, seed, head, wallMillis, isStrict(), cursorDeltas::described);
   }
 
   /** Whether a write with this claim would be saved if it came next. It changes nothing. */
@@ -651,7 +651,7 @@ public final class Ledger {
    */
   public Cursors cursorsAfter(Consumer<Gate> commit) {
     Sources trial = sources.copy();
-    commit.accept(new LedgerGate(trial, seed, head, wallMillis, _ -> {}));
+    commit.accept(new LedgerGate(trial, seed, head, wallMillis, isStrict(), _ -> {}));
     return cursors(new Senders(trial, feeds, writers, bookmarks, handover, trial::build), 1);
   }
 

@@ -21,7 +21,12 @@ import org.jspecify.annotations.Nullable;
  * @param moved hears of each source whose cursor has changed
  */
 record LedgerGate(
-    Sources sources, @Nullable RestorePoint seed, long head, long nowMillis, Consumer<String> moved)
+    Sources sources,
+    @Nullable RestorePoint seed,
+    long head,
+    long nowMillis,
+    boolean strict,
+    Consumer<String> moved)
     implements Gate {
   private static final String ROLLED_BACK = "rolled_back";
 
@@ -53,7 +58,11 @@ record LedgerGate(
       return seeding("`tidemark restore`, as it was started with --await-restore");
     } else if (seed != null && !seed.finished() && !build.id().equals(seed.id())) {
       return seeding("`tidemark restore` or `follow` to finish (run it again if it stopped)");
-    } else if (seed != null && seed.bringsTable() && first && !isCopy(build)) {
+    } else if (seed != null
+        && seed.bringsTable()
+        && first
+        && !isCopy(build)
+        && !tookOverWithoutTable(seed)) {
       return seeding("the first table of the cluster that it follows: run `tidemark follow`");
     } else if (followed != null && followed <= sources.followedVersion()) {
       return new Refusal(
@@ -62,6 +71,14 @@ record LedgerGate(
               .formatted(followed, sources.followedVersion()));
     }
     return null;
+  }
+
+  /** The followed cluster had no table when the copy began, and will bring none now. */
+  private boolean tookOverWithoutTable(RestorePoint from) {
+    return strict
+        && from.id().equals(Copy.SEED)
+        && from.formerVersion() == 0
+        && sources.isRetired(Copy.SOURCE);
   }
 
   /** A job that stamps by position has the records before a source's start only from the table. */
@@ -183,12 +200,14 @@ record LedgerGate(
   public void admit(Build build) {
     Map<String, Long> offsets = build.offsets();
     Long followed = build.premises().followed();
+    // What it was forced to go without, the rows that it leaves alone still have.
+    boolean partial = strict && build.changedOnly();
     sources.committed(build.number(), build.number());
     sources.noteDeadlines(build.premises().hasDeadlines());
     if (followed != null) {
       sources.followedVersion(followed, build.number());
     }
-    if (seed != null && seed.bringsTable() && build.number() == 1) {
+    if (seed != null && seed.bringsTable() && build.number() == 1 && isCopy(build)) {
       // A backup has the live table, which may be older than one that has started a source.
       long former = followed == null ? seed.formerVersion() : 0;
       stampable().forEach(source -> sources.coverage(source.name()).renumber(former));
@@ -196,7 +215,7 @@ record LedgerGate(
     }
     if (offsets != null) {
       new TreeMap<>(offsets).forEach((name, offset) -> start(name, offset, build));
-      if (!isCopy(build) && !build.premises().inThisLog() && build.at() == 0) {
+      if (!partial && !isCopy(build) && !build.premises().inThisLog() && build.at() == 0) {
         sources.dropFormer(build.number());
       }
     }
@@ -209,11 +228,11 @@ record LedgerGate(
       long read = offsets == null ? source.offset() : stamp(offsets, source);
       boolean holds = followed == null || followed >= sources.startsBy();
       if (followed == null) {
-        coverage.build(read, build.number());
+        coverage.build(read, build.number(), partial);
       } else {
         coverage.followedBuild(read, build.number(), holds, sources.startsBy() == 0);
       }
-      if (holds && offsets != null) {
+      if (holds && offsets != null && !(partial && coverage.lacksStart())) {
         unmark(source);
       }
       moved.accept(source.name());

@@ -132,6 +132,8 @@ final class ChainDraft implements Draft {
       var version =
           new NewVersion(
               plan.number(), transfers.getFirst(), transfers, totals.rows(), totals.bytes(), terms);
+      Edits edits = findings().edits();
+      version = edits == null ? version : edits.finish(version, deltas.getFirst().manifest());
       committer.replicate(version);
       job.report("staging it at a majority", 0);
       Versions.Staged staged = awaitStaged(version);

@@ -169,7 +169,7 @@ final class ChunkOutput implements AutoCloseable {
   }
 
   /** Makes the manifest and its chunks durable here. */
-  Transfer finish(Manifest manifest, Cursors cursors) throws IOException {
+  Transfer finish(Manifest manifest, @Nullable Cursors cursors) throws IOException {
     Manifest.Table table = Objects.requireNonNull(manifest.table());
     ChunkId id =
         Objects.requireNonNull(writer).finish(new Manifest(table, manifest.chunks(), cursors));

@@ -211,15 +211,20 @@ final class DeltaBuild implements Closeable {
     return output.bytes();
   }
 
+  Manifest manifest() {
+    return Objects.requireNonNull(manifest);
+  }
+
   /** Makes it durable here. */
   Transfer finish(Cursors cursors) throws IOException {
     room.keep();
-    return output.finish(Objects.requireNonNull(manifest), cursors);
+    return output.finish(manifest(), cursors);
   }
 
   @Override
   public void close() {
     room.close();
+    Optional.ofNullable(findings).map(Findings::edits).ifPresent(Edits::close);
     output.close();
   }
 }

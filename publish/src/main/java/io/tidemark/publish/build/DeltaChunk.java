@@ -32,12 +32,12 @@ record DeltaChunk(Map<Integer, RowChunk> partitions) {
     return new DeltaChunk(partitions);
   }
 
-  private interface Visitor {
+  interface Visitor {
     /** {@code row} has the tags that the entry states. */
     void entry(RowChunk.Cursor entry, EncodedRow row);
   }
 
-  private void forEach(int partition, Visitor visitor) {
+  void forEach(int partition, Visitor visitor) {
     RowChunk own = partitions.get(partition);
     if (own != null) {
       for (RowChunk.Cursor entry = own.cursor(); entry.next(); ) {

@@ -1,6 +1,6 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.origin.control.Hold;
+import io.tidemark.core.Catalog.Transfer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
@@ -20,6 +20,7 @@ public final class Findings implements Closeable {
   private final AtomicReference<Weight> lapsed = new AtomicReference<>(Weight.NONE);
   private final LiveTable live;
   private final @Nullable LaterBuilds later;
+  private final @Nullable Edits edits;
   private final boolean restores;
   private final boolean expiring;
   private volatile boolean sawDeadline;
@@ -32,10 +33,11 @@ public final class Findings implements Closeable {
     restores = plan.restores();
     expiring = !restores && site.sources().cursors().hasDeadlines();
     live = new LiveTable(site, plan, base, position, expiring, job);
-    Hold read = plan.descent().read();
+    List<Transfer> kept = plan.descent().kept();
     try {
-      later = read == null ? null : new LaterBuilds(site, read, base, position, job);
-    } catch (IOException | RuntimeException e) {
+      later = kept.isEmpty() ? null : new LaterBuilds(site, kept, job);
+      edits = plan.isChangedOnly() && plan.store() ? new Edits(site.chunks()) : null;
+    } catch (RuntimeException e) {
       live.close();
       throw e;
     }
@@ -50,7 +52,8 @@ public final class Findings implements Closeable {
             ? new Counters(
                 log.stretch(partition, next.scope()), stamps.getFirst(), next, live, partition)
             : null;
-    Keys built = Keys.of(later == null ? List.of() : next.all());
+    Keys named = next.scope();
+    Keys built = Keys.of(later == null && edits == null ? List.of() : next.all());
     Misfits misfits = log.apply(partition, tables, stamps);
     Rows firstBase = tables.size() > 1 ? tables.get(1) : null;
     var crossings = new HashMap<>(misfits.reordered());
@@ -88,6 +91,15 @@ public final class Findings implements Closeable {
       }
     }
     erased.correct(partition, next, firstBase, log);
+    if (edits != null) {
+      edits.note(
+          partition,
+          Objects.requireNonNull(named),
+          built,
+          Objects.requireNonNull(firstBase),
+          next,
+          log.time());
+    }
     misfit.compareAndSet(null, misfits.first(next, firstBase, erased));
     for (EncodedRow row : overfull) {
       if (Misfits.isOverfull(next.get(row))
@@ -127,6 +139,11 @@ public final class Findings implements Closeable {
   /** See {@link BuildExpiry#lapsedBy}. */
   public Weight lapsed() {
     return Objects.requireNonNull(lapsed.get());
+  }
+
+  /** Null unless a build of changed rows is being stored. The caller closes them. */
+  @Nullable Edits edits() {
+    return edits;
   }
 
   public boolean sawDeadline() {

@@ -1,34 +1,21 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.RowChunk;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
-import io.tidemark.core.VersionChain;
-import io.tidemark.origin.control.Hold;
-import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.VersionHistory;
-import io.tidemark.origin.control.Versions;
-import java.io.Closeable;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What other builds have changed since a job read its version. Their deltas are replayed on that
- * version, each at its position. Where one is no longer kept, that version is compared with the
- * base instead. Safe on any thread.
- */
-final class LaterBuilds implements Closeable {
-  private record Value(ByteBuffer bytes, long deadline) {}
+/** Keeps the {@link Edits} of the builds that a job has not seen. Safe on any thread. */
+final class LaterBuilds implements AutoCloseable {
+  record Value(ByteBuffer bytes, long deadline) {}
 
   /** What they did to one row. */
   private static final class Edit {
@@ -36,48 +23,15 @@ final class LaterBuilds implements Closeable {
     private boolean whole;
   }
 
-  private final StoredChain read;
-  private final Divergence divergence;
-  private final int firstDelta;
+  private final List<StoredChunks<DeltaChunk>> records;
 
-  /** That of each of their deltas. */
-  private final List<Long> times;
-
-  /** {@code cut} holds the version that was read. */
-  LaterBuilds(BuildSite site, Hold cut, long base, long position, Job job) throws IOException {
-    VersionChain chain = Objects.requireNonNull(cut.chain());
-    List<Transfer> deltas = deltas(site.versions(), cut.version(), chain.last().position());
-    firstDelta = chain.deltas().size();
-    times = deltas.stream().map(delta -> site.log().timeAt(delta.position())).toList();
-    var all =
-        new VersionChain(
-            chain.snapshot(), Stream.concat(chain.deltas().stream(), deltas.stream()).toList());
-    read = StoredChain.at(site, all, position, job);
-    divergence = new Divergence(site, cut.version(), base, job);
-  }
-
-  /** Those that lead on from a version which stands at a position; none unless all are kept. */
-  private static List<Transfer> deltas(Versions versions, long version, long position) {
-    VersionHistory history = versions.history();
-    var deltas = new ArrayList<Transfer>();
-    long reached = history.buildBehind(version);
-    for (Published build : history.buildsSince(version).orElse(List.of()).reversed()) {
-      long from = reached;
-      long after = deltas.isEmpty() ? position : deltas.getLast().position();
-      Optional<Transfer> own =
-          build.deltas().stream()
-              .filter(delta ->
-                  history.buildBehind(delta.base()) == from
-                      && delta.position() >= after
-                      && !versions.isLost(delta.manifest()))
-              .findAny();
-      if (own.isEmpty()) {
-        return List.of();
-      }
-      deltas.add(own.get());
-      reached = build.number();
-    }
-    return deltas;
+  LaterBuilds(BuildSite site, List<Transfer> edits, Job job) {
+    records =
+        edits.stream()
+            .map(each ->
+                new StoredChunks<>(
+                    site, each.manifest(), Chunks.Fetch.TABLE, job, DeltaChunk::unpack))
+            .toList();
   }
 
   /**
@@ -87,23 +41,14 @@ final class LaterBuilds implements Closeable {
    */
   void keep(int partition, Keys built, Rows next, Rows base, long time) {
     var edits = new HashMap<EncodedRow, Edit>();
-    Rows before =
-        read.read(
-            partition,
-            divergence.in(partition),
-            (delta, rows, apply) -> {
-              if (delta < firstDelta) {
-                apply.run();
-                return;
-              }
-              var old = new Rows(rows.scope());
-              rows.all().forEach(old::add);
-              apply.run();
-              compare(old, rows, times.get(delta - firstDelta), edits);
-            });
-    if (times.isEmpty()) {
-      compare(before, base, time, edits);
-    }
+    DeltaChunk.Visitor collect =
+        (entry, row) -> {
+          Edit edit = edits.computeIfAbsent(EncodedRow.ofKey(row.key()), _ -> new Edit());
+          edit.whole |= entry.kind() == RowChunk.Kind.TOMBSTONE;
+          edit.names.addAll(tags(row).keySet());
+        };
+    records.forEach(
+        stored -> stored.read(partition).forEach(chunk -> chunk.forEach(partition, collect)));
     edits.forEach((key, edit) -> {
       if (next.knows(key)) {
         next.set(
@@ -113,27 +58,6 @@ final class LaterBuilds implements Closeable {
                 : merged(key, next.at(key, time), base.at(key, time), edit.names));
       }
     });
-  }
-
-  private static void compare(Rows before, Rows after, long time, Map<EncodedRow, Edit> edits) {
-    List<EncodedRow> changed =
-        Stream.concat(
-                before.all().stream().filter(row -> !after.has(row)),
-                after.all().stream().filter(row -> before.knows(row) && before.get(row) == null))
-            .toList();
-    for (EncodedRow key : changed) {
-      EncodedRow old = before.at(key, time);
-      EncodedRow later = after.at(key, time);
-      Map<ByteBuffer, Value> olds = tags(old);
-      Map<ByteBuffer, Value> laters = tags(later);
-      if ((old == null) != (later == null) || !olds.equals(laters)) {
-        Edit edit = edits.computeIfAbsent(key, _ -> new Edit());
-        Stream.concat(olds.keySet().stream(), laters.keySet().stream())
-            .filter(name -> !Objects.equals(olds.get(name), laters.get(name)))
-            .forEach(edit.names::add);
-        edit.whole |= later == null;
-      }
-    }
   }
 
   /** The job's row, with these tags as the later row has them. */
@@ -156,7 +80,7 @@ final class LaterBuilds implements Closeable {
     return EncodedRow.of(key.key(), merged.build());
   }
 
-  private static Map<ByteBuffer, Value> tags(@Nullable EncodedRow row) {
+  static Map<ByteBuffer, Value> tags(@Nullable EncodedRow row) {
     var tags = new HashMap<ByteBuffer, Value>();
     for (TagCursor tag = row == null ? Tags.EMPTY.cursor() : row.tags(); tag.next(); ) {
       tags.put(
@@ -166,8 +90,7 @@ final class LaterBuilds implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    divergence.close();
-    read.close();
+  public void close() {
+    records.forEach(StoredChunks::close);
   }
 }

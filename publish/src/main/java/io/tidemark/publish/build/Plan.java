@@ -1,6 +1,7 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.origin.control.Hold;
+import io.tidemark.core.Catalog.Transfer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +31,16 @@ public record Plan(
       boolean restores,
       boolean store,
       @Nullable RollForward sorted) {
-    this(number, rows, seam, kin, restores, store, sorted, new Descent(null, true));
+    this(number, rows, seam, kin, restores, store, sorted, new Descent(List.of(), true));
   }
 
   /**
    * Where the rows come from.
    *
-   * @param read holds the version that the job read, if {@link LaterBuilds} are to be kept
+   * @param kept the {@link Edits} of later builds that are to be kept
    * @param copied whether a cluster has served them, so that no job has dropped anything early
    */
-  public record Descent(@Nullable Hold read, boolean copied) {}
+  public record Descent(List<Transfer> kept, boolean copied) {}
 
   /**
    * The version whose rows a source has, wherever it does not say otherwise.
@@ -47,6 +48,10 @@ public record Plan(
    * @param position that at which it has them; null if it leaves them out, to stay as they are
    */
   public record Kin(long version, @Nullable Long position) {}
+
+  boolean isChangedOnly() {
+    return kin != null && kin.position() == null;
+  }
 
   /** The position after which the rows need the log. */
   long logAfter(ErasedRows erased, long dropped) {

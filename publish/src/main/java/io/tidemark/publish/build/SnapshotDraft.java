@@ -12,6 +12,7 @@ import io.tidemark.store.Scan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A draft with a snapshot of its own, and a delta from each base where that pays. */
@@ -122,7 +123,17 @@ final class SnapshotDraft implements Draft {
     List<Transfer> deltas = List.copyOf(transfers.subList(1, transfers.size()));
     BuildTotals totals = build.totals(0);
     var version =
-        new NewVersion(number, transfers.getFirst(), deltas, totals.rows(), totals.bytes(), terms);
+        new NewVersion(
+            number,
+            transfers.getFirst(),
+            deltas,
+            totals.rows(),
+            totals.bytes(),
+            terms,
+            terms.rollbackOf() == 0 ? 0 : position,
+            null);
+    Edits edits = findings.edits();
+    version = edits == null ? version : edits.finish(version, manifests.get(1));
     room.keep();
     committer.replicate(version);
     job.report("loading it at the leader", 0);
@@ -135,5 +146,6 @@ final class SnapshotDraft implements Draft {
     room.close();
     committer.close();
     build.close();
+    Optional.ofNullable(findings.edits()).ifPresent(Edits::close);
   }
 }

@@ -65,18 +65,27 @@ public record CutRoutes(BuildSite site) {
     return Response.json(fields);
   }
 
-  /** Records that the cuts at a position were read, which a later publish's stamp is checked by. */
-  void markRead(long position, long version) {
+  /**
+   * Records that the cuts at a position were read, which a later publish's stamp is checked by. An
+   * export that no mark accounts for gets a further one.
+   *
+   * @param named the cut that the reader means, if it says
+   */
+  void markRead(long position, long version, @Nullable String named) {
     List<Hold> holds = site.versions().holds();
     // One that only a cut still keeps is that cut's own.
     long kept =
         site.versions().history().get(version).filter(known -> known.chain() != null).isPresent()
             ? version
             : Hold.NO_VERSION;
-    for (Hold cut : holds) {
-      if (cut.kind() != Hold.Kind.CUT || cut.position() != position) {
-        continue;
-      }
+    List<Hold> cuts =
+        holds.stream()
+            .filter(cut -> cut.kind() == Hold.Kind.CUT && cut.position() == position)
+            .toList();
+    List<Hold> meant =
+        cuts.stream().filter(cut -> named == null || cut.name().equals(named)).toList();
+    boolean reread = kept != Hold.NO_VERSION && site.versions().isStrict();
+    for (Hold cut : cuts) {
       Hold mark = holds.stream().filter(hold -> hold.marksAsRead(cut)).findAny().orElse(null);
       // The mark names the version that was exported first.
       if (mark != null && mark.version() == Hold.NO_VERSION && kept != Hold.NO_VERSION) {
@@ -84,17 +93,20 @@ public record CutRoutes(BuildSite site) {
         mark = null;
       }
       if (mark == null) {
-        mark(cut, kept);
+        mark(cut, cut.readMark(), kept);
       }
+      reread &= !meant.contains(cut) || (mark != null && mark.version() != kept);
+    }
+    if (reread) {
+      meant.forEach(cut -> mark(cut, cut.rereadMark(kept), kept));
     }
   }
 
   /** A cut that has ended meanwhile takes its mark with it, and needs none. */
-  private void mark(Hold cut, long version) {
+  private void mark(Hold cut, String name, long version) {
     try {
       ControlAnswers.await(
-          site.versions()
-              .hold(cut.readMark(), Hold.Kind.READ, cut.position(), version, LONGEST_LIFETIME));
+          site.versions().hold(name, Hold.Kind.READ, cut.position(), version, LONGEST_LIFETIME));
     } catch (RuntimeException e) {
       if (cuts().stream().anyMatch(held -> held.name().equals(cut.name()))) {
         throw e;

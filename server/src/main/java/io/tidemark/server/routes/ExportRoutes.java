@@ -104,7 +104,7 @@ public final class ExportRoutes {
   /** A standby or a backup makes a copy, from which no job builds. */
   private void markRead(Request request, long position, long version) {
     if (!request.queryFlag("copy")) {
-      new CutRoutes(site).markRead(position, version);
+      new CutRoutes(site).markRead(position, version, request.query("cut"));
     }
   }
 

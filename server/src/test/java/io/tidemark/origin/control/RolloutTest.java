@@ -939,4 +939,17 @@ class RolloutTest {
     return Rollouts.status(
         story.version(version), story.control(), Story.LOG, story.watch.survey(), Story.INTERVAL);
   }
+
+  @Test
+  void aHeldBuildWaitsForItsCanaryToRestartButNotForEver() {
+    Story story = serving(5);
+    story.publish(new Terms("", 0, true, false));
+    story.run(LONG);
+    story.actors.get(canaries(story).getFirst()).silent = true;
+    story.newLeader();
+    story.run(Story.SETTINGS.patience().minusSeconds(5));
+    assertThat(story.everServed(2)).hasSize(1);
+    story.run(LONG);
+    assertThat(story.everServed(2)).hasSize(2);
+  }
 }

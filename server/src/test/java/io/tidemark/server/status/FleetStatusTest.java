@@ -469,7 +469,6 @@ class FleetStatusTest {
   }
 
   @Test
-  @ExpectedToFail("only an origin that heard an agent stop tells it from a silent one")
   void noRolloutWaitsForAStoppedAgentAfterTheOriginsRestart() {
     story.refresh();
     story.actors.values().forEach(host -> host.leaving = true);

@@ -2,24 +2,35 @@ package io.tidemark.transfer.upload;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
+import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
 import io.tidemark.formats.table.TableReader;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Publishes a table's files, trying again when a connection or an origin fails. */
 public final class Upload {
   private static final int ATTEMPTS = 5;
+
+  /** Time enough for a supervisor to restart an origin. */
+  private static final Duration RESTART = Duration.ofSeconds(15);
+
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
   private final Origins origins;
@@ -44,6 +55,7 @@ public final class Upload {
         request.checksParts() ? files.stream().map(TableFile::path).toList() : List.of();
     UUID series = UUID.randomUUID();
     Attempt before = null;
+    var died = new HashSet<URI>();
     for (int number = 1; ; number++) {
       var attempt =
           new Attempt(
@@ -73,10 +85,30 @@ public final class Upload {
         // An origin that was merely cut off has the rows so far, so it gets a second chance.
         boolean moveOn =
             attempt.wasTurnedAway() || (before != null && failed.equals(before.server()));
+        if (!attempt.wasTurnedAway() && refusesConnections(failed, Duration.ofMillis(200))) {
+          if (!died.add(failed)) {
+            throw unknown(
+                failed
+                    + " has stopped twice while it took this build, so no other origin is given it. See that origin's log");
+          }
+          // The build may be the cause, and must then cost the cluster no second origin.
+          moveOn = refusesConnections(failed, Collections.min(List.of(left(), RESTART)));
+        }
         origins.prefer(
             urls.get((urls.indexOf(failed) + (moveOn ? 1 : 0)) % urls.size()).toString());
         before = attempt;
       }
+    }
+  }
+
+  private boolean refusesConnections(URI origin, Duration throughout) {
+    try {
+      origins.callAt(
+          origin, Call.get("/v1/versions").patience(Duration.ofSeconds(1)).retryFor(throughout));
+      return false;
+    } catch (UnavailableException | RefusedException e) {
+      return Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+          .anyMatch(ConnectException.class::isInstance);
     }
   }
 

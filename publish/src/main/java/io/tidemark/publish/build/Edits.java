@@ -1,0 +1,95 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Tags;
+import io.tidemark.origin.control.NewVersion;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records what a build of changed rows does to its base, for {@link LaterBuilds}. The record has a
+ * delta's form: a tombstone for each row that is deleted, and for each other row that changes, the
+ * names of the tags that are set or removed. Safe on any thread.
+ */
+final class Edits implements AutoCloseable {
+  private static final byte[] NO_VALUE = {};
+
+  private final ChunkOutput output;
+
+  /** The remainders of partitions that have overtaken an earlier one. */
+  private final Map<Integer, RowChunk> waiting = new HashMap<>();
+
+  private int joined;
+
+  Edits(Chunks chunks) {
+    output = new ChunkOutput(chunks.write());
+  }
+
+  /**
+   * Takes one partition of both tables, at one position.
+   *
+   * @param named the keys in the job's files
+   * @param built those of them that it gave a row
+   */
+  void note(int partition, Keys named, Keys built, Rows base, Rows next, long time) {
+    var keys = new Rows();
+    named.all().forEach(keys::add);
+    List<List<EncodedRow>> shards = keys.byShard();
+    ChunkOutput.ShardEntries edits =
+        (shard, entries) -> {
+          for (EncodedRow key : shards.get(shard)) {
+            // A deletion counts even if the log has since made the row anew.
+            EncodedRow later = built.contains(key) ? next.at(key, time) : null;
+            add(entries, key, base.at(key, time), later);
+          }
+        };
+    join(partition, output.write(partition, edits));
+  }
+
+  private static void add(
+      Encoder entries, EncodedRow key, @Nullable EncodedRow old, @Nullable EncodedRow later) {
+    if (later == null) {
+      if (old != null) {
+        RowChunk.addTombstone(entries, key.key());
+      }
+      return;
+    }
+    var olds = LaterBuilds.tags(old);
+    var laters = LaterBuilds.tags(later);
+    if (old == null || !olds.equals(laters)) {
+      var names = new Tags.Builder();
+      Stream.concat(olds.keySet().stream(), laters.keySet().stream())
+          .distinct()
+          .filter(name -> !Objects.equals(olds.get(name), laters.get(name)))
+          .forEach(name -> names.put(Counters.bytes(name), NO_VALUE));
+      EncodedRow edit = EncodedRow.of(key.key(), names.build());
+      RowChunk.addRow(entries, edit.array(), edit.offset(), edit.length());
+    }
+  }
+
+  private synchronized void join(int partition, RowChunk rest) {
+    waiting.put(partition, rest);
+    while (waiting.containsKey(joined)) {
+      output.join(Objects.requireNonNull(waiting.remove(joined++)));
+    }
+  }
+
+  /** Makes the record durable here, and names it in the version to which this delta leads. */
+  NewVersion finish(NewVersion version, Manifest delta) throws IOException {
+    return version.withEdits(
+        output.finish(output.manifest(Objects.requireNonNull(delta.table())), null));
+  }
+
+  @Override
+  public void close() {
+    output.close();
+  }
+}

@@ -58,4 +58,4 @@ Five members did not finish in ten minutes, even with one bit a state, and rest 
 
 - Two stray disks of three outvote the third, if that restarts too. It is the mirror image of one stray disk.
 - A journal of 0.3.0 has no epochs, so two histories that parted before the upgrade are told apart only once a majority has gone on with epochs.
-- A log remembers 10,000 leaders, and believes an entry from before those.
+- A log remembers 10,000 leaders. It [no longer](bugs/entry-of-a-forgotten-leader-was-believed.md) believes an entry from before those.

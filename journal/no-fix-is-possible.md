@@ -51,13 +51,36 @@ Each stays in the known issues or the assumptions. A second reader accepted most
 - **The other:** that file was lost. The job left no count and no list.
 - **Why not refuse both:** the manual of 0.4.0 asks for no count, and its jobs must go on passing.
 
+## An HTTP request with no ticket that a proxy held back
+
+- **One run:** an operator sends `POST /v1/rollback` now, and waits. It must act.
+- **The other:** the operator sent it an hour ago, gave up, and has published since. The proxy delivers it now, on an open connection. The bytes are the same.
+- **Why not refuse both:** the manual and the commands of 0.4.0 send such requests. A redirect to the same request with a ticket would reach only a live caller, but `curl` without `-L` would do nothing and exit 0.
+
+## A subscriber with a shared certificate that takes another's name
+
+- **One run:** a host dies with its disk, and comes back under its name with the shared certificate. It rejects a bad build, which must be halted.
+- **The other:** the host is away, and another holder of the certificate takes its name and rejects a good build. Neither has a key from the first host's folder.
+- **Why not refuse both:** after a crash, a fleet on temporary disks would have no canaries, and would fail `check` until each name was forgotten. Nor would that protect a rollout: the holder can report under new names, and reject under one that a wave reaches.
+
+## Two disks of three from an abandoned history
+
+- **One run:** the cluster went back to old copies, and later one origin is given a disk of the history that it left. That disk must be set aside.
+- **The other:** two origins are given such disks, and all restart. Two disks agree, one differs, and none records which history the operator meant.
+- **Why not refuse both:** one wrong disk would then stop a cluster whose majority is sound. Histories that parted under 0.3.0 have no epochs, so their entries do not even differ in name.
+
+## `?table=` sent to a node of 0.3.0
+
+Only that release's program sees the request, so no change here can answer it. Commands and Java clients use `/named`, which 0.3.0 rejects.
+To refuse the plain form on newer nodes would push callers to `/named`, but would break every HTTP caller that follows the manual of 0.4.0.
+
 ## The second reading
 
 | Case | Verdict | Left to try |
 |---|---|---|
-| An only voter | Holds as worded | A subscriber or `Writer` that knows later members could refuse it |
+| An only voter | Holds as worded | A `Writer` that knows later members now refuses it. A subscriber could tell it of them, but only once it has connected |
 | A killed `publish` | Holds only for about a round trip | The first ticket now lasts 3 s. List a pending commit in `versions` |
-| A `ttl` at an outage | Holds if all origins die | A leader that survives knows that it never committed what one follower has |
+| A `ttl` at an outage | Holds if all origins die | A leader that survives now tells its followers. Those that elect another without hearing it are in the first case |
 | A lone origin's clock | Holds only across a reboot | Within one boot, the boot clock measures the downtime |
 | A taken address | Holds | |
 | A typed position | Holds if it is slightly off. Not shown for a lost history | After `adopt`, the origins know that a history was lost |

@@ -61,6 +61,7 @@ The nodes' warnings were tallied too. Two known issues showed: a delta that cann
 In `erasure`, all three origins also warned `No chunk of … for 30 s` about one manifest, and one still asked for it 70 s after it began.
 That began as the leader was cut off, just before it restarted on an old disk. So it is taken to be a hold on a transfer that only that origin had, which was not confirmed.
 Later publishes and rollbacks succeeded, and every origin's export was right.
+`UnfinishedPublishStoriesTest` has since reproduced those warnings by that cause. They stop nothing, and the hold lapses after ten minutes.
 
 ## A second reading of changed tests
 

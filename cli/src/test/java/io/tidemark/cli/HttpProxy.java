@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.client.http.Call;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -13,6 +15,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +33,7 @@ final class HttpProxy implements AutoCloseable {
   private final Map<String, Queue<UnaryOperator<byte[]>>> edits = new ConcurrentHashMap<>();
   private final Map<String, Call> seen = new ConcurrentHashMap<>();
   private final Map<String, byte[]> bodies = new ConcurrentHashMap<>();
+  private final Queue<Call> orders = new ConcurrentLinkedQueue<>();
   private volatile String target;
 
   HttpProxy(String target) throws IOException {
@@ -62,6 +66,11 @@ final class HttpProxy implements AutoCloseable {
     return body.length == 0 ? last(path) : last(path).json(body);
   }
 
+  /** Every request so far that was no {@code GET}. */
+  List<Call> orders() {
+    return List.copyOf(orders);
+  }
+
   /** Changes the next answer for the path. */
   void edit(String path, UnaryOperator<byte[]> edit) {
     edits.computeIfAbsent(path, _ -> new ConcurrentLinkedQueue<>()).add(edit);
@@ -85,14 +94,24 @@ final class HttpProxy implements AutoCloseable {
       seen.put(path, Call.of(exchange.getRequestMethod(), asked));
       byte[] sent = exchange.getRequestBody().readAllBytes();
       bodies.put(path, sent);
+      if (!exchange.getRequestMethod().equals("GET")) {
+        Call order = Call.of(exchange.getRequestMethod(), asked);
+        String type = exchange.getRequestHeaders().getFirst("Content-Type");
+        orders.add(type == null ? order : order.body(type, sent));
+      }
       var content = HttpRequest.BodyPublishers.ofByteArray(sent);
       var answer =
           client.send(
               HttpRequest.newBuilder(URI.create(target + asked))
                   .method(exchange.getRequestMethod(), content)
                   .build(),
-              HttpResponse.BodyHandlers.ofByteArray());
-      byte[] body = next(edits, path, UnaryOperator.identity()).apply(answer.body());
+              HttpResponse.BodyHandlers.ofInputStream());
+      // A publish goes on only once its command has read the first events.
+      InputStream body =
+          path.equals("/v1/publish")
+              ? answer.body()
+              : new ByteArrayInputStream(
+                  next(edits, path, UnaryOperator.identity()).apply(answer.body().readAllBytes()));
       answer
           .headers()
           .map()
@@ -102,7 +121,11 @@ final class HttpProxy implements AutoCloseable {
             }
           });
       exchange.sendResponseHeaders(answer.statusCode(), 0);
-      exchange.getResponseBody().write(body);
+      byte[] piece = new byte[1 << 16];
+      for (int count; (count = body.read(piece)) >= 0; ) {
+        exchange.getResponseBody().write(piece, 0, count);
+        exchange.getResponseBody().flush();
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -2,6 +2,7 @@ package io.tidemark.cli.accidents;
 
 import static io.tidemark.cli.accidents.NodeProcess.soon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.cli.AgentStory.InMemory;
 import io.tidemark.client.Writer;
@@ -57,6 +58,7 @@ class TrustNightsTest {
   Path share;
 
   private final Random random = new Random(Seed.fresh());
+  private final boolean hasPromtool = Files.exists(ShippedAlerts.PROMTOOL);
   private ProcessCluster cluster;
   private NodeProcess relay;
   private NodeProcess agent;
@@ -207,9 +209,9 @@ class TrustNightsTest {
       healing.close();
       awaitVerdict(true, "OK");
     }
+    assumeTrue(hasPromtool, "the rules were not judged: .ci/check-monitoring fetches promtool");
   }
 
-  /** Some shipped alert fires whenever every origin's verdict stays above 0. */
   private void awaitVerdict(boolean ok, String words) {
     inTime()
         .untilAsserted(() -> {
@@ -223,6 +225,10 @@ class TrustNightsTest {
                     .toList();
             assertThat(verdicts).hasSize(2);
             assertThat(verdicts.stream().allMatch(line -> line.endsWith(" 0.0"))).isEqualTo(ok);
+          }
+          if (hasPromtool) {
+            List<String> firing = ShippedAlerts.firing(cluster.origins, dir);
+            assertThat(firing.isEmpty()).as("%s", firing).isEqualTo(ok);
           }
         });
   }

@@ -34,7 +34,10 @@ public record Ancestry(List<EntryId> firsts) {
     return new Ancestry(firsts.stream().takeWhile(first -> first.index() <= index).toList());
   }
 
-  /** For an entry that is not past the log's end. One from before the record is believed. */
+  /**
+   * For an entry that is not past the log's end. One of a leader that has dropped out of the record
+   * is not believed, so a disk that old is set aside, and catches up as an empty one does.
+   */
   boolean includes(EntryId id) {
     for (EntryId first : firsts.reversed()) {
       if (first.index() <= id.index()) {
@@ -42,7 +45,7 @@ public record Ancestry(List<EntryId> firsts) {
       }
     }
     EntryId oldest = firsts.isEmpty() ? EntryId.NONE : firsts.getFirst();
-    return id.term() <= oldest.term() && (id.epoch() == 0 || oldest.epoch() != 0);
+    return id.term() <= oldest.term() && id.epoch() == 0;
   }
 
   /** See {@link Outline#anchor}. */

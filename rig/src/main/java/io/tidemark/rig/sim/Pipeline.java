@@ -62,6 +62,9 @@ final class Pipeline {
   /** Whether versions come with no delta, as when it would be too large. */
   boolean withoutDeltas;
 
+  /** The command's word, which a build waits for once a majority has it. */
+  CompletableFuture<?> consent = CompletableFuture.completedFuture(true);
+
   /** Builds that a majority of the origins has staged as something else. */
   private final Set<String> misstaged = new HashSet<>();
 
@@ -171,6 +174,7 @@ final class Pipeline {
                     .staged(number, version.link())
                     .thenApply(staged -> witness(version, staged.next()))
                 : CompletableFuture.completedFuture(version))
+        .thenCombine(consent, (ready, _) -> ready)
         .thenCompose(ready -> versions.commit(ready, null, null))
         .whenComplete((_, _) -> writers.forEach(Chunks.Writer::close));
   }

@@ -1,0 +1,24 @@
+package io.tidemark.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class AncestryTest {
+  @Test
+  void anEntryFromBeforeTheOldestRememberedLeaderIsNotTakenForOneOfThisHistory() {
+    var full =
+        new Ancestry(
+            LongStream.rangeClosed(1, Ancestry.MAX_LEADERS).mapToObj(AncestryTest::first).toList());
+    Ancestry later = full.with(first(Ancestry.MAX_LEADERS + 1));
+
+    assertThat(later.includes(new EntryId(1, 777, 15))).isFalse();
+    assertThat(later.includes(first(2))).isTrue();
+    assertThat(later.includes(EntryId.NONE)).isTrue();
+  }
+
+  private static EntryId first(long term) {
+    return new EntryId(term, term, 10 * term);
+  }
+}

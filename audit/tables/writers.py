@@ -5,7 +5,6 @@ import json
 import random
 import threading
 import time
-from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -186,17 +185,11 @@ class Pipeline(Client):
         if not all(seen.values()):
             return at
         offsets = {name: self.rng.choice(seen[name]) - 1 for name in SOURCES}
-        awaited: dict[str, set[str]] = defaultdict(set)  # A job must not drop a counter that lacks an increment.
         for change in log:
-            key, old = change["key"], rows.get(change["key"])
+            key = change["key"]
             edits.pop(key, None)
-            if lacks({"at": at, "offsets": offsets}, change["position"], change):
-                awaited[key].add(change.get("name", ""))
-                continue
-            rows[key] = changed(old, change)
-            if old and change["op"] in ("set_tags", "increment", "remove_tags"):
-                for name in (old.keys() & awaited[key]) - set(change.get("names", ())):
-                    rows[key] = {name: old[name]} | (rows[key] or {})
+            if not lacks({"at": at, "offsets": offsets}, change["position"], change):
+                rows[key] = changed(rows.get(key), change)
         Path(f"/run/{self.table}.offsets").write_text(json.dumps(offsets))
         flags.append(f"--at-offsets=/run/{self.table}.offsets")
         return end

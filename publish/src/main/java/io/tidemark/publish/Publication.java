@@ -330,8 +330,8 @@ public final class Publication implements Closeable {
       byte[] unsettled = draft.findings().unsettled();
       if (unsettled != null && !request.forces(Guess.SEAM)) {
         throw new RefusedException(
-            "log_gone",
-            "the build lacks one increment of an expiring counter in the row %s and has a later one. No version is live, and the log no longer shows where its window opened. Build from offsets that lag evenly, or to go by the log that is left add %s"
+            "window_unknown",
+            "the row %s has an expiring counter, and the origins no longer have the row as it was before the changes that the build lacks. So they cannot tell what the job corrected or dropped from what expired. Hold a cut from before the job's offsets, or to apply those changes to the build's row as it is, add %s"
                 .formatted(BytesJson.quote(unsettled), Guess.SEAM.flag()));
       }
       var likeness = new Likeness(draft.measures(), base);

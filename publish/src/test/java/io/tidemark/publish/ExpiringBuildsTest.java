@@ -6,16 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.publish.Guess;
-import io.tidemark.api.publish.PublishRequest;
-import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Change;
 import io.tidemark.core.Deadlines;
 import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
-import io.tidemark.core.Write;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowBuilder;
 import io.tidemark.formats.RowJson;
@@ -24,13 +19,10 @@ import io.tidemark.publish.audit.WrongStampException;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.export.Export;
-import io.tidemark.store.Scan;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,40 +31,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Builds of a table whose tags expire while they are made. */
-class ExpiringBuildsTest {
-  @TempDir Path scratch;
-  private final SplittableRandom random = new SplittableRandom(1);
-  private TestOrigin origin;
-  private long now = 4_000_000_000L;
-  private int version;
-
-  @BeforeEach
-  void start() {
-    origin = new TestOrigin(scratch);
-  }
-
-  @AfterEach
-  void stop() {
-    origin.close();
-  }
-
-  private void write(Change... changes) {
-    origin.write(List.of(Write.of(List.of(changes)).at(now)));
-  }
-
-  private void feed(String source, Change change) {
-    origin.write(List.of(origin.log.from(source, List.of(change), random).at(now)));
-  }
-
+class ExpiringBuildsTest extends ExpiringStory {
   private void traffic(int writes) {
     for (int i = 0; i < writes; i++) {
       now++;
@@ -91,23 +55,6 @@ class ExpiringBuildsTest {
     }
   }
 
-  /** The live table as it reads at a time. */
-  private Map<String, Tags> live(long time) {
-    var rows = new TreeMap<String, Tags>();
-    try (Scan scan = origin.table(version).scan().hideExpiredBy(time)) {
-      RowChunk all = scan.read(0, Shards.COUNT);
-      for (var row = all.cursor(); row.next(); ) {
-        rows.put(
-            new String(all.entries(), row.keyOffset(), row.keyLength(), UTF_8),
-            Tags.fromEncoded(
-                Arrays.copyOfRange(
-                    all.entries(), row.tagsOffset(), row.tagsOffset() + row.tagsLength())));
-      }
-      assertThat(scan.rows()).isEqualTo(rows.size());
-    }
-    return rows;
-  }
-
   private Map<String, Tags> export() throws IOException {
     var out = new ByteArrayOutputStream();
     Export.at(origin.log.head(), origin.log.head(), origin).writeTo(out, origin.site, new Job());
@@ -123,33 +70,6 @@ class ExpiringBuildsTest {
                     UTF_8),
                 tags.tags()));
     return rows;
-  }
-
-  private void publish(Map<String, Tags> rows, Stamp stamp) throws IOException {
-    publish(rows, TestOrigin.request(stamp, Set.of(Guess.SIZE)));
-  }
-
-  private void publish(Map<String, Tags> rows, PublishRequest request) throws IOException {
-    try (var publication = new Publication(origin.site, request, new Job())) {
-      var block = new UploadBlock(TestOrigin.prints(publication), TestOrigin.names(publication));
-      long line = 0;
-      for (var row : rows.entrySet()) {
-        byte[] encoded = new Encoder().string(row.getKey()).raw(row.getValue().encoded()).toBytes();
-        block.add(0, ++line, encoded, encoded.length);
-      }
-      for (byte[] slice : block.pack()) {
-        publication.add(slice);
-      }
-      publication.finish(line, block.digest().toString());
-      version++;
-    }
-  }
-
-  private void publishPlain(int count) throws IOException {
-    var rows = new HashMap<String, Tags>();
-    IntStream.range(0, count)
-        .forEach(i -> rows.put("plain" + i, Tags.of(Map.of("a", "" + random.nextLong()))));
-    publish(rows, Stamp.at(0));
   }
 
   @Test
@@ -348,24 +268,6 @@ class ExpiringBuildsTest {
         .isInstanceOf(WrongStampException.class);
   }
 
-  /** Publishes a build that has all of one source and none of the other, and gives the row. */
-  private Tags lagging(Tags row) throws IOException {
-    var built = new HashMap<>(Map.of("other", Tags.of(Map.of("a", ""))));
-    if (row != null) {
-      built.put("u", row);
-    }
-    publish(built, new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast"))));
-    return live(now).get("u");
-  }
-
-  private static Tags cap(long value) {
-    return Tags.of(Map.of("cap", "" + value));
-  }
-
-  private static Change count(long by, long seconds) {
-    return Change.increment("u", "cap", by).withTtl(ofSeconds(seconds));
-  }
-
   @ParameterizedTest(name = "it is the first build: {0}")
   @ValueSource(booleans = {false, true})
   void aClosedWindowStaysOutOfTheNextAndTheJobsCorrectionStaysIn(boolean first) throws IOException {
@@ -514,9 +416,6 @@ class ExpiringBuildsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "what the job saw expire is taken for a correction",
-      withExceptions = AssertionError.class)
   void aCorrectedCounterKeepsTheIncrementsOfItsWindow() throws IOException {
     publishPlain(10);
     feed("slow", count(1, 20));
@@ -531,9 +430,6 @@ class ExpiringBuildsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the job's counter may have had an older deadline",
-      withExceptions = AssertionError.class)
   void aRowThatTheJobLeftOutStaysOutBehindALaggingDelete() throws IOException {
     publishPlain(10);
     feed("slow", Change.setTags("v", Map.of("t", "")).withTtl(ofSeconds(100)));

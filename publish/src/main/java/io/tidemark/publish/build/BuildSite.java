@@ -27,6 +27,11 @@ public record BuildSite(
     Workers workers,
     RoomClaims room) {
 
+  BuildSite with(Workers others) {
+    return new BuildSite(
+        versions, log, chunks, live, sources, erasures, lastChanges, scratch, others, room);
+  }
+
   public Catalog catalog() {
     return Objects.requireNonNull(versions.catalog(), "the cluster has not formed yet");
   }

@@ -4,18 +4,23 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.core.Deadlines;
 import io.tidemark.core.TagCursor;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One counter's increments, from the first that a build lacks. Only those in one window commute,
- * and a build does not say where the last window opened. So the live table, or else the log, says
- * where that was, and the build says by how much the job has corrected it.
+ * and a build does not say where the last window opened: see {@link Readings}.
  *
- * <p>It is shown the increments twice, and keeps none.
+ * <p>It is shown the increments twice. It keeps them, summed by the second, only from the second
+ * showing, which few counters need.
  */
 final class Counter {
+  /** How far back an increment looks for its like. */
+  private static final int MERGED = 8;
+
   /** A counter's tag. */
   record Count(long value, long deadline) {
     /** Null if the row lacks the tag, or it is no number, which {@link Misfits} reports. */
@@ -34,6 +39,10 @@ final class Counter {
       return null;
     }
 
+    static boolean expires(@Nullable Count count) {
+      return count != null && count.deadline != Deadlines.NEVER;
+    }
+
     static @Nullable Count at(@Nullable Count count, long time) {
       return count == null || count.deadline <= time ? null : count;
     }
@@ -42,150 +51,127 @@ final class Counter {
   /** {@code held} tells whether the build includes it. */
   record Increment(long position, long time, long by, long deadline, boolean held) {}
 
-  /** Opened by the increment at a position. The sums are of the increments before it. */
-  private record Window(long position, long deadline, long sumBefore, long heldBefore) {}
-
-  /** The increments so far. */
-  private static final class Sums {
-    long all;
-    long held;
-    boolean fell;
-
-    Window openedBy(Increment next) {
-      return new Window(next.position, next.deadline, all, held);
-    }
-
-    void add(Increment next) {
-      all += next.by;
-      held += next.held ? next.by : 0;
-      fell |= next.by < 0;
-    }
-  }
-
   private final @Nullable Count built;
-  private final Increment first;
-  private final boolean takenLive;
-  private final Sums total = new Sums();
-  private final Sums traced = new Sums();
-  private Increment last;
-  private @Nullable Increment lastHeld;
+  private final long firstPosition;
+  private final List<Increment> increments = new ArrayList<>();
+  private boolean takenLive = true;
+  private boolean anyHeld;
   private boolean anyDeadline;
+  private @Nullable Count added;
   private @Nullable Count live;
+  private @Nullable Readings readings;
+  private long now;
 
-  /** The last window if there was no counter before the first increment. */
-  private Window logged;
-
-  /** The one that gives the live table's count. */
-  private @Nullable Window shown;
-
-  private boolean builtIsSum;
-  private boolean builtHasTheirDeadline;
-  private boolean mayHaveClosed;
-  private long tracedTime;
-  private @Nullable Increment tracedHeld;
-  private long firstHeldDeadline = Deadlines.NEVER;
-
-  /** {@code takenLive} tells whether the live table applied the first increment itself. */
-  Counter(@Nullable Count built, Increment first, boolean takenLive) {
-    this.takenLive = takenLive;
+  Counter(@Nullable Count built, long firstPosition) {
     this.built = built;
-    this.first = first;
-    last = first;
-    logged = total.openedBy(first);
-    survey(first);
+    this.firstPosition = firstPosition;
   }
 
-  /** The first showing. */
-  void survey(Increment next) {
-    if (logged.deadline <= next.time) {
-      logged = total.openedBy(next);
-    }
-    total.add(next);
+  /** The first showing. {@code taken} tells whether the live table applied it itself. */
+  void survey(Increment next, boolean taken) {
+    takenLive &= taken;
     anyDeadline |= next.deadline != Deadlines.NEVER;
-    last = next;
-    if (next.held) {
-      lastHeld = next;
-      firstHeldDeadline = Math.min(firstHeldDeadline, next.deadline);
-    }
+    anyHeld |= next.held;
   }
 
   /** Whether the build holds an increment after one that it lacks, or may have dropped the tag. */
-  boolean isInDoubt() {
-    return lastHeld != null || (built == null && takenLive);
-  }
-
-  void compareWith(@Nullable Count liveCount) {
-    live = liveCount;
+  boolean isInDoubt(boolean byJob) {
+    return anyHeld || (built == null && byJob);
   }
 
   boolean hasDeadline() {
-    return anyDeadline;
+    return anyHeld && anyDeadline;
   }
 
-  /** The second showing, once it has the live count as that reads at {@code time}. */
-  void trace(Increment next, long time) {
-    if (next.position < first.position) {
-      return;
-    }
-    if (built != null && next.held) {
-      builtIsSum |= built.value == total.held - traced.held && mayOpenForJob(next);
-      builtHasTheirDeadline |= built.deadline == next.deadline;
-    }
-    // A counter can pass through 0 with no window closing, and none closes within a second.
-    boolean telling =
-        anyDeadline
-            || (next.time > tracedTime
-                && (!traced.fell || (built != null && built.value == total.held - traced.held)));
-    tracedTime = next.time;
-    if (shown == null && telling && new Count(total.all - traced.all, next.deadline).equals(live)) {
-      shown = traced.openedBy(next);
-    }
-    mayHaveClosed |= next.deadline <= time && (next.deadline > last.time || next.equals(last));
-    traced.add(next);
-    if (next.held) {
-      tracedHeld = next;
-    }
+  long firstPosition() {
+    return firstPosition;
   }
 
-  /** Whether a job that counts only the held increments can have opened a window with this one. */
-  private boolean mayOpenForJob(Increment next) {
-    if (tracedHeld == null || firstHeldDeadline <= next.time) {
-      return true;
-    }
-    // Only a counter from before them all is left to close, unless it is known to have done so.
-    return tracedHeld.time < next.time && (shown == null || shown.position > tracedHeld.position);
+  /** Takes the build's count with the lacking increments applied to it, and the live table's. */
+  void compare(@Nullable Count addedCount, @Nullable Count liveCount) {
+    added = addedCount;
+    live = liveCount;
   }
 
   /**
-   * The new version's count; null for none.
-   *
-   * @param added the build's count with the lacking increments applied to it
-   * @param witnessed whether the live count is a table's, and so knows of what came before the log
+   * The second showing. A window that is open stays so for its second, so like increments merge.
    */
-  @Nullable Count settle(@Nullable Count added, boolean witnessed, long now) {
-    boolean reopened = shown != null && shown.position > first.position;
-    if (Objects.equals(added, live)) {
-      return added;
-    } else if (built == null) {
-      // The job dropped a counter that had expired by its own time, or else it meant to reset it.
-      return reopened || firstHeldDeadline <= now || Count.at(live, now) == null ? live : added;
-    } else if (lastHeld == null) {
-      return added;
-    } else if (!reopened
-        && live != null
-        && live.deadline == built.deadline
-        && !(anyDeadline && builtHasTheirDeadline)) {
-      return added; // The build and the live table are in one window, which no held increment
-      // opened.
+  void trace(Increment next) {
+    if (next.position < firstPosition) {
+      return;
     }
-    Window window = Objects.requireNonNullElse(shown, logged);
-    boolean inBuild = window.position <= lastHeld.position;
-    if (!builtIsSum && !builtHasTheirDeadline && !(witnessed && reopened && inBuild)) {
-      return added; // The build's window is older than all of them.
-    } else if (live == null && mayHaveClosed) {
-      return null;
+    for (int i = Math.max(0, increments.size() - MERGED); i < increments.size(); i++) {
+      Increment old = increments.get(i);
+      if (old.time == next.time
+          && old.held == next.held
+          && old.deadline == next.deadline
+          && old.deadline > old.time) {
+        increments.set(
+            i, new Increment(old.position, old.time, old.by + next.by, old.deadline, old.held));
+        return;
+      }
     }
-    long correction = builtIsSum || !inBuild ? 0 : built.value - (total.held - window.heldBefore);
-    return new Count(total.all - window.sumBefore + correction, window.deadline);
+    increments.add(next);
+  }
+
+  /** After the second showing. It is settled if the live table bears out the plain sum. */
+  void open(long time, long now) {
+    this.now = now;
+    var counts = new Readings.Counts(built, added, live);
+    readings = new Readings(increments, counts, time, now);
+    readings.goByLive();
+    if (!takenLive || !readings.agree() || !Objects.equals(readings.count(), added)) {
+      readings = new Readings(increments, counts, time, now);
+    }
+  }
+
+  boolean isSettled() {
+    return readings().agree();
+  }
+
+  /** Takes the count that the first increment met. */
+  void startsFrom(@Nullable Count earlier) {
+    if (!readings().goBy(deadlineOf(earlier))) {
+      readings().goBySigns(takenLive);
+      mayStartFrom(earlier);
+    }
+  }
+
+  /** For want of that count. */
+  void goBySigns() {
+    if (takenLive || (anyHeld && !isOneWindow())) {
+      readings().goBySigns(takenLive);
+    } else {
+      // An earlier job had a say in the live count, and nothing else speaks of a window's end.
+      readings().goBy(built == null ? Deadlines.NEVER : built.deadline);
+    }
+  }
+
+  /** Lets a likely count decide between the readings that the signs have left. */
+  void mayStartFrom(@Nullable Count earlier) {
+    readings().prefer(deadlineOf(earlier));
+  }
+
+  private static long deadlineOf(@Nullable Count count) {
+    return count == null ? 0 : count.deadline;
+  }
+
+  /** Whether neither it nor any of its increments shows a deadline. */
+  boolean looksPlain() {
+    return !anyDeadline && !Count.expires(built) && !Count.expires(live);
+  }
+
+  /** The new version's count; null for none. */
+  @Nullable Count count() {
+    return isSettled() ? readings().count() : added;
+  }
+
+  private boolean isOneWindow() {
+    long deadline = increments.getFirst().deadline;
+    return deadline > now && increments.stream().allMatch(each -> each.deadline == deadline);
+  }
+
+  private Readings readings() {
+    return Objects.requireNonNull(readings);
   }
 }

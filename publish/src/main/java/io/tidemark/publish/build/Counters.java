@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,17 +37,21 @@ final class Counters {
   private final LiveTable table;
   private final Predicate<Logged> takenLive;
   private final Map<EncodedRow, Row> rows = new HashMap<>();
+  private final Map<ByteBuffer, Boolean> expiringNames = new HashMap<>();
+  private final int partition;
+  private byte @Nullable [] unsettled;
 
   /** {@code next} has yet to be rolled forward. */
   Counters(Shortfall.Stretch stretch, Stamp stamp, Rows next, LiveTable table, int partition) {
     takenLive = table.took(partition);
+    this.partition = partition;
     this.stretch = stretch;
     this.stamp = stamp;
     this.next = next;
     this.table = table;
     stretch.forEachPiece(piece -> piece.forEach(this::survey));
     for (Row row : rows.values()) {
-      row.counters.values().removeIf(counter -> !counter.isInDoubt());
+      row.counters.values().removeIf(counter -> !counter.isInDoubt(!table.isCopied()));
     }
     rows.values().removeIf(row -> row.counters.isEmpty());
   }
@@ -69,11 +75,14 @@ final class Counters {
       if (change.op() != Change.Op.INCREMENT) {
         row.counters.remove(name);
         row.lacksOverwrite.put(name, lacking);
-      } else if (counter != null) {
-        counter.survey(increment(logged, tag));
-      } else if (lacking && !row.lacksOverwrite.getOrDefault(name, row.lacksReplace)) {
-        Count built = Count.in(next.get(key), tag.name());
-        row.counters.put(name, new Counter(built, increment(logged, tag), takenLive.test(logged)));
+        continue;
+      }
+      if (counter == null && lacking && !row.lacksOverwrite.getOrDefault(name, row.lacksReplace)) {
+        counter = new Counter(Count.in(next.get(key), tag.name()), logged.position());
+        row.counters.put(name, counter);
+      }
+      if (counter != null) {
+        counter.survey(increment(logged, tag), takenLive.test(logged));
       }
     }
   }
@@ -88,31 +97,90 @@ final class Counters {
     rows.keySet().forEach(keys::add);
   }
 
-  /** The key of a row in which one of them took an increment with a deadline; or null. */
-  byte @Nullable [] anyWithDeadline() {
-    return rows.entrySet().stream()
-        .filter(row -> row.getValue().counters.values().stream().anyMatch(Counter::hasDeadline))
-        .map(row -> row.getKey().key())
-        .findAny()
-        .orElse(null);
+  /**
+   * Corrects the build, once it has been rolled to the position of these live rows.
+   *
+   * @return the key of a row with a counter that can be read in two ways; or null
+   */
+  byte @Nullable [] settle(Rows live, long time) {
+    rows.forEach((key, row) ->
+        row.counters
+            .entrySet()
+            .removeIf(named -> {
+              byte[] name = bytes(named.getKey());
+              Count added = Count.at(Count.in(next.get(key), name), time);
+              Count shown = Count.at(Count.in(live.get(key), name), time);
+              named.getValue().compare(added, shown);
+              return Objects.equals(added, shown)
+                  && (table.exists() || !named.getValue().hasDeadline());
+            }));
+    rows.values().removeIf(row -> row.counters.isEmpty());
+    if (!rows.isEmpty()) {
+      stretch.forEachPiece(piece -> piece.forEach(this::trace));
+      all().forEach(counter -> counter.open(time, Math.max(time, table.now())));
+      narrow();
+      rows.forEach((key, row) ->
+          row.counters.forEach((name, counter) -> settle(key, bytes(name), counter, time)));
+    }
+    return unsettled;
   }
 
-  /** Corrects the build, once it has been rolled to the position of these live rows. */
-  void settle(Rows live, long time) {
-    if (rows.isEmpty()) {
-      return;
-    }
-    rows.forEach((key, row) ->
-        row.counters.forEach((name, counter) ->
-            counter.compareWith(Count.at(Count.in(live.get(key), bytes(name)), time))));
-    stretch.forEachPiece(piece -> piece.forEach(logged -> trace(logged, time)));
-    rows.forEach((key, row) ->
-        row.counters.forEach((name, counter) -> settle(key, bytes(name), counter, time)));
+  private Stream<Counter> all() {
+    return rows.values().stream().flatMap(row -> row.counters.values().stream());
+  }
+
+  /** Asks each witness in turn, the surest first, about the counters that are still unsettled. */
+  private void narrow() {
+    EarlierRows logged = table.earlierByLog();
+    lookBack(
+        table.exists() || !logged.logIsWhole() ? table.earlier() : logged, Counter::startsFrom);
+    all().filter(counter -> !counter.isSettled()).forEach(Counter::goBySigns);
+    lookBack(
+        logged,
+        (counter, earlier) -> {
+          // The log cannot show that no build gave it a deadline.
+          if (!counter.looksPlain() || Count.expires(earlier)) {
+            counter.mayStartFrom(earlier);
+          }
+        });
+  }
+
+  private void lookBack(EarlierRows witness, BiConsumer<Counter, @Nullable Count> taker) {
+    var keys = new Keys();
+    var asking = new HashMap<Long, Counter>();
+    rows.forEach((key, row) -> {
+      for (Counter counter : row.counters.values()) {
+        if (!counter.isSettled()) {
+          keys.add(key);
+          asking.put(counter.firstPosition(), counter);
+        }
+      }
+    });
+    witness.visit(
+        partition,
+        keys,
+        stretch,
+        asking.keySet(),
+        (logged, row) ->
+            taker.accept(
+                Objects.requireNonNull(asking.get(logged.position())),
+                Count.in(row, onlyTag(logged.change()).name())));
+  }
+
+  private boolean expiresElsewhere(byte[] name) {
+    return expiringNames.computeIfAbsent(
+        ByteBuffer.wrap(name),
+        _ -> next.all().stream().anyMatch(row -> Count.expires(Count.in(row, name))));
   }
 
   private void settle(EncodedRow key, byte[] name, Counter counter, long time) {
+    boolean unwitnessed = !table.exists() && !table.earlierByLog().logIsWhole();
+    if ((unwitnessed && counter.hasDeadline())
+        || (!counter.isSettled() && (!counter.looksPlain() || expiresElsewhere(name)))) {
+      unsettled = key.key();
+    }
     Count added = Count.at(Count.in(next.get(key), name), time);
-    Count right = counter.settle(added, table.exists(), Math.max(time, table.now()));
+    Count right = counter.count();
     if (!Objects.equals(right, added)) {
       // A row whose last tag has expired is absent, which removing the tag would not make it.
       Count set = Objects.requireNonNullElse(right, new Count(0, 1));
@@ -122,17 +190,22 @@ final class Counters {
     }
   }
 
-  private void trace(Logged logged, long time) {
+  private void trace(Logged logged) {
     Change change = logged.change();
     Row row = change.op() == Change.Op.INCREMENT ? rows.get(EncodedRow.ofKey(change.key())) : null;
     if (row != null) {
-      TagCursor tag = change.tags().cursor();
-      tag.next();
+      TagCursor tag = onlyTag(change);
       Counter counter = row.counters.get(ByteBuffer.wrap(tag.name()));
       if (counter != null) {
-        counter.trace(increment(logged, tag), time);
+        counter.trace(increment(logged, tag));
       }
     }
+  }
+
+  private static TagCursor onlyTag(Change increment) {
+    TagCursor tag = increment.tags().cursor();
+    tag.next();
+    return tag;
   }
 
   static byte[] bytes(ByteBuffer name) {

@@ -83,13 +83,22 @@ final class Crossing {
     }
   }
 
+  boolean endsDeleted() {
+    return endsDeleted;
+  }
+
+  long firstPosition() {
+    return firstPosition;
+  }
+
   /** Whether the build holds the change that last made the row, and yet has no row. */
   boolean isLeftOut() {
     return leftOut;
   }
 
   /**
-   * Whether the job's row had a tag that has yet to expire, so that only the job can have ended it.
+   * Whether the live row or an overwrite shows that the job's row had a tag that has yet to expire.
+   * If not, {@link LeftOutRows} must tell.
    */
   boolean outlives(@Nullable EncodedRow live, long now) {
     for (TagCursor tag = live == null ? Tags.EMPTY.cursor() : live.tags(); tag.next(); ) {

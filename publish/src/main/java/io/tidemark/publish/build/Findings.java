@@ -18,6 +18,7 @@ public final class Findings implements Closeable {
 
   private final AtomicReference<byte @Nullable []> unsettled = new AtomicReference<>();
   private final AtomicReference<Weight> lapsed = new AtomicReference<>(Weight.NONE);
+  private final Stamp stamp;
   private final LiveTable live;
   private final @Nullable LaterBuilds later;
   private final @Nullable Edits edits;
@@ -30,6 +31,7 @@ public final class Findings implements Closeable {
   Findings(BuildSite site, Plan plan, ErasedRows erased, long base, long position, Job job)
       throws IOException {
     this.erased = erased;
+    stamp = plan.seam().stamp();
     restores = plan.restores();
     expiring = !restores && site.sources().cursors().hasDeadlines();
     live = new LiveTable(site, plan, base, position, expiring, job);
@@ -70,7 +72,7 @@ public final class Findings implements Closeable {
       if (!keys.isEmpty()) {
         fittedToBase = true;
       }
-      settle(next, live.read(partition, keys, firstBase, log), counters, crossings, log);
+      settle(partition, next, live.read(partition, keys, firstBase, log), counters, crossings, log);
     }
     if (firstBase != null && firstBase.scope() == null) {
       next.widen(firstBase);
@@ -111,27 +113,29 @@ public final class Findings implements Closeable {
 
   /** Mends what depends on when tags expired among the changes that the build has and lacks. */
   private void settle(
+      int partition,
       Rows next,
       Rows liveRows,
       Counters counters,
       Map<EncodedRow, Crossing> crossings,
       RollForward log) {
-    if (!live.exists() && log.after() > 0) {
-      unsettled.compareAndSet(null, counters.anyWithDeadline());
-    }
-    counters.settle(liveRows, log.time());
+    unsettled.compareAndSet(null, counters.settle(liveRows, log.time()));
     var expiry = new BuildExpiry(next, liveRows, log.time());
-    long now = Math.max(log.time(), live.now());
-    crossings.forEach((key, crossing) -> {
-      if (crossing.isLeftOut() && crossing.outlives(liveRows.get(key), now)) {
-        next.set(key, null);
-      } else if (live.exists()) {
-        expiry.fit(key);
-      }
-    });
+    var leftOut = new LeftOutRows(partition, log, stamp, Math.max(log.time(), live.now()));
+    crossings.forEach((key, crossing) -> leftOut.consider(key, crossing, liveRows.get(key)));
+    unsettled.compareAndSet(null, leftOut.retrace(live));
+    crossings
+        .keySet()
+        .forEach(key -> {
+          if (leftOut.staysOut(key)) {
+            next.set(key, null);
+          } else if (live.exists()) {
+            expiry.fit(key);
+          }
+        });
   }
 
-  /** The key of a row with a counter that neither a table nor the log can settle; or null. */
+  /** The key of a row that neither a table nor the log can settle; or null. */
   public byte @Nullable [] unsettled() {
     return unsettled.get();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import java.io.Closeable;
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveTable implements Closeable {
   private final boolean exists;
+  private final boolean copied;
   private final long now;
+  private final EarlierRows earlier;
+  private final EarlierRows earlierByLog;
 
   /** Null if the build's base serves, or nothing expires. */
   private final @Nullable StoredChain stored;
@@ -34,17 +38,19 @@ final class LiveTable implements Closeable {
       throws IOException {
     VersionHistory history = site.versions().history();
     Published live = base == 0 ? null : history.live().orElse(null);
+    earlier = new EarlierRows(site, plan.seam(), EarlierRows.Kind.STORED, job);
+    earlierByLog = new EarlierRows(site, plan.seam(), EarlierRows.Kind.LOGGED, job);
+    copied = plan.descent().copied();
     exists = live != null;
     now = site.sources().builtMillis(0) / 1000;
-    List<Published> builds =
-        live == null || plan.descent().copied() ? List.of() : history.ancestry(live.number());
+    List<Published> builds = live == null || copied ? List.of() : history.ancestry(live.number());
     partial =
         builds.stream()
             .takeWhile(Published::isChangedOnly)
             .flatMap(build -> stamp(build).stream())
             .toList();
     Optional<Published> lastWhole = builds.stream().skip(partial.size()).findFirst();
-    whole = lastWhole.flatMap(LiveTable::stamp).orElse(null);
+    whole = lastWhole.filter(build -> !keptOthers(build)).flatMap(LiveTable::stamp).orElse(null);
     // A new table may be the cure for a lost one, so it must not wait for that.
     stored =
         expiring
@@ -60,6 +66,12 @@ final class LiveTable implements Closeable {
             : null;
   }
 
+  /** Whether builds with later stamps had a say in it. */
+  private static boolean keptOthers(Published build) {
+    Basis basis = build.terms().basis();
+    return basis != null && basis.kept() != 0;
+  }
+
   private static Optional<Stamp> stamp(Published build) {
     return Optional.ofNullable(build.terms().basis())
         .map(basis -> new Stamp(basis.at(), basis.offsets()));
@@ -68,6 +80,11 @@ final class LiveTable implements Closeable {
   /** Before the first version there is only the log to go by. */
   boolean exists() {
     return exists;
+  }
+
+  /** See {@link Plan.Descent#copied}. */
+  boolean isCopied() {
+    return copied;
   }
 
   /** In Unix seconds. A job may have dropped whatever has expired by then. */
@@ -87,6 +104,14 @@ final class LiveTable implements Closeable {
                 || (keys != null && !keys.contains(EncodedRow.ofKey(logged.change().key()))));
   }
 
+  EarlierRows earlier() {
+    return earlier;
+  }
+
+  EarlierRows earlierByLog() {
+    return earlierByLog;
+  }
+
   /** The rows of at least these keys. */
   Rows read(int partition, Keys keys, @Nullable Rows base, RollForward log) {
     if (stored != null) {
@@ -94,9 +119,7 @@ final class LiveTable implements Closeable {
     } else if (base != null) {
       return base;
     }
-    var logged = new Rows(keys);
-    log.apply(partition, List.of(logged), List.of(Stamp.at(0)));
-    return logged;
+    return log.alone(partition, keys);
   }
 
   @Override
@@ -104,8 +127,11 @@ final class LiveTable implements Closeable {
     if (edited != null) {
       edited.close();
     }
-    if (stored != null) {
-      stored.close();
+    try (earlier;
+        earlierByLog) {
+      if (stored != null) {
+        stored.close();
+      }
     }
   }
 }

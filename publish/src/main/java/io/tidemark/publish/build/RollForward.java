@@ -143,6 +143,13 @@ public final class RollForward implements Closeable {
     return misfits;
   }
 
+  /** What its changes make of some keys that had no rows. */
+  Rows alone(int partition, Keys keys) {
+    var rows = new Rows(keys);
+    apply(partition, List.of(rows), List.of(Stamp.at(0)));
+    return rows;
+  }
+
   /** A partition's changes to some keys, or with null to all. */
   Shortfall.Stretch stretch(int partition, @Nullable Keys keys) {
     return keys != null && keys.isEmpty()

@@ -1,0 +1,90 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.core.Deadlines;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a build has left out, though it holds the change that last made them. They stay out
+ * unless they may just have expired for the job, so it works out what the job saw of each.
+ */
+final class LeftOutRows {
+  private final int partition;
+  private final RollForward log;
+  private final Stamp stamp;
+  private final long now;
+
+  /** By key, the position of the first change that the build lacks, until its past is known. */
+  private final Map<EncodedRow, Long> unknown = new HashMap<>();
+
+  /** Those that stay out whatever their past. */
+  private final Keys plain = new Keys();
+
+  private final Rows seen = new Rows();
+
+  /** A job may have dropped what has expired by {@code now}. */
+  LeftOutRows(int partition, RollForward log, Stamp stamp, long now) {
+    this.partition = partition;
+    this.log = log;
+    this.stamp = stamp;
+    this.now = now;
+  }
+
+  void consider(EncodedRow key, Crossing crossing, @Nullable EncodedRow live) {
+    if (crossing.isLeftOut() && crossing.outlives(live, now)) {
+      plain.add(key);
+    } else if (crossing.isLeftOut() && !crossing.endsDeleted()) {
+      unknown.put(key, crossing.firstPosition());
+    }
+  }
+
+  /** Gives the key of a row that may or may not have expired for the job; or null. */
+  byte @Nullable [] retrace(LiveTable table) {
+    retrace(table.earlier());
+    // Only expiring increments may have joined older windows, and ended with them.
+    unknown.keySet().removeIf(key -> !outlives(key) || seen.at(key, Deadlines.LATEST) != null);
+    if (table.earlierByLog().logIsWhole()) {
+      retrace(table.earlierByLog());
+    }
+    return unknown.keySet().stream().map(EncodedRow::key).findAny().orElse(null);
+  }
+
+  /** Applies to the earlier rows only the changes that the build holds. */
+  private void retrace(EarlierRows earlier) {
+    var firsts = new HashMap<>(unknown);
+    Keys keys = Keys.of(firsts.keySet());
+    Shortfall.Stretch stretch = log.stretch(partition, keys);
+    earlier.visit(
+        partition,
+        keys,
+        stretch,
+        new HashSet<>(firsts.values()),
+        (logged, row) -> {
+          unknown.remove(key(logged));
+          seen.set(key(logged), row);
+        });
+    stretch.forEachPiece(piece ->
+        seen.apply(
+            piece.stream()
+                .filter(
+                    logged -> logged.position() > firsts.getOrDefault(key(logged), Long.MAX_VALUE))
+                .filter(logged -> !stamp.lacks(logged))
+                .map(Logged::change)
+                .toList()));
+  }
+
+  private static EncodedRow key(Logged logged) {
+    return EncodedRow.ofKey(logged.change().key());
+  }
+
+  boolean staysOut(EncodedRow key) {
+    return plain.contains(key) || outlives(key);
+  }
+
+  /** Whether the job's row has yet to expire, so that only the job can have ended it. */
+  private boolean outlives(EncodedRow key) {
+    return seen.at(key, now) != null;
+  }
+}

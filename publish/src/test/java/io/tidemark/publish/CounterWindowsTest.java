@@ -1,0 +1,147 @@
+package io.tidemark.publish;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.publish.Guess;
+import io.tidemark.core.Change;
+import io.tidemark.core.Tags;
+import io.tidemark.publish.build.Stamp;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a job did to a counter, told from what the counter's expiry did. */
+class CounterWindowsTest extends ExpiringStory {
+  /** Leaves no stored table that shows the rows as they were. */
+  private void loseThePast() {
+    origin.lost = Set.copyOf(origin.history().live().orElseThrow().manifests())::contains;
+  }
+
+  private Tags resetAfterPassingZero(Change first, Change second) throws IOException {
+    write(Change.setTags("v", Map.of("t", "")).withTtl(ofSeconds(100)), first);
+    now += 2;
+    write(second);
+    publish(Map.of("u", Tags.EMPTY), Stamp.at(0));
+    return live(now).get("u");
+  }
+
+  @Test
+  void aCounterThatRoseThroughZeroStaysReset() throws IOException {
+    publish(Map.of("u", cap(-2)), Stamp.at(0));
+    assertThat(resetAfterPassingZero(count(2, 100), Change.increment("u", "cap", 5)))
+        .isEqualTo(cap(7).withDeadline(now + 98));
+  }
+
+  @Test
+  void withoutItsPastTheBuildIsRefusedAndTheRowIsNamed() throws IOException {
+    publish(Map.of("u", cap(-2)), Stamp.at(0));
+    loseThePast();
+    assertThatThrownBy(() -> resetAfterPassingZero(count(2, 100), Change.increment("u", "cap", 5)))
+        .hasMessageContainingAll("the row \"u\"", "--force=seam");
+    publish(Map.of("u", Tags.EMPTY), TestOrigin.request(Stamp.at(0), Set.of(Guess.values())));
+    assertThat(live(now).get("u")).isEqualTo(cap(7).withDeadline(now + 98));
+  }
+
+  @Test
+  void butNotForACounterThatShowsNoDeadline() throws IOException {
+    publish(Map.of("u", cap(-2)), Stamp.at(0));
+    loseThePast();
+    assertThat(
+            resetAfterPassingZero(Change.increment("u", "cap", 2), Change.increment("u", "cap", 5)))
+        .isEqualTo(cap(7));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing that is left tells it from a plain counter that passed through 0",
+      withExceptions = AssertionError.class)
+  void aDeadlineThatOnlyAFormerSnapshotHadStillEndsItsWindow() throws IOException {
+    publish(Map.of("u", cap(0).withDeadline(now + 1)), Stamp.at(0));
+    loseThePast();
+    assertThat(
+            resetAfterPassingZero(Change.increment("u", "cap", 2), Change.increment("u", "cap", 5)))
+        .isEqualTo(cap(5));
+  }
+
+  @Test
+  void aRowThatExpiredForTheJobAloneComesBack() throws IOException {
+    publishPlain(10);
+    feed("fast", count(1, 10));
+    feed("slow", Change.delete("u"));
+    feed("fast", count(2, 1000));
+    origin.nowMillis = 1000 * (now + 20);
+    assertThat(lagging(null)).isEqualTo(cap(2).withDeadline(now + 1000));
+  }
+
+  @Test
+  void aFirstBuildGoesByAWholeLog() throws IOException {
+    feed("fast", count(1, 10));
+    feed("slow", count(700, 100));
+    now += 20;
+    feed("fast", count(5, 100));
+    assertThat(lagging(cap(6).withDeadline(now + 100))).isEqualTo(cap(6).withDeadline(now + 100));
+  }
+
+  private record Window(long sum, long deadline, boolean seenByJob) {
+    static final Window NONE = new Window(0, 0, false);
+
+    Window plus(Window next, long time) {
+      return deadline <= time
+          ? next
+          : new Window(sum + next.sum, deadline, seenByJob || next.seenByJob);
+    }
+  }
+
+  /** The job corrects some counters, and drops whatever has expired by its own clock. */
+  @ParameterizedTest(name = "a stored table has their past: {0}")
+  @ValueSource(booleans = {true, false})
+  void everyCounterHasItsLastWindowAndTheJobsCorrection(boolean past) throws IOException {
+    publishPlain(10);
+    Map<String, Tags> built = live(now);
+    Map<String, Tags> expected = live(now);
+    var logged = new TreeMap<String, Window>();
+    var read = new HashMap<String, Window>();
+    var offsets = new HashMap<String, Long>();
+    for (int i = 0; i < 6000; i++) {
+      now += random.nextInt(2);
+      String key = "u" + random.nextInt(random.nextInt(1, 800));
+      int source = random.nextInt(3);
+      var one =
+          new Window(
+              random.nextInt(-1, 4), now + random.nextInt(-50, 1500), i < 3500 + 1000 * source);
+      feed(
+          "s" + source,
+          Change.increment(key, "cap", one.sum).withDeadline(Instant.ofEpochSecond(one.deadline)));
+      logged.merge(key, one, (old, next) -> old.plus(next, now));
+      if (one.seenByJob) {
+        read.merge(key, one, (old, next) -> old.plus(next, now));
+        offsets.put("s" + source, origin.log.sources.get("s" + source));
+      }
+    }
+    logged.forEach((key, last) -> {
+      Window own = read.getOrDefault(key, Window.NONE);
+      long correction = own.deadline > now ? random.nextInt(2) * 1000 : 0;
+      if (own.deadline > now) {
+        built.put(key, cap(own.sum + correction).withDeadline(own.deadline));
+      }
+      if (last.deadline > now) {
+        expected.put(
+            key, cap(last.sum + (last.seenByJob ? correction : 0)).withDeadline(last.deadline));
+      }
+    });
+    if (!past) {
+      loseThePast();
+    }
+    publish(built, new Stamp(0, offsets));
+    assertThat(live(now)).containsExactlyInAnyOrderEntriesOf(expected);
+  }
+}

@@ -7,3 +7,4 @@
 - **Test:** `CounterWindowsTest` and `ExpiringBuildsTest.aCorrectedCounterKeepsTheIncrementsOfItsWindow`. The audit's job no longer keeps expired counters for the origins' sake.
 - **Cost:** A build with such a counter reads the log since the snapshot once more, and the chunks that hold those rows. A right build can be refused if no snapshot is old enough.
 - **Left open:** Without such a snapshot, a counter that shows no deadline anywhere counts as plain. Refusing it would refuse every job that corrects a counter which passes through 0.
+- **Failed attempts:** The model of builds found three faults in the first fix. It skipped a counter whose plain sum equalled the live count, which a correction can bring about. It trusted a live count that an earlier job had corrected. And where an earlier job had had a say, it took every drop for a reset.

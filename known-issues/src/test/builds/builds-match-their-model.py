@@ -187,7 +187,7 @@ class Play:
         self.direct, self.deadlines = seed % 2 == 0, seed % 3 != 0
         self.log, self.versions, self.diary, self.offsets, self.seq, self.builds = [], {}, [], {}, 0, 0
         self.rollbacks, self.unchecked, self.inputs, self.quiet = set(), [], {}, set()
-        self.furthest = Counter()
+        self.furthest, self.published_at, self.kept = Counter(), {}, {}
         self.first = BALLAST | {key: {"a": ("0", None), "n": ("100", None)} for key in KEYS[::2]}
 
     def ask(self, path, body=None, method=None):
@@ -286,9 +286,15 @@ class Play:
         }
         return Cut(stamp, cut["version"], table)
 
-    def contested(self, cut, position=None):
+    def unseen(self, includes):
+        """stamps.md: the changed-only builds that a stamp with offsets and no cut keeps."""
+        whole, *since = self.versions[max(self.states())].lineage
+        lacking = next((entry.position for entry in self.log if not includes(entry)), len(self.log) + 1)
+        return [build for build in self.kept[whole.number] + since if lacking <= self.published_at[build.number] + 1]
+
+    def contested(self, cut, position=None, unseen=()):
         """The manual does not say who wins if a job corrects a logged change that overwrote a later build's."""
-        builds = self.versions[max(self.states())].lineage[len(self.versions[cut.base].lineage) :] if cut else []
+        builds = self.versions[max(self.states())].lineage[len(self.versions[cut.base].lineage) :] if cut else unseen
         changes = [(build, entry.change) for build in builds for entry in self.log[build.position : position]]
         return {c["key"] for build, c in changes if any(overwrites(c, name) for name in build.tags.get(c["key"], ()))}
 
@@ -338,6 +344,7 @@ class Play:
             raise Broken(f"expected {'a version' if verdict else 'base_replaced'} for {folder.name}, got {answer}")
         if outcome == "published":
             self.versions[answer["version"]] = version
+            self.published_at[version.lineage[-1].number] = answer["position"]
             self.furthest |= Counter(ends or {e.source: e.offset + 1 for e in self.log[: stamp["position"]]})
         if "cut" in stamp:
             self.ask(f"/v1/cuts/{stamp['cut']}", method="DELETE")
@@ -355,11 +362,17 @@ class Play:
         verdict = newest == cut.base or (None if self.versions[newest].lineage == base.lineage else False)
         return self.publish("changed-only", rows, cut.stamp, ["--changed-only", *flags], verdict, version)
 
-    def whole(self, kind, rows, stamp, flags, cut, position, table):
+    def whole(self, kind, rows, stamp, flags, cut, position, table, unseen=[]):
         version, verdict = Version(position, table, [Build(self.builds, position, {}, set())]), True
+        self.kept[self.builds] = unseen
+        if unseen:
+            version = version._replace(
+                table=keeping(table, rows, unseen, self.table(self.versions[max(self.states())]))
+            )
         if cut:
             number = max(self.states())
             base, newest = self.versions[cut.base].lineage, self.versions[number]
+            self.kept[self.builds] = newest.lineage[len(base) :]
             table = keeping(self.table(version), rows, newest.lineage[len(base) :], self.table(newest))
             version, since = version._replace(position=len(self.log), table=table), range(cut.base + 1, number + 1)
             verdict = newest.lineage[: len(base)] == base and (None if self.rollbacks.intersection(since) else True)
@@ -383,11 +396,12 @@ class Play:
             return entry.offset < ends[entry.source] if entry.source else entry.position <= stamp["position"]
 
         read = replay(self.first, filter(includes, self.log))
-        rows = replay(read | self.job(read, self.contested(cut)) | extra, [])
+        unseen = [] if cut else self.unseen(includes)
+        rows = replay(read | self.job(read, self.contested(cut, unseen=unseen)) | extra, [])
         table = merged(rows, read, replay(self.first, self.log), self.log, includes)
         # Whether a dropped row returns depends on its last change at the merge, so writes must not race with that.
         self.quiet = set(KEYS) - rows.keys()
-        outcome = self.whole("by offsets", rows, stamp, flags, cut, len(self.log), table)
+        outcome = self.whole("by offsets", rows, stamp, flags, cut, len(self.log), table, unseen)
         self.quiet = set()
         if outcome == "behind":
             self.warehouse(*flags, cut=cut, extra=extra, least=self.furthest)

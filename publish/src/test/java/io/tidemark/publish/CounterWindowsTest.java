@@ -91,6 +91,43 @@ class CounterWindowsTest extends ExpiringStory {
     assertThat(lagging(cap(6).withDeadline(now + 100))).isEqualTo(cap(6).withDeadline(now + 100));
   }
 
+  @Test
+  void aCorrectionThatMatchesAClosedWindowIsKept() throws IOException {
+    publishPlain(10);
+    feed("slow", count(1, 2));
+    now += 5;
+    feed("fast", count(7, 100));
+    assertThat(lagging(cap(6).withDeadline(now + 100))).isEqualTo(cap(6).withDeadline(now + 100));
+  }
+
+  /** The only version is later than all that the next build lacks. */
+  private Tags behindAnotherJob(Tags first, Tags second) throws IOException {
+    publish(Map.of("u", first), Stamp.at(origin.log.head()));
+    var stamp = new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast")));
+    publish(
+        Map.of("u", second),
+        TestOrigin.request(stamp, Set.of(Guess.OLDER, Guess.SIZE, Guess.TABLE)));
+    return live(now).get("u");
+  }
+
+  @Test
+  void anotherJobsCorrectionMovesNoWindow() throws IOException {
+    feed("slow", count(1, 100));
+    feed("fast", count(1, 50));
+    assertThat(behindAnotherJob(cap(1002).withDeadline(now + 100), cap(1).withDeadline(now + 50)))
+        .isEqualTo(cap(2).withDeadline(now + 100));
+  }
+
+  @Test
+  void norDoesItsSayReviveAnExpiredCounter() throws IOException {
+    feed("fast", count(1, 5));
+    feed("slow", count(1, 100));
+    now += 10;
+    feed("slow", count(5, 100));
+    assertThat(behindAnotherJob(cap(5).withDeadline(now + 100), Tags.EMPTY))
+        .isEqualTo(cap(5).withDeadline(now + 100));
+  }
+
   private record Window(long sum, long deadline, boolean seenByJob) {
     static final Window NONE = new Window(0, 0, false);
 

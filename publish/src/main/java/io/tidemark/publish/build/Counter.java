@@ -60,7 +60,6 @@ final class Counter {
   private @Nullable Count added;
   private @Nullable Count live;
   private @Nullable Readings readings;
-  private long now;
 
   Counter(@Nullable Count built, long firstPosition) {
     this.built = built;
@@ -93,6 +92,11 @@ final class Counter {
     live = liveCount;
   }
 
+  /** Whether a reset and an expiry come to the same. */
+  boolean isMoot() {
+    return built == null && Objects.equals(added, live);
+  }
+
   /**
    * The second showing. A window that is open stays so for its second, so like increments merge.
    */
@@ -116,7 +120,6 @@ final class Counter {
 
   /** After the second showing. It is settled if the live table bears out the plain sum. */
   void open(long time, long now) {
-    this.now = now;
     var counts = new Readings.Counts(built, added, live);
     readings = new Readings(increments, counts, time, now);
     readings.goByLive();
@@ -133,23 +136,24 @@ final class Counter {
   void startsFrom(@Nullable Count earlier) {
     if (!readings().goBy(deadlineOf(earlier))) {
       readings().goBySigns(takenLive);
-      mayStartFrom(earlier);
+      readings().prefer(deadlineOf(earlier));
     }
   }
 
   /** For want of that count. */
   void goBySigns() {
-    if (takenLive || (anyHeld && !isOneWindow())) {
+    if (takenLive) {
       readings().goBySigns(takenLive);
-    } else {
-      // An earlier job had a say in the live count, and nothing else speaks of a window's end.
-      readings().goBy(built == null ? Deadlines.NEVER : built.deadline);
     }
   }
 
-  /** Lets a likely count decide between the readings that the signs have left. */
+  /** Takes that count as the log alone gives it, which cannot show a build's deadline. */
   void mayStartFrom(@Nullable Count earlier) {
-    readings().prefer(deadlineOf(earlier));
+    if (!takenLive) {
+      startsFrom(earlier); // An earlier job had a say in the live count, so the log is surer.
+    } else if (!looksPlain() || Count.expires(earlier)) {
+      readings().prefer(deadlineOf(earlier));
+    }
   }
 
   private static long deadlineOf(@Nullable Count count) {
@@ -164,11 +168,6 @@ final class Counter {
   /** The new version's count; null for none. */
   @Nullable Count count() {
     return isSettled() ? readings().count() : added;
-  }
-
-  private boolean isOneWindow() {
-    long deadline = increments.getFirst().deadline;
-    return deadline > now && increments.stream().allMatch(each -> each.deadline == deadline);
   }
 
   private Readings readings() {

@@ -111,7 +111,7 @@ final class Counters {
               Count added = Count.at(Count.in(next.get(key), name), time);
               Count shown = Count.at(Count.in(live.get(key), name), time);
               named.getValue().compare(added, shown);
-              return Objects.equals(added, shown)
+              return named.getValue().isMoot()
                   && (table.exists() || !named.getValue().hasDeadline());
             }));
     rows.values().removeIf(row -> row.counters.isEmpty());
@@ -135,14 +135,7 @@ final class Counters {
     lookBack(
         table.exists() || !logged.logIsWhole() ? table.earlier() : logged, Counter::startsFrom);
     all().filter(counter -> !counter.isSettled()).forEach(Counter::goBySigns);
-    lookBack(
-        logged,
-        (counter, earlier) -> {
-          // The log cannot show that no build gave it a deadline.
-          if (!counter.looksPlain() || Count.expires(earlier)) {
-            counter.mayStartFrom(earlier);
-          }
-        });
+    lookBack(logged, Counter::mayStartFrom);
   }
 
   private void lookBack(EarlierRows witness, BiConsumer<Counter, @Nullable Count> taker) {

@@ -150,7 +150,9 @@ final class Readings {
       // A deadline that came with a later increment was not there before the first.
       keep(earlier -> earlier != live.deadline());
     }
-    goByLive();
+    if (takenLive) {
+      goByLive();
+    }
     keep(this::fitsLiveDeadline);
     keep(this::fitsBuild);
     if (counts.built() != null) {

@@ -4,4 +4,4 @@
 - **How it showed:** Its replacement never loaded, and its rows stayed readable after its drop.
 - **Cause:** Its file was deleted only once the other tables were live, for which they needed its room.
 - **Fix:** The origins' catalog confirms a name.
-- **Test:** The script `agents/given-up-table-keeps-the-tmpfs-full`.
+- **Test:** The script `attached/given-up-table-keeps-the-tmpfs-full`.

@@ -4,4 +4,4 @@
 - **How it showed:** It stayed live on its old connection, and was refused every new snapshot.
 - **Cause:** It compared its tables with its grants only at its start.
 - **Fix:** It does so every second, and deletes what is not granted.
-- **Test:** `TableGrantsTest.aRelayGivesUpATableThatItsRenewalLacks`.
+- **Test:** `TableGrantsTest.aRelaysTablesFollowItsRenewals`.

@@ -111,10 +111,10 @@ static bool would_go_back(const tidemark_table *table, const mapping *next) {
   uint64_t to[STATE_WORDS];
   if (!from[STEP]) return false;
   if (!copy_newest_state(next, to)) return true;
-  uint64_t undone = header_word(next, AT_UNDONE);
-  bool same_log = undone != UNSTATED && header_word(next, AT_LOG) == table->reached_log;
-  // The rollback of a halted version has a higher number.
-  if (same_log && to[VERSION] < from[VERSION] && from[VERSION] <= undone) return true;
+  uint64_t highest = header_word(next, AT_HIGHEST);
+  bool same_log = highest != UNSTATED && header_word(next, AT_LOG) == table->reached_log;
+  // A version that the writer knows of will come, or else its rollback, which has a higher number.
+  if (same_log && to[VERSION] < from[VERSION] && from[VERSION] <= highest) return true;
   bool proved = (int64_t)to[FRESH_NANOS] > table->declined_nanos;
   return (to[POSITION] < from[POSITION] || to[VERSION] < from[VERSION]) && !proved;
 }

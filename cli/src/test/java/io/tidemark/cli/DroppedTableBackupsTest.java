@@ -83,6 +83,40 @@ class DroppedTableBackupsTest extends TableStory {
   }
 
   @Test
+  void aNewerListKeepsTablesThatWereDroppedSinceOutOfARestore() throws Exception {
+    create("spend", "ids", "reused");
+    run("backup", "--all-tables", "--to", dir.resolve("nightly"));
+    run("table", "drop", "ids", "--yes");
+    run("table", "drop", "reused", "--yes");
+    run("table", "create", "reused");
+    run("backup", "--all-tables", "--only-erasures", "--to", dir.resolve("list"));
+    try (var heir = OneOrigin.awaitingRestore(dir.resolve("heir"))) {
+      done(
+          heir.run("restore", "--from", dir.resolve("nightly"), "--erasures", dir.resolve("list")));
+      assertThat(heir.run("table", "list").out()).contains("spend").doesNotContain("ids", "reused");
+    }
+  }
+
+  @Test
+  void aStandbyDropsItsCopyUnlessItHasTakenOver() throws Exception {
+    create("spend", "ids", "kept");
+    try (var standby = OneOrigin.awaitingRestore(dir.resolve("standby"))) {
+      for (String table : new String[] {"spend", "ids", "kept"}) {
+        done(standby.run("table", "create", table, "--no-builds", "--await-restore"));
+        done(standby.run("follow", "--from", origin.url(), "--table", table, "--until-end"));
+      }
+      done(standby.run("sources", "retire", "tidemark.followed", "--table", "spend"));
+      run("table", "drop", "ids", "--yes");
+      run("table", "drop", "spend", "--yes");
+      assertThat(standby.run("follow", "--from", origin.url(), "--table", "ids").err())
+          .contains("dropped the table ids");
+      assertThat(standby.run("table", "list").out())
+          .contains("spend", "kept")
+          .doesNotContain("ids");
+    }
+  }
+
+  @Test
   void aStandbyHearsOfDrops() throws Exception {
     create("spend", "ids");
     dropOnceAnHeirCanHearOfIt("ids");

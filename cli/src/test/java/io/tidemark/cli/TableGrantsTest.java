@@ -304,6 +304,17 @@ class TableGrantsTest {
   }
 
   @Test
+  void aTablesOwnStatusCountsTheClientsThatMayUseIt() {
+    issue("--valid-for", "100d", "feeder=read:spend");
+    TableStory.done(as("feeder", "get", "k", "--table", "spend"));
+    await()
+        .untilAsserted(() ->
+            assertThat(as("admin", "status", "--json", "--table", "spend").out())
+                .containsAnyOf("the client feeder", "the client nightly"));
+    assertThat(as("admin", "status", "--json", "--table", "users").out()).doesNotContain("feeder");
+  }
+
+  @Test
   void aSidecarWarnsOfItsOwnClientsCertificate() throws Exception {
     issue("brief-host=subscriber");
     try (var host = SidecarNode.start(node("brief-host", List.of(origin.node().http())))) {
@@ -313,13 +324,14 @@ class TableGrantsTest {
           .atMost(LIMIT)
           .untilAsserted(() -> {
             as("brief", "get", "k", "--subscriber", host.node().http());
-            assertThat(as("admin", "check").out()).contains("its client brief expires");
+            assertThat(as("admin", "status", "--table", "default").out())
+                .contains("WARNING", "its client brief expires");
           });
     }
   }
 
   @Test
-  void aRelayGivesUpATableThatItsRenewalLacks() throws Exception {
+  void aRelaysTablesFollowItsRenewals() throws Exception {
     issue("narrowed=relay:users,spend");
     try (var _ =
         RelayNode.start(
@@ -334,6 +346,8 @@ class TableGrantsTest {
       issue("narrowed=relay:users");
       await().atMost(LIMIT).until(() -> !Files.exists(tables.resolve("spend")));
       assertThat(tables.resolve("users")).exists();
+      issue("narrowed=relay:users,spend");
+      await().atMost(LIMIT).until(() -> Files.exists(tables.resolve("spend")));
     }
   }
 

@@ -277,7 +277,11 @@ public final class Replica {
     Catalog catalog = parts.feed().catalog();
     if (catalog != null && table.loaded() && !parts.served().foreign()) {
       List<VersionStates.Run> undone = catalog.states().undone();
-      table.describeLog(catalog.logId(), undone.isEmpty() ? 0 : undone.getLast().last());
+      table.describeLog(
+          catalog.logId(),
+          catalog.versions().stream()
+              .mapToLong(Catalog.Version::number)
+              .reduce(undone.isEmpty() ? 0 : undone.getLast().last(), Math::max));
       boolean due = table.version() < target.wanted(catalog);
       boolean lapsed = noSwitchUnderWay || planner.retrying() || table.version() < catalog.live();
       parts.served().freshness().version(due, lapsed);

@@ -1,7 +1,7 @@
 package io.tidemark.sidecar;
 
 import io.tidemark.core.CallerWatch;
-import io.tidemark.core.Validity;
+import io.tidemark.net.tls.Peer;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class ReaderCertificates {
   private final CallerWatch watch = new CallerWatch(System::nanoTime, _ -> true);
 
-  void uses(String name, Validity certificate) {
-    watch.uses(name, certificate);
+  void uses(Peer client) {
+    watch.uses(client.name(), client.validity());
   }
 
   /** Names the first to expire, if that is soon. */

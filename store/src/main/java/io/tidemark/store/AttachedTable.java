@@ -181,7 +181,7 @@ public final class AttachedTable implements AutoCloseable {
     return from != null
         && (to == null
             || to.goesBackFrom(from, declinedNanos)
-            || next.awaitsRollbackOf(reachedLog, from.version()));
+            || next.awaits(reachedLog, from.version()));
   }
 
   private synchronized void closeFormer() {

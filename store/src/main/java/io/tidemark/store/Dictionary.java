@@ -191,13 +191,16 @@ final class Dictionary implements Names {
     }
   }
 
-  /** Forgets all names but these, if that frees an eighth of the ids. Says whether it did. */
-  boolean keepOnly(BitSet used) {
+  /**
+   * Forgets all names but these, if that frees an eighth of the ids, or else any. Says whether it
+   * did.
+   */
+  boolean keepOnly(BitSet used, boolean any) {
     lock.lock();
     try {
       var unused = (BitSet) taken.clone();
       unused.andNot(used);
-      if (unused.cardinality() * 8 <= taken.cardinality()) {
+      if (any ? unused.isEmpty() : unused.cardinality() * 8 <= taken.cardinality()) {
         return false;
       }
       replace(used::get);

@@ -18,7 +18,7 @@ final class FileLayout {
   static final int SUPERSEDED = 144;
   static final int DROPS = 152;
   static final int LOG = 160;
-  static final int UNDONE = 168;
+  static final int HIGHEST = 168;
   static final int FLOOR = 192;
   static final int NAMES = 256;
   static final int NAMES_ERA = 264;

@@ -55,15 +55,15 @@ final class FileSource implements ViewSource {
     return FileLayout.load(file.origin + FileLayout.LOG);
   }
 
-  /** Whether it is short of a version of this log only because that was halted or rolled back. */
-  boolean awaitsRollbackOf(long otherLog, long version) {
+  /** Whether it is short of a version of this log that it knows of, and will get or pass. */
+  boolean awaits(long otherLog, long version) {
     FileState state = soundState();
-    long undone = FileLayout.load(file.origin + FileLayout.UNDONE);
-    return undone != FileLayout.DAMAGED
+    long highest = FileLayout.load(file.origin + FileLayout.HIGHEST);
+    return highest != FileLayout.DAMAGED
         && log() == otherLog
         && state != null
         && state.version() < version
-        && version <= undone;
+        && version <= highest;
   }
 
   /** When it was last the head, on the machine's clock; 0 if it does not say. */

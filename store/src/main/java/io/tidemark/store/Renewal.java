@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.core.MalformedException;
+import java.time.Duration;
 import java.util.BitSet;
 
 /**
@@ -16,6 +17,11 @@ final class Renewal {
 
   /** Marking a bucket takes about as long as marking this many tags. */
   private static final int TAGS_TO_A_BUCKET = 32;
+
+  private static final long PURGE_EVERY_NANOS = Duration.ofHours(1).toNanos();
+
+  /** So that purges walk no more than a megabyte a second. */
+  private static final long PURGE_NANOS_A_BYTE = 1000;
 
   private enum Phase {
     IDLE,
@@ -38,6 +44,10 @@ final class Renewal {
   private long refusedBefore;
   private int sizeBefore;
 
+  private boolean purgeDue;
+  private boolean purging;
+  private long nextPurgeNanos = Long.MIN_VALUE;
+
   Renewal(Allocator allocator, Reclaimer reclaimer, Dictionary dictionary) {
     this.allocator = allocator;
     this.reclaimer = reclaimer;
@@ -57,6 +67,11 @@ final class Renewal {
     phase = Phase.IDLE;
   }
 
+  /** Has every unused name forgotten within an hour, as it may be an erased row's. */
+  void purgeSoon() {
+    purgeDue = true;
+  }
+
   /** Is told of each image and page, once it is filled. */
   void onWritten(long block) {
     writtenBytes += Block.HEADER_BYTES + Block.length(block);
@@ -72,8 +87,14 @@ final class Renewal {
   }
 
   /** Returns the budget left. */
-  int work(Shard[] served, RowWriter rows, int budget) {
-    if (phase == Phase.IDLE && due()) {
+  int work(Shard[] served, RowWriter rows, int budget, long nowNanos) {
+    if (phase == Phase.IDLE && purgeDue && nowNanos >= nextPurgeNanos) {
+      purgeDue = false;
+      purging = true;
+      nextPurgeNanos =
+          nowNanos + Math.min(PURGE_EVERY_NANOS, PURGE_NANOS_A_BYTE * allocator.usedBytes());
+    }
+    if (phase == Phase.IDLE && (purging || due())) {
       phase = Phase.WAITING;
       awaitedStep = reclaimer.step();
     }
@@ -99,7 +120,10 @@ final class Renewal {
 
   private void endWalk() {
     boolean repack =
-        phase == Phase.MARKING && dictionary.keepOnly(used) && dictionary.refused() > refusedBefore;
+        phase == Phase.MARKING
+            && dictionary.keepOnly(used, purging)
+            && dictionary.refused() > refusedBefore;
+    purging = false;
     phase = repack ? Phase.REPACKING : Phase.IDLE;
     next = 0;
     if (!repack) {

@@ -159,9 +159,9 @@ final class Sharing {
     FileLayout.store(file.origin + FileLayout.LOG_FRESH, Math.max(0, millis));
   }
 
-  void describeLog(UUID logId, long lastUndone) {
+  void describeLog(UUID logId, long highestVersion) {
     FileLayout.store(file.origin + FileLayout.LOG, logId.getLeastSignificantBits() & LOG_MASK);
-    FileLayout.store(file.origin + FileLayout.UNDONE, lastUndone);
+    FileLayout.store(file.origin + FileLayout.HIGHEST, highestVersion);
   }
 
   boolean isShown() {

@@ -280,6 +280,9 @@ public final class Table implements AutoCloseable {
     require(through >= position, "the position would go back");
 
     engine.viewClock.atLeast(changes.isEmpty() ? 0 : changes.getLast().time());
+    if (engine.sharing != null && changes.stream().anyMatch(each -> each.op() == Change.Op.ERASE)) {
+      engine.renewal.purgeSoon();
+    }
     Shard[] staged = stage != null && stage.followsTable() ? stage.shards() : shards;
     List<Change> keyed = Sweep.expand(changes, shards, staged);
     if (taps.isEmpty()) {
@@ -425,12 +428,10 @@ public final class Table implements AutoCloseable {
     }
   }
 
-  /**
-   * Tells attached readers which log it holds, and the last version of it that was undone, or 0.
-   */
-  public void describeLog(UUID logId, long lastUndone) {
+  /** Tells attached readers which log it holds, and the highest version of it that is known. */
+  public void describeLog(UUID logId, long highestVersion) {
     if (engine.sharing != null && !closed) {
-      engine.sharing.describeLog(logId, lastUndone);
+      engine.sharing.describeLog(logId, highestVersion);
     }
   }
 
@@ -669,7 +670,7 @@ public final class Table implements AutoCloseable {
         engine.sharing.names.catchUp();
       }
       return (stage == null || stage.kept()) && !engine.upkeep.folding()
-          ? engine.renewal.work(shards, engine.rows, left)
+          ? engine.renewal.work(shards, engine.rows, left, engine.clock.nanos())
           : left;
     } catch (TableFullException e) {
       // A shared file cannot grow. Each piece of this work allocates before it alters anything.
@@ -826,6 +827,9 @@ public final class Table implements AutoCloseable {
     }
     if (!loaded) {
       engine.renewal.restart();
+    }
+    if (engine.sharing != null) {
+      engine.renewal.purgeSoon();
     }
     steps.clear();
     shards = staged;

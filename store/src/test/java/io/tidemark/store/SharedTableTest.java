@@ -313,6 +313,27 @@ class SharedTableTest {
     assertThat(Files.readString(path, ISO_8859_1).contains("secret")).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void soIsANameThatOnlyErasedRowsHad(boolean restarted) throws IOException {
+    apply(
+        table,
+        Change.put("a", Map.of("secret-name", "1")),
+        Change.put("b", Map.of("secret-name", "1")));
+    passALifetime();
+    apply(table, Change.erase("a"), Change.erase("b"));
+    if (restarted) {
+      table.close();
+      table = SharedTables.open(path, -1, SETTINGS, clock, unfit::add);
+    }
+    for (int i = 0; i < 8; i++) {
+      clock.advance(Duration.ofHours(1));
+      assertThat(table.scrub(Model.shard("a")) && table.scrub(Model.shard("b"))).isTrue();
+      passALifetime();
+    }
+    assertThat(Files.readString(path, ISO_8859_1).contains("secret")).isFalse();
+  }
+
   @Test
   void closingTheReaderExpiresItsViewsAndLeavesTheFile() throws IOException {
     TableView view = attached.open(null);

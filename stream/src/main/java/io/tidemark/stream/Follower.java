@@ -33,6 +33,8 @@ public final class Follower extends LocalFeed {
   /** For the subscribers to which an origin names this one as their stand-in. */
   private final HistoryServer standIn;
 
+  private long keptAfter;
+
   /** Takes over the disk folder, and passes every catalog on to the bulk plane. */
   public Follower(
       Env env, Disk disk, Node self, Directory directory, Bulk bulk, StreamSettings settings) {
@@ -49,7 +51,7 @@ public final class Follower extends LocalFeed {
             settings);
     env.loop().execute(uplink::start);
     env.loop().execute(standIn::listen);
-    env.every(TRIM_EVERY, () -> trim(0));
+    env.every(TRIM_EVERY, this::trimAgain);
   }
 
   @Override
@@ -88,7 +90,11 @@ public final class Follower extends LocalFeed {
   /** Lets the log up to this position go from the disk. */
   public void keepLogAfter(long position) {
     // While a former log is kept, the position is one of that log.
-    env.loop().execute(() -> trim(uplink.keepsFormerLog() ? 0 : position));
+    env.loop()
+        .execute(() -> {
+          keptAfter = uplink.keepsFormerLog() ? 0 : position;
+          trim(keptAfter);
+        });
   }
 
   /** With no parent it may be the last copy, and stays. */
@@ -157,6 +163,16 @@ public final class Follower extends LocalFeed {
   @Override
   History history() {
     return uplink.history();
+  }
+
+  /** A parent's memory can bring back log that the origins have dropped, with erased rows. */
+  private void trimAgain() {
+    keptAfter = uplink.keepsFormerLog() ? 0 : keptAfter;
+    long dropped = Math.min(keptAfter, uplink.live().logAfter());
+    trim(
+        dropped > 0 && uplink.log().bytes() > 0 && uplink.log().held().after() < dropped
+            ? dropped
+            : 0);
   }
 
   private void trim(long through) {

@@ -17,6 +17,7 @@ import io.tidemark.transfer.backup.Restoration;
 import io.tidemark.transfer.backup.Seeding;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +93,8 @@ public final class RestoreCommand extends TablesAction {
 
   /** Checks every table before it restores any. */
   private int restoreSet(BackupSet set) throws IOException {
-    List<TableName> tables = cluster.tables().isEmpty() ? set.names() : chosenTables();
+    Drops since = erasures == null ? Drops.NONE : BackupSet.dropsIn(erasures);
+    List<TableName> tables = cluster.tables().isEmpty() ? undropped(set, since) : chosenTables();
     if (as != null && tables.size() != 1) {
       throw usage("--as needs one --table");
     }
@@ -107,6 +109,7 @@ public final class RestoreCommand extends TablesAction {
     }
     if (cluster.tables().isEmpty()) {
       restoreDrops(BackupSet.dropsIn(from));
+      restoreDrops(since);
     }
     return forEach(
         tables,
@@ -122,6 +125,25 @@ public final class RestoreCommand extends TablesAction {
           return new Result(
               Map.of("unused", true), "It had no version, so there are no rows to restore.");
         });
+  }
+
+  private List<TableName> undropped(BackupSet set, Drops since) throws IOException {
+    var left = new ArrayList<TableName>();
+    for (TableName table : set.names()) {
+      boolean dropped =
+          !since.logs().isEmpty()
+              && (set.get(table).unused()
+                  ? since.names().contains(table.value())
+                  : since
+                      .logs()
+                      .contains(BackupFolder.check(from.resolve(table.value())).backup().logId()));
+      if (dropped) {
+        progress("leaving out the table %s, which was dropped after the backup".formatted(table));
+      } else {
+        left.add(table);
+      }
+    }
+    return left;
   }
 
   private void restoreDrops(Drops drops) throws IOException {

@@ -89,6 +89,25 @@ public final class FollowCommand extends Action {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Credentials theirs =
         fromCredentials == null ? cluster.credentials() : Credentials.load(fromCredentials);
+    try (var primary = new Origins(from, theirs);
+        // With another name, the clusters do not mean the same tables by their names.
+        var dropped =
+            fromTable == null || fromTable.equals(cluster.table())
+                ? new DroppedTables(primary, this::connectTo, this::progress)
+                : null) {
+      try {
+        return follow(theirs, dropped);
+      } catch (RefusedException e) {
+        if (dropped != null && e.code().equals("no_such_table")) {
+          dropped.tryCopy();
+        }
+        throw e;
+      }
+    }
+  }
+
+  private int follow(@Nullable Credentials theirs, @Nullable DroppedTables dropped)
+      throws IOException, InterruptedException, ExecutionException {
     try (Origins origins = cluster.connect();
         var followed = new Origins(from, theirs)) {
       followed.table(fromTable == null ? origins.table() : fromTable);
@@ -102,13 +121,14 @@ public final class FollowCommand extends Action {
       if (erasuresBack) {
         return sendBack(follower, new Upstream(followed), origins);
       }
-      try (var _ = untilEnd ? null : Prover.start(origins, Copy.SOURCE, follower::ends);
-          var dropped = new DroppedTables(followed, origins, this::progress)) {
-        if (!untilEnd) {
+      try (var _ = untilEnd ? null : Prover.start(origins, Copy.SOURCE, follower::ends)) {
+        if (dropped != null && !untilEnd) {
           dropped.start();
         }
         long position = follower.run(untilEnd);
-        dropped.copy();
+        if (dropped != null) {
+          dropped.copy();
+        }
         Long due = new Upstream(origins).dueVersion();
         if (due != null) {
           progress(
@@ -120,6 +140,10 @@ public final class FollowCommand extends Action {
             "Level with the followed cluster at its position %,d.".formatted(position));
       }
     }
+  }
+
+  private Origins connectTo(TableName table) throws IOException {
+    return table.isDefault() ? cluster.connectToCluster() : cluster.connect(table).onlyLog(null);
   }
 
   private int sendBack(ClusterFollower follower, Upstream upstream, Origins origins)

@@ -8,7 +8,6 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.api.write.LineMessage;
 import io.tidemark.core.TableName;
-import io.tidemark.core.Validity;
 import io.tidemark.net.Address;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.Sockets;
@@ -25,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +52,7 @@ public final class HttpServer implements AutoCloseable {
   private volatile Consumer<Request> adminPrecondition = _ -> {};
   private volatile UnaryOperator<Response> decoration = UnaryOperator.identity();
   private volatile Consumer<TableName> onUnknownTable = _ -> {};
-  private volatile @Nullable BiConsumer<String, Validity> onClient;
+  private volatile @Nullable Consumer<Peer> onClient;
   private final Map<TableName, HttpServer> tables = new ConcurrentHashMap<>();
   private final List<OpenLines> openLines = new CopyOnWriteArrayList<>();
   private final HttpServer port;
@@ -123,7 +121,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   /** Hears the name and the certificate of each client that is at work. Nodes report their own. */
-  public void onClient(BiConsumer<String, Validity> listener) {
+  public void onClient(Consumer<Peer> listener) {
     port.onClient = listener;
   }
 
@@ -274,10 +272,10 @@ public final class HttpServer implements AutoCloseable {
             403, "forbidden", "these credentials are limited to some tables, and this needs all");
       }
       request.grantedTables(each -> caller.mayUse(each, roles));
-      BiConsumer<String, Validity> listener = onClient;
+      Consumer<Peer> listener = onClient;
       boolean asNode = permission == Permission.OBSERVE && caller.holdsAny(Grant.NODES);
       if (use == null && listener != null && !asNode) {
-        use = new CertificateUse(caller.name(), caller.validity(), listener);
+        use = new CertificateUse(caller, listener);
       }
       noteUse();
       // A line has no answer that could ask for a new connection, and its writer loses nothing.

@@ -13,6 +13,7 @@ import io.tidemark.core.io.TableScope;
 import io.tidemark.formats.Json;
 import io.tidemark.net.SystemClock;
 import io.tidemark.net.Transport;
+import io.tidemark.net.tls.Grant;
 import io.tidemark.node.NodeHost;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.node.RunningNode;
@@ -44,6 +45,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,7 +154,12 @@ public final class OriginNode implements RunningNode {
           ? response
           : response.withHeader(OriginUrls.HEADER, String.join(",", urls));
     });
-    http.onClient(origin.callers()::uses);
+    http.onClient(client ->
+        tables.forEach((name, table) -> {
+          if (name.isDefault() || client.mayUse(name, EnumSet.allOf(Grant.class))) {
+            table.noteClient(client);
+          }
+        }));
     Dashboard.register(http.wholeNode());
     new OriginRoutes(origin.memberChanges(), origin.proposer()).register(http.wholeNode());
     new TableRoutes(origin, named).register(http);

@@ -7,6 +7,7 @@ import io.tidemark.core.Features;
 import io.tidemark.core.TableName;
 import io.tidemark.core.TablePolicy;
 import io.tidemark.net.SystemClock;
+import io.tidemark.net.tls.Peer;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.Metrics;
 import io.tidemark.node.NodeHost;
@@ -220,6 +221,10 @@ final class ServedTable {
             }
           });
     }
+  }
+
+  void noteClient(Peer client) {
+    origin.callers().uses(client.name(), client.validity());
   }
 
   /** Refuses unless there is one for each table of the directory, as a verdict must cover all. */

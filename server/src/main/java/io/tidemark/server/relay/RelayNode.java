@@ -92,7 +92,8 @@ public final class RelayNode implements RunningNode {
     http.start(this::whyNotReady, this::whyNotReady, this::status, Json.object());
     watch =
         new TableWatch(
-            new Origins(options.origins(), credentials),
+            () -> new Origins(options.origins(), credentials),
+            () -> credentials == null ? 0 : credentials.edition(),
             cluster,
             this,
             new DroppedLogs(host.disk()));

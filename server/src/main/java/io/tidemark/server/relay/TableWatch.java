@@ -17,6 +17,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,16 +31,28 @@ final class TableWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TableWatch.class);
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
-  private final Origins origins;
+  private final Supplier<Origins> connector;
+  private final LongSupplier edition;
+  private volatile Origins origins;
+  private long connectedEdition;
   private final HttpDirectory cluster;
   private final RelayNode relay;
   private final DroppedLogs dropped;
   private final CountDownLatch closed = new CountDownLatch(1);
 
-  TableWatch(Origins origins, HttpDirectory cluster, RelayNode relay, DroppedLogs dropped) {
+  /** {@code edition} counts the renewals of the credentials. */
+  TableWatch(
+      Supplier<Origins> connector,
+      LongSupplier edition,
+      HttpDirectory cluster,
+      RelayNode relay,
+      DroppedLogs dropped) {
     this.dropped = dropped;
     this.cluster = cluster;
-    this.origins = origins;
+    this.connector = connector;
+    this.edition = edition;
+    connectedEdition = edition.getAsLong();
+    origins = connector.get();
     this.relay = relay;
     Thread.ofPlatform().daemon().name("tidemark-tables").start(this::run);
   }
@@ -50,6 +64,7 @@ final class TableWatch implements AutoCloseable {
         try {
           dropped.saveIfDue();
           relay.dropUnwanted();
+          reconnectIfRenewed();
           look();
         } catch (IOException | RuntimeException e) {
           // Each table's own status says that it is cut off, or that the disk fails.
@@ -58,6 +73,16 @@ final class TableWatch implements AutoCloseable {
       } while (!closed.await(PAUSE.toMillis(), TimeUnit.MILLISECONDS));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A connection keeps the grants with which it was opened. */
+  private synchronized void reconnectIfRenewed() {
+    long now = edition.getAsLong();
+    if (now != connectedEdition && closed.getCount() > 0) {
+      connectedEdition = now;
+      origins.close();
+      origins = connector.get();
     }
   }
 
@@ -129,7 +154,7 @@ final class TableWatch implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     closed.countDown();
     origins.close();
   }

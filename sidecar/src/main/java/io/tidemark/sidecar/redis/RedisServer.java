@@ -10,7 +10,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.tidemark.client.Subscriber;
 import io.tidemark.core.TableName;
-import io.tidemark.core.Validity;
 import io.tidemark.net.Address;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.Sockets;
@@ -21,7 +20,7 @@ import io.tidemark.node.http.CertificateUse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ public final class RedisServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 10_000;
 
   private final Subscriber subscriber;
-  private volatile BiConsumer<String, Validity> onClient = (_, _) -> {};
+  private volatile Consumer<Peer> onClient = _ -> {};
 
   /** Buffers are direct memory, of which the JVM allows as much as it does heap. */
   private final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
@@ -64,7 +63,7 @@ public final class RedisServer implements AutoCloseable {
   }
 
   /** Tells of each certificate that is in use. */
-  public void onClient(BiConsumer<String, Validity> listener) {
+  public void onClient(Consumer<Peer> listener) {
     onClient = listener;
   }
 
@@ -141,7 +140,7 @@ public final class RedisServer implements AutoCloseable {
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       if (peer == null) {
         peer = new Peer(credentials, tls.engine().getSession());
-        noteUse = new CertificateUse(peer.name(), peer.validity(), onClient)::note;
+        noteUse = new CertificateUse(peer, onClient)::note;
       }
       if (peer.holdsAny(Permission.READ.holders())) {
         noteUse.run();

@@ -3,6 +3,7 @@ package io.tidemark.cli.follow;
 import io.tidemark.api.write.Copy;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.feed.Prover;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;

@@ -4,6 +4,6 @@
 - **How it showed:** Two origins joined while the build waited for its command's word. The version was lost with the first origin's disk.
 - **Cause:** The majority was counted once, before that wait.
 - **Fix:** It is counted again after the wait.
-- **Test:** It was run on real processes only.
+- **Test:** `UnfinishedPublishStoriesTest`.
 - **Cost:** One more entry for each commit.
-- **Not done:** The commit does not name the members, so a change in the round trip before it goes unseen.
+- **Later:** A change in the round trip before the commit went unseen. The majority is now counted once more before the answer, and `origins add` waits until the new voter has what was committed meanwhile.

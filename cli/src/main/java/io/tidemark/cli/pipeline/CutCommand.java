@@ -62,7 +62,7 @@ public final class CutCommand extends Action {
         Call.post("/v1/cuts")
             .query("name", "cut-" + UUID.randomUUID())
             .query("lifetime_ms", lifetime == null ? null : lifetime.toMillis());
-    JsonNode cut = cluster.ask(call);
+    JsonNode cut = cluster.order(call);
     if (stamp != null) {
       new StampFile(
               cut.path("log_id").asString(),

@@ -331,7 +331,21 @@ public record OriginVersions(
             history()
                 .withId(version.terms().id())
                 .or(() -> history().get(version.number()))
-                .orElseThrow());
+                .orElseThrow())
+        .thenCompose(this::awaitMajority);
+  }
+
+  /** The voters may have changed between the last count and the commit. */
+  private CompletableFuture<Published> awaitMajority(Published version) {
+    return poll(
+        "a majority of the origins to store the committed version",
+        () -> {
+          var kept = new ArrayList<>(version.manifests());
+          kept.retainAll(state.control().committedManifests());
+          kept.removeIf(this::isLost);
+          return completedFuture(
+              Optional.of(version).filter(_ -> kept.isEmpty() || peers.durable(kept)));
+        });
   }
 
   @Override

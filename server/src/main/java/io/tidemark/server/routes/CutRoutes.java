@@ -33,7 +33,10 @@ public record CutRoutes(BuildSite site) {
   /** {@code awaited} names the restore that the cluster waits for, or gives null. */
   public void register(
       HttpServer http, Supplier<@Nullable String> awaited, CommandSender proposer) {
-    http.post("/v1/cuts", Permission.PUBLISH, request -> take(request, awaited));
+    http.post(
+        "/v1/cuts",
+        Permission.PUBLISH,
+        request -> take(request, awaited, proposer.under(TicketRoutes.of(request))));
     http.get("/v1/cuts", Permission.OBSERVE, _ -> list(cuts()));
     http.delete(
         "/v1/cuts/{cut}",
@@ -41,7 +44,7 @@ public record CutRoutes(BuildSite site) {
         request -> release(request, proposer.under(TicketRoutes.of(request))));
   }
 
-  private Response take(Request request, Supplier<@Nullable String> awaited) {
+  private Response take(Request request, Supplier<@Nullable String> awaited, CommandSender sender) {
     String name = Objects.requireNonNullElse(request.query("name"), PREFIX + UUID.randomUUID());
     long millis = request.queryLong("lifetime_ms", LIFETIME.toMillis());
     if (!name.matches(PREFIX + "[\\w-]{1,64}")) {
@@ -55,10 +58,15 @@ public record CutRoutes(BuildSite site) {
     if (restore != null) {
       throw new ApiException(409, "seeding", "this cluster is waiting for " + restore);
     }
+    ControlAnswers.await(
+        sender.propose(
+            new Command.TakeHold(name, Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, List.of(), millis)));
     Hold cut =
-        ControlAnswers.await(
-            site.versions()
-                .hold(name, Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ofMillis(millis)));
+        site.versions().holds().stream()
+            .filter(each -> each.name().equals(name))
+            .findAny()
+            .orElseThrow(() ->
+                new ApiException(409, "hold_expired", "the cut ended as soon as it was taken"));
     var fields = describe(cut);
     fields.put("chain", ExportRoutes.chainAt(cut.position(), site));
     fields.put("point", site.sources().history().head().toString());

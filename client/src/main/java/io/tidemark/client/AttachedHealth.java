@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record AttachedHealth(Health health, long rows) {
   static AttachedHealth of(AttachedTable table, @Nullable UUID logId) {
     try (TableView view = table.open(null)) {
+      view.requireRows();
       long freshNanos = view.surelyFreshAsOfNanos();
       Staleness staleness = Staleness.of(freshNanos, SystemClock.INSTANCE);
       boolean behind =

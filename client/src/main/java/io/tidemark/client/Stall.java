@@ -55,9 +55,7 @@ final class Stall {
       progress = now;
       movedNanos = nowNanos;
     } else if (isOutage(nowNanos)) {
-      // That explains the standstill, so the question stays open until it is over.
-      movedNanos = nowNanos;
-      suspectedNanos = nowNanos;
+      excuse(nowNanos);
     }
     return nowNanos - movedNanos >= LIMIT.toNanos();
   }
@@ -71,6 +69,12 @@ final class Stall {
     }
     return last != null
         && (last.isDone() ? last.state() != Future.State.SUCCESS : age > LIMIT.toNanos() / 2);
+  }
+
+  /** Something else explains a standstill, so the question stays open until that is over. */
+  void excuse(long nowNanos) {
+    movedNanos = nowNanos;
+    suspectedNanos = nowNanos;
   }
 
   void heapRanOut(long nowNanos) {

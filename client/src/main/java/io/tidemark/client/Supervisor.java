@@ -281,7 +281,7 @@ final class Supervisor {
       dropped = false;
     } else if (life.hasFoundRoom()) {
       life.fuse.blow(new IOException("the tmpfs had no room for its file"));
-    } else if (stall.isStalled(nowNanos, life::status)) {
+    } else if (isStalled(life, nowNanos)) {
       life.fuse.blow(new OutOfMemoryError("the heap ran out, and the subscriber then stood still"));
     } else if (!life.equals(shown) && waitsForHungDisk(nowNanos)) {
       life.fuse.blow(new IOException("a call to the disk has not returned"));
@@ -544,5 +544,12 @@ final class Supervisor {
         each.free();
       }
     }
+  }
+
+  private boolean isStalled(Incarnation life, long nowNanos) {
+    if (life.loop.logRoom().isUsedByOthers(life.transport.streamEnv().clock().nanos())) {
+      stall.excuse(nowNanos);
+    }
+    return stall.isStalled(nowNanos, life::status);
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Failures;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.LogRoom;
 import io.tidemark.core.io.Turn;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.InsideBatchException;
@@ -45,6 +46,7 @@ final class LogReader {
 
   private long aheadAfter;
   private boolean busy;
+  private boolean renewing;
   private boolean failing;
   private long insideBatch = -1;
 
@@ -78,12 +80,28 @@ final class LogReader {
   /** As {@link #next}, but only a batch that is at hand and passes the test. */
   @Nullable Batch nextIf(long after, Predicate<Batch> test) {
     Batch first = fetched.peekFirst();
-    return first != null
-            && first.after() == after
-            && test.test(first)
-            && (!UnpackLimit.isLarge(first) || turn.take())
-        ? fetched.removeFirst()
-        : null;
+    if (first == null || first.after() != after || !test.test(first)) {
+      return null;
+    } else if (UnpackLimit.isLarge(first) && !turn.take()) {
+      keepRoomFor(first);
+      return null;
+    }
+    return fetched.removeFirst();
+  }
+
+  /** For as long as its user goes on asking for it. */
+  private void keepRoomFor(Batch waiting) {
+    env.loop().logRoom().keep(waiting.packed().length, env.clock().nanos());
+    if (!renewing && waiting.packed().length > LogRoom.SMALL_BYTES) {
+      renewing = true;
+      env.loop()
+          .schedule(
+              LogRoom.ASK_EVERY,
+              () -> {
+                renewing = false;
+                wake.run();
+              });
+    }
   }
 
   /** Whether so much later log is at hand that origins no longer vote on this batch's end. */

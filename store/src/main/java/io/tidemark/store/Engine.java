@@ -119,7 +119,7 @@ final class Engine {
       shared.limitBy(allowance);
       var floor = new Floor(shared.file, clock, viewLifetimeNanos);
       reclaimer = new Reclaimer(allocator, pins, floor, clock);
-      sharing = new Sharing(this, path, shared.file, floor, clock);
+      sharing = new Sharing(this, path, shared, floor, clock);
     } else {
       reclaimer = new Reclaimer(allocator, pins, null, clock);
       sharing = null;

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Slabs in a shared file. The file never shrinks and has no holes, so its units are small, or a
- * small table would pay a huge page for each size of cell.
+ * Slabs in a shared file. A file with readers never shrinks, and has no holes, so its units are
+ * small, or a small table would pay a huge page for each size of cell.
  *
  * <p>A slab's first word gives the size of its cells, and a free cell is all zeros. From those, and
  * from the indexes, a successor knows what is taken.
@@ -144,6 +144,20 @@ final class FileSlabs implements SlabSource {
     taken.clear(unit(slab.address), unit(slab.address) + slab.units);
     takenBytes -= bytes(slab.units);
     return false;
+  }
+
+  /** Cuts off the end of a file that has never had a reader, if most of it lies unused there. */
+  synchronized void trim() {
+    long used =
+        Math.ceilDiv(bytes(Math.max(taken.length(), FIRST_UNIT)), Space.UNIT_BYTES)
+            * Space.UNIT_BYTES;
+    if (file.bytes() > 2 * used) {
+      FileLayout.store(file.origin + FileLayout.SIZE, used);
+      file.shrinkTo(used);
+      if (collapsedBytes > used) {
+        collapsedBytes = used;
+      }
+    }
   }
 
   @Override

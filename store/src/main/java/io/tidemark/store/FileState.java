@@ -126,13 +126,18 @@ record FileState(
     return FileLayout.loadUnchecked(origin + FileLayout.entry(directory, shard)) ^ shard;
   }
 
-  @Override
-  public long index(int shard) {
+  /** The same, unless the writer has dropped its rows. */
+  long requireRows(int shard) {
     long listed = listedIndex(shard);
     if (listed == EMPTIED) {
       throw new NotReadyException("the agent has dropped its rows, to load others in their place");
     }
-    return placed(listed);
+    return listed;
+  }
+
+  @Override
+  public long index(int shard) {
+    return placed(requireRows(shard));
   }
 
   @Override

@@ -6,7 +6,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * A file that only grows, mapped into a region of the {@link Space}. Safe on any thread.
+ * A file that only grows once it has readers, mapped into a region of the {@link Space}. Safe on
+ * any thread.
  *
  * <p>Only what the file has is mapped, and it has no holes. The rest of the region reads as zeros.
  * So no address can fault, however full the file system is.
@@ -112,6 +113,14 @@ final class MappedFile implements AutoCloseable {
     }
     Libc.call("fallocate", descriptor, 0, bytes, Space.UNIT_BYTES);
     mapAll();
+  }
+
+  /** Only while no other process can have it mapped. */
+  synchronized void shrinkTo(long size) {
+    long cut = bytes - size;
+    bytes = size;
+    Space.blank(origin + size, cut);
+    Libc.attempt("ftruncate", descriptor, size);
   }
 
   /** Asks for a huge page at this offset, also for readers. Takes up to some milliseconds. */

@@ -198,6 +198,10 @@ final class SharedPath implements AutoCloseable {
     return drafting;
   }
 
+  boolean hasHadNoReader() {
+    return drafting && !reusing;
+  }
+
   /** Puts a new file in place. */
   void putInPlace() {
     if (drafting && !abandoned) {

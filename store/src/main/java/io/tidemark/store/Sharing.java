@@ -21,6 +21,7 @@ final class Sharing {
   final Bookmark bookmark;
 
   private final Engine engine;
+  private final FileSlabs slabs;
   private final SharedPath path;
   private final Clock clock;
   private final byte[] label;
@@ -36,10 +37,11 @@ final class Sharing {
   private boolean shown;
   private long checkedNanos;
 
-  Sharing(Engine engine, SharedPath path, MappedFile file, Floor floor, Clock clock) {
+  Sharing(Engine engine, SharedPath path, FileSlabs slabs, Floor floor, Clock clock) {
     this.engine = engine;
     this.path = path;
-    this.file = file;
+    this.slabs = slabs;
+    this.file = slabs.file;
     this.floor = floor;
     this.clock = clock;
     label = storedLabel();
@@ -169,6 +171,9 @@ final class Sharing {
   }
 
   void show() {
+    if (!shown && path.hasHadNoReader()) {
+      slabs.trim(); // An earlier load may have filled it, and failed.
+    }
     shown = true;
   }
 

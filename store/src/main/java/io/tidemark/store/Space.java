@@ -136,7 +136,11 @@ final class Space {
 
   /** Puts zeros in the place of whatever is mapped in a region. */
   static synchronized void giveBackRegion(long start) {
-    long size = Objects.requireNonNull(REGIONS.remove(start));
+    blank(start, Objects.requireNonNull(REGIONS.remove(start)));
+  }
+
+  /** Has part of a region read as zeros. */
+  static void blank(long start, long size) {
     Libc.attempt(
         "mmap",
         pointer(start),

@@ -154,6 +154,13 @@ public final class TableView implements AutoCloseable {
     return isOpen() && !source.stillValid(step);
   }
 
+  /** Throws {@link NotReadyException} if its file's writer has dropped all the rows. */
+  public void requireRows() {
+    if (state() instanceof FileState shared) {
+      shared.requireRows(Long.numberOfTrailingZeros(shared.groups()) * (Shards.COUNT / Long.SIZE));
+    }
+  }
+
   public long version() {
     return state().version();
   }

@@ -221,8 +221,10 @@ class SharedRoomTest {
       assertThatThrownBy(() -> Model.read(table.newView().open(), "k"))
           .isInstanceOf(NotReadyException.class);
 
+      assertThatThrownBy(reader.open(null)::requireRows).isInstanceOf(NotReadyException.class);
       table.distrust(new BitSet());
       table.distrust(all);
+      reader.open(null).requireRows();
       assertThatThrownBy(() -> Model.read(reader.open(null), "k"))
           .isInstanceOf(DivergedException.class);
     }
@@ -247,6 +249,35 @@ class SharedRoomTest {
 
     passTime(other);
     add(other, 30_000);
+  }
+
+  @Test
+  void aFirstBuildThatIsTooLargeGivesItsRoomBackOnceAnotherIsServed() throws IOException {
+    Table other = show("b", keeping(0));
+    Table table = SharedTables.open(folder.resolve("a"), -1, keeping(0), clock, _ -> {});
+    opened.add(table);
+    try (Table build = Fixtures.emptyTable(Fixtures.SETTINGS, clock)) {
+      add(build, 1000);
+      RowChunk small = build.scan().read(0, Shards.COUNT);
+      add(build, 80_000);
+      Stage first = table.stage(1, 0);
+      assertThatThrownBy(() -> first.replace(build.scan().read(0, Shards.COUNT)))
+          .isInstanceOf(TableFullException.class);
+      first.abandon();
+      passTime(table);
+      Stage second = table.stage(2, 0);
+      second.replace(small);
+      second.switchOver();
+    }
+    table.freshAsOf(clock.nanos());
+    table.showToReaders();
+    passTime(table);
+    passTime(other);
+    add(other, 30_000);
+    add(table, 5000);
+    try (var reader = new AttachedTable(folder.resolve("a"), clock)) {
+      assertThat(Model.read(reader.open(null), "row4999")).containsKey("v");
+    }
   }
 
   @Test

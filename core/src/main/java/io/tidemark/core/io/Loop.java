@@ -41,6 +41,11 @@ public interface Loop extends Executor {
   /** Says that this loop's table has news. */
   default void stir() {}
 
+  /** This loop's table's. The default table has one to itself, and never waits. */
+  default LogRoom.Share logRoom() {
+    return LogRoom.unshared();
+  }
+
   /** Where this loop's table queues for a {@link Turn}; null for the default, which never waits. */
   default @Nullable Turns turns(Turn.Work work) {
     return null;

@@ -14,6 +14,7 @@ public final class SharedEnvs {
   private final Map<Plane, SharedPlane> planes = new EnumMap<>(Plane.class);
   private final Map<TableName, TableScope> open = new ConcurrentHashMap<>();
   private final Map<Turn.Work, Turns> turns = new EnumMap<>(Turn.Work.class);
+  private final LogRoom logRoom;
   private final Function<Env, Loop> newLoop;
 
   /** With everything on the loops that are there, and one turn at a time, as in a simulation. */
@@ -33,6 +34,7 @@ public final class SharedEnvs {
 
   private SharedEnvs(Env urgent, Env bulk, Function<Env, Loop> newLoop, long heapBytes) {
     this.newLoop = newLoop;
+    logRoom = new LogRoom(heapBytes);
     for (Turn.Work work : Turn.Work.values()) {
       turns.put(work, new Turns(heapBytes));
     }
@@ -49,7 +51,14 @@ public final class SharedEnvs {
     if (table.isDefault()) {
       return TableScope.ofDefault();
     }
-    var scope = new TableScope(table, planes, turns, newLoop, closed -> open.remove(table, closed));
+    var scope =
+        new TableScope(
+            table,
+            planes,
+            turns,
+            logRoom.newShare(),
+            newLoop,
+            closed -> open.remove(table, closed));
     if (open.putIfAbsent(table, scope) != null) {
       throw new IllegalStateException("the table " + table + " is open already");
     }

@@ -30,6 +30,7 @@ public final class TableScope {
   private final TableName name;
   private final Map<Plane, SharedPlane> planes;
   private final Map<Turn.Work, Turns> turns;
+  private final LogRoom.Share logRoom;
   private final Function<Env, Loop> newLoop;
   private final Consumer<TableScope> onClose;
   private final Map<Plane, Listener> listeners = new ConcurrentHashMap<>();
@@ -55,18 +56,21 @@ public final class TableScope {
       TableName name,
       Map<Plane, SharedPlane> planes,
       Map<Turn.Work, Turns> turns,
+      LogRoom.Share logRoom,
       Function<Env, Loop> newLoop,
       Consumer<TableScope> onClose) {
     this.name = name;
     this.planes = planes;
     this.turns = turns;
+    this.logRoom = logRoom;
     this.newLoop = newLoop;
     this.onClose = onClose;
   }
 
   /** That of the default table, which has the node's own worlds and ends only with the node. */
   public static TableScope ofDefault() {
-    return new TableScope(TableName.DEFAULT, Map.of(), Map.of(), Env::loop, _ -> {});
+    return new TableScope(
+        TableName.DEFAULT, Map.of(), Map.of(), LogRoom.unshared(), Env::loop, _ -> {});
   }
 
   /** For logs: the table whose task this thread is running, or else the default one. */
@@ -262,6 +266,11 @@ public final class TableScope {
     @Override
     public @Nullable Turns turns(Turn.Work work) {
       return turns.get(work);
+    }
+
+    @Override
+    public LogRoom.Share logRoom() {
+      return logRoom;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.origin.control.RefusedException;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -27,7 +28,10 @@ final class DiskBudget implements AutoCloseable {
   DiskBudget(BuildSite site, boolean stores) {
     this.stores = stores;
     sharedBytes = site.versions().spareBytes();
-    ownBytes = site.scratch().toFile().getUsableSpace() - LAST_BYTES;
+    File scratch = site.scratch().toFile(); // Only the first spill creates it.
+    ownBytes =
+        (scratch.exists() ? scratch : scratch.getAbsoluteFile().getParentFile()).getUsableSpace()
+            - LAST_BYTES;
     claim = site.room().open(sharedBytes);
   }
 

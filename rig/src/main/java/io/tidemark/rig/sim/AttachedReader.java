@@ -69,6 +69,10 @@ final class AttachedReader implements AutoCloseable {
     return table.open(null);
   }
 
+  TableView idleView() {
+    return idle.open(null);
+  }
+
   /** Called after every event, also while the agent is down. */
   void check() {
     if (!served && !Files.exists(file)) {
@@ -91,7 +95,7 @@ final class AttachedReader implements AutoCloseable {
 
   private void wakeIdleReader() {
     idleUntilNanos = agent.fleet.sim().nanos() + IDLE_NANOS;
-    try (TableView view = idle.open(null)) {
+    try (TableView view = idleView()) {
       require(
           agent.fleet.eras().stream().anyMatch(era -> shows(view, era.truth, Traffic.KEYS)),
           "RIGHT_ROWS: an idle reader wakes to others, at "

@@ -353,8 +353,12 @@ final class Fleet {
 
   /** Takes a named table's model back, as its cluster's origins are about to go. */
   void continueFrom(DiskCopies copies) {
+    begin(new Era(copies.era()));
+  }
+
+  void begin(Era next) {
     truth().supersede(sim.nanos());
-    eras.add(new Era(copies.era()));
+    eras.add(next);
   }
 
   /** For an origin that is down. */
@@ -368,8 +372,7 @@ final class Fleet {
   }
 
   private void replaceOrigins(Era next, Consumer<OriginHost> fill) {
-    truth().supersede(sim.nanos());
-    eras.add(next);
+    begin(next);
     for (OriginHost origin : origins) {
       origin.host.kill();
       origin.wipe();

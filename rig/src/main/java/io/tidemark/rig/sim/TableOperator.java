@@ -62,10 +62,20 @@ final class TableOperator {
     ever.add(fleet);
     byName.put(name, fleet);
     fleet.start();
-    var id = new UUID(0, ever.size());
-    begin(
-        "create", fleet, new TableCommand.Create(id, name, true, false, RateLimits.NONE), () -> {});
+    define(fleet, new UUID(0, ever.size()));
     return fleet;
+  }
+
+  /** Gives a table a new log, on origins that have lost their disks. Its hosts keep the old one. */
+  void createAgain(Fleet fleet) {
+    byLog.remove(logOf(fleet));
+    fleet.begin(new Era(fleet));
+    define(fleet, new UUID(fleet.eras().size(), ever.indexOf(fleet)));
+  }
+
+  private void define(Fleet fleet, UUID request) {
+    var command = new TableCommand.Create(request, fleet.table(), true, false, RateLimits.NONE);
+    begin("create", fleet, command, () -> {});
   }
 
   void drop(Fleet fleet) {

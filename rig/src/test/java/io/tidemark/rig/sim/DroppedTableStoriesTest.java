@@ -43,15 +43,19 @@ class DroppedTableStoriesTest {
     ads = tables.create(ADS);
     writeUntilLevel();
 
+    Runnable replaceOrigins = this::replaceOrigins;
     var acts =
         new ArrayList<Runnable>(
             List.of(
                 this::recreate,
                 this::recreateDuringACut,
                 this::recreateWithTheAgentDown,
-                this::replaceOrigins,
-                this::restore));
+                replaceOrigins,
+                this::restore,
+                this::restoreDuringACut));
     Collections.shuffle(acts, sim.random());
+    // Only the founders can form a new cluster.
+    acts.add(sim.random().nextInt(acts.indexOf(replaceOrigins) + 1), this::loseTheOrigins);
     for (Runnable act : acts) {
       act.run();
       writeUntilLevel();
@@ -94,14 +98,38 @@ class DroppedTableStoriesTest {
     recreate();
   }
 
+  private void loseTheOrigins() {
+    long reached = ads.truth().head();
+    cluster.recreateLog();
+    ads.origins().forEach(Member::freeMemory);
+    tables.createAgain(ads);
+    cluster.adopt();
+    adoptAfterAWaitAt(reached);
+  }
+
   private void restore() {
+    restore(() -> {});
+  }
+
+  private void restoreDuringACut() {
+    restore(() -> cluster.isolate(List.of(cluster.subscribers().getFirst())));
+    sim.runFor(ofSeconds(8));
+    cluster.healNetwork();
+  }
+
+  private void restore(Runnable justBefore) {
     ads.writing(false);
     DiskCopies copies = cluster.copyOrigins();
     DiskCopies adsCopies = ads.copyOrigins();
     writeUntilLevel();
     long reached = ads.truth().head();
+    justBefore.run();
     ads.continueFrom(adsCopies);
     cluster.goBackTo(copies);
+    adoptAfterAWaitAt(reached);
+  }
+
+  private void adoptAfterAWaitAt(long reached) {
     sim.runFor(ofSeconds(25));
     assertThat(agent().attached().view().position()).isEqualTo(reached);
     ads.adopt();
@@ -115,6 +143,9 @@ class DroppedTableStoriesTest {
     sim.runUntil(ads::isIdle, ofSeconds(60));
     sim.runFor(ofSeconds(3));
     assertThat(agent().attached().view().position()).isEqualTo(ads.truth().head());
+    try (var woken = agent().attached().idleView()) {
+      assertThat(woken.position()).isEqualTo(ads.truth().head());
+    }
     agent().reader().requireExact();
   }
 

@@ -15,6 +15,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.LogRoom;
 import io.tidemark.core.io.Loop;
 import io.tidemark.core.io.Turn;
 import io.tidemark.stream.Feed;
@@ -25,6 +26,7 @@ import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Fragment;
 import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.NoRoomException;
 import io.tidemark.stream.log.Stretches;
 import java.io.IOException;
 import java.time.Duration;
@@ -97,6 +99,9 @@ public final class History {
   /** The large batch that is being fetched. Others wait for it, which bounds their memory. */
   private CompletableFuture<?> assembling = completedFuture(null);
 
+  /** Whether that batch has its room on the heap. */
+  private boolean completing;
+
   /** The sources whose fragments made a damaged batch, since one was last sound. */
   private final Set<Node> suspects = new HashSet<>();
 
@@ -119,7 +124,7 @@ public final class History {
     this.cache =
         new StretchCache(env.loop(), () -> settings.windowBytes(role), settings.heapShareBytes());
     this.turn = new Turn(env, Turn.Work.FETCH_LARGE_BATCH, () -> {});
-    this.unfinished = new Unfinished(env);
+    this.unfinished = new Unfinished(env, () -> completing);
     this.aheadChanges = settings.sealedChanges();
   }
 
@@ -333,7 +338,10 @@ public final class History {
               assembling
                   .thenCompose(_ -> turn.await())
                   .thenCompose(_ -> assemble(reply, after, askedIn))
-                  .whenComplete((_, _) -> turn.leave());
+                  .whenComplete((_, _) -> {
+                    completing = false;
+                    turn.leave();
+                  });
           assembling = whole.handle((_, _) -> null);
           return assembling.thenCompose(_ -> whole);
         })
@@ -391,6 +399,14 @@ public final class History {
         || !(reply.answer() instanceof HistoryResponse.Fragmented(Fragment fragment))) {
       return completedFuture(reply);
     }
+    LogRoom.Share room = env.loop().logRoom();
+    if (fragment.offset() > 0) {
+      room.keep(fragment.length(), env.clock().nanos());
+    } else if (!room.take(fragment.length(), env.clock().nanos())) {
+      turn.take();
+      return env.after(LogRoom.ASK_EVERY).thenCompose(_ -> assemble(reply, after, askedIn));
+    }
+    completing = true;
     Batch whole;
     try {
       whole = unfinished.add(fragment);
@@ -449,12 +465,22 @@ public final class History {
       return open;
     }
     var result = new CompletableFuture<List<Batch>>();
-    int askedIn = era;
     diskReads.put(after, result);
+    readDiskInto(result, after, era);
+    return result;
+  }
+
+  private void readDiskInto(CompletableFuture<List<Batch>> result, long after, int askedIn) {
     Loop.Timer deadline = env.loop().schedule(DISK_DEADLINE, () -> result.complete(List.of()));
-    log.read(after, Long.MAX_VALUE)
+    log.readIfRoom(after)
         .whenComplete((batches, failure) -> {
           deadline.cancel();
+          if (failure != null
+              && Failures.cause(failure) instanceof NoRoomException
+              && era == askedIn) {
+            env.loop().schedule(LogRoom.ASK_EVERY, () -> readDiskInto(result, after, askedIn));
+            return;
+          }
           diskReads.remove(after, result);
           boolean found = failure == null && era == askedIn && !batches.isEmpty();
           if (found && role != Role.SUBSCRIBER) {
@@ -462,7 +488,6 @@ public final class History {
           }
           result.complete(found ? batches : List.of());
         });
-    return result;
   }
 
   private CompletableFuture<HistoryFetch.Reply> ask(

@@ -41,7 +41,7 @@ public final class PeerLog {
   public PeerLog(Env env) {
     this.env = env;
     this.connections = new Connections(env, Role.SUBSCRIBER);
-    this.unfinished = new Unfinished(env);
+    this.unfinished = new Unfinished(env, () -> true);
   }
 
   /**

@@ -3,25 +3,35 @@ package io.tidemark.stream.history;
 import io.tidemark.core.Batch;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.LogRoom;
 import io.tidemark.core.io.Loop;
 import io.tidemark.stream.log.Assembly;
 import io.tidemark.stream.log.Fragment;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What has come of the last large batches, so that no failure or change of parent loses it. */
+/**
+ * What has come of the last large batches, so that no failure or change of parent loses it. What is
+ * not being completed gives way to another table that needs the room.
+ */
 final class Unfinished {
   /** The one that a reader waits for, and the one that is fetched ahead of it. */
   private static final int MAX_KEPT = 2;
 
   private static final Duration KEEP_UNUSED = Duration.ofMinutes(5);
 
+  private static final Duration CLAIM_EVERY = Duration.ofMillis(500);
+
   private final Env env;
+  private final BooleanSupplier isBeingCompleted;
   private final ArrayDeque<Assembly> oldestFirst = new ArrayDeque<>();
   private Loop.@Nullable Timer expiry;
+  private boolean claiming;
 
-  Unfinished(Env env) {
+  Unfinished(Env env, BooleanSupplier isBeingCompleted) {
+    this.isBeingCompleted = isBeingCompleted;
     this.env = env;
   }
 
@@ -43,6 +53,22 @@ final class Unfinished {
       expiry.cancel();
     }
     expiry = env.loop().schedule(KEEP_UNUSED, this::clear);
+    if (!claiming) {
+      claimRoom();
+    }
+  }
+
+  private void claimRoom() {
+    LogRoom.Share room = env.loop().logRoom();
+    long now = env.clock().nanos();
+    if (!isBeingCompleted.getAsBoolean() && room.isWanted(now)) {
+      clear();
+    }
+    claiming = !oldestFirst.isEmpty();
+    if (claiming) {
+      room.keep(oldestFirst.stream().mapToLong(Assembly::length).sum(), now);
+      env.loop().schedule(CLAIM_EVERY, this::claimRoom);
+    }
   }
 
   /**

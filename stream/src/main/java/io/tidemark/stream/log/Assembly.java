@@ -29,6 +29,10 @@ public final class Assembly {
     return filled;
   }
 
+  public int length() {
+    return batch.packed().length;
+  }
+
   public boolean isWhole() {
     return filled == batch.packed().length;
   }

@@ -4,6 +4,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Failures;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.LogRoom;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +16,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -218,6 +221,24 @@ public final class BatchLog {
   /** Some batches after the position; none if it is not written or was damaged. */
   public CompletableFuture<List<Batch>> read(long after, long through) {
     return offload(() -> onDisk(log -> log.read(after, through, Batches.READ_BYTES)));
+  }
+
+  /** As {@link #read}, but may fail with a {@link NoRoomException}. */
+  public CompletableFuture<List<Batch>> readIfRoom(long after) {
+    LogRoom.Share share = env.loop().logRoom();
+    // A read may have to pass one large block to reach the next, and must not queue for both.
+    var admitted = new AtomicBoolean();
+    LongPredicate room =
+        bytes -> {
+          if (admitted.get()) {
+            share.keep(bytes, env.clock().nanos());
+            return true;
+          }
+          boolean taken = share.take(bytes, env.clock().nanos());
+          admitted.set(taken && bytes > LogRoom.SMALL_BYTES);
+          return taken;
+        };
+    return offload(() -> onDisk(log -> log.read(after, Long.MAX_VALUE, Batches.READ_BYTES, room)));
   }
 
   /** As {@link #read}, on the caller's thread, and including what is queued. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -201,37 +202,46 @@ final class Segment {
   }
 
   /** Batches after the position, stopping at damage or soon past either limit. */
-  List<Batch> read(long position, long limit, int maxBytes) throws IOException {
+  List<Batch> read(long position, long limit, int maxBytes, LongPredicate room) throws IOException {
     var found = new ArrayList<Batch>();
     var foundBytes = new AtomicLong();
-    walk(
-        Objects.requireNonNull(index.floorEntry(position)),
-        batch -> {
-          if (batch.through() > position) {
-            found.add(batch);
-            foundBytes.addAndGet(Batches.weight(batch));
-          }
-          return batch.through() < limit && foundBytes.get() < maxBytes;
-        });
+    try {
+      walk(
+          Objects.requireNonNull(index.floorEntry(position)),
+          room,
+          batch -> {
+            if (batch.through() > position) {
+              found.add(batch);
+              foundBytes.addAndGet(Batches.weight(batch));
+            }
+            return batch.through() < limit && foundBytes.get() < maxBytes;
+          });
+    } catch (NoRoomException e) {
+      if (found.isEmpty()) {
+        throw e;
+      }
+    }
     return found;
   }
 
   /** Reads the whole file, and returns how far it is undamaged. */
   long wholeThrough() throws IOException {
-    return walk(Map.entry(after, 0L), _ -> true);
+    return walk(Map.entry(after, 0L), _ -> true, _ -> true);
   }
 
   /**
    * Visits batches from an entry of the index while the visitor agrees. Returns the position
    * reached.
    */
-  private long walk(Map.Entry<Long, Long> from, Predicate<Batch> visitor) throws IOException {
+  private long walk(Map.Entry<Long, Long> from, LongPredicate room, Predicate<Batch> visitor)
+      throws IOException {
     long position = from.getKey();
     long offset = from.getValue();
     try (Disk.File file = disk.open(name)) {
       long fileBytes = file.size();
       for (SegmentBlock block;
-          position < through && (block = SegmentBlock.read(disk, file, offset, fileBytes)) != null;
+          position < through
+              && (block = SegmentBlock.read(disk, file, offset, fileBytes, room)) != null;
           offset = block.end()) {
         note(position, offset);
         soundBytes = Math.max(soundBytes, block.end());

@@ -7,8 +7,11 @@ import io.tidemark.core.Limits;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.LogRoom;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,13 @@ record SegmentBlock(List<Batch> batches, long end) {
 
   private static final int FORMAT = 1;
   private static final int HEADER_BYTES = 2 * Long.BYTES;
+  private static final int READ_AT_ONCE_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 1, Integer.MAX_VALUE);
+
+  /**
+   * Bytes of the process's heap. All its logs are opened at once, and each reads its last block.
+   */
+  private static final Semaphore BEING_READ = new Semaphore(READ_AT_ONCE_BYTES);
 
   static Encoder encode(List<Batch> batches) {
     var out = new Encoder(HEADER_BYTES + (int) Batches.weight(batches)).i64(0).i64(0);
@@ -30,7 +40,8 @@ record SegmentBlock(List<Batch> batches, long end) {
   }
 
   /** Reads the block at this offset; null if it is torn, damaged, unreadable or past the end. */
-  static @Nullable SegmentBlock read(Disk disk, Disk.File file, long offset, long fileBytes)
+  static @Nullable SegmentBlock read(
+      Disk disk, Disk.File file, long offset, long fileBytes, LongPredicate room)
       throws IOException {
     if (fileBytes - offset < HEADER_BYTES) {
       return null;
@@ -45,8 +56,22 @@ record SegmentBlock(List<Batch> batches, long end) {
         || length > Math.min(fileBytes - offset - HEADER_BYTES, 2L * Limits.BATCH_BYTES)) {
       return null;
     }
+    if (!room.test(length)) {
+      throw new NoRoomException();
+    }
+    int permits = length <= LogRoom.SMALL_BYTES ? 0 : (int) Math.min(length, READ_AT_ONCE_BYTES);
+    BEING_READ.acquireUninterruptibly(permits);
+    try {
+      return readBody(disk, file, offset, length, header.i64());
+    } finally {
+      BEING_READ.release(permits);
+    }
+  }
+
+  private static @Nullable SegmentBlock readBody(
+      Disk disk, Disk.File file, long offset, long length, long checksum) throws IOException {
     byte[] body = disk.readUnlessBad(file, offset + HEADER_BYTES, (int) length);
-    if (body == null || header.i64() != Shards.hash(body, 0, body.length)) {
+    if (body == null || checksum != Shards.hash(body, 0, body.length)) {
       return null;
     }
     try {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -195,11 +196,15 @@ final class Segments {
    * Some batches after the position; none if it is not held. Damage that it meets becomes a gap.
    */
   List<Batch> read(long after, long through, int maxBytes) throws IOException {
+    return read(after, through, maxBytes, _ -> true);
+  }
+
+  List<Batch> read(long after, long through, int maxBytes, LongPredicate room) throws IOException {
     Map.Entry<Long, Segment> entry = byAfter.floorEntry(after);
     if (entry == null || entry.getValue().through() <= after) {
       return List.of();
     }
-    List<Batch> batches = entry.getValue().read(after, through, maxBytes);
+    List<Batch> batches = entry.getValue().read(after, through, maxBytes, room);
     if (batches.isEmpty()) {
       cutDamage(entry.getValue());
     }

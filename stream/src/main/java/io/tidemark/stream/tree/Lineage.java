@@ -112,13 +112,14 @@ final class Lineage {
             return CompletableFuture.<Void>completedFuture(null);
           }
           log.become(catalog.get().logId().toString(), true);
-          return env.offload(log::lastBlocking)
+          return env.offload(
+                  () -> log.lastBlocking().map(last -> new Down.Jump(last.through(), last.chain())))
               .<Void>handle((last, failure) -> {
                 if (live.catalog() != null) {
                   return null;
                 }
                 if (failure == null) {
-                  last.ifPresent(batch -> live.window().jump(batch.through(), batch.chain()));
+                  last.ifPresent(end -> live.window().jump(end.position(), end.chain()));
                   restoredHead = live.head();
                 } else {
                   log.become(catalog.get().logId().toString(), false);

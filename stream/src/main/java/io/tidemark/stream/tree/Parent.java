@@ -101,7 +101,7 @@ final class Parent implements Link.Receiver {
     this.env = env;
     this.node = node;
     this.owner = owner;
-    this.fragments = new FragmentIntake(owner::onUnfinished);
+    this.fragments = new FragmentIntake(env, owner::onUnfinished);
     this.link = env.network().connect(node.address(), Plane.STREAM, priority, this);
     openedNanos = env.clock().nanos();
     owingSinceNanos = openedNanos;
@@ -371,7 +371,15 @@ final class Parent implements Link.Receiver {
         fragments.breakOff();
         owner.onJump(this, jump);
       }
-      case Down.Frame frame -> receive(fragments.complete(frame));
+      case Down.Frame frame -> {
+        Down.Jump pastSkipped = fragments.jump();
+        if (pastSkipped != null) {
+          handle(pastSkipped);
+        }
+        if (!closed) {
+          receive(fragments.complete(frame));
+        }
+      }
       case Down.Fragmented fragmented -> {
         Decoder.require(hasAnswered(), "a fragment before any frame");
         fragments.add(fragmented.fragment(), heardNanos);

@@ -74,6 +74,18 @@ Each stays in the known issues or the assumptions. A second reader accepted most
 Only that release's program sees the request, so no change here can answer it. Commands and Java clients use `/named`, which 0.3.0 rejects.
 To refuse the plain form on newer nodes would push callers to `/named`, but would break every HTTP caller that follows the manual of 0.4.0.
 
+## A restored table that is dropped before a host has adopted it
+
+- **One run:** the operator wants the table gone. The host, which has the log from before the restore, should delete it.
+- **The other:** the operator restored a backup that was too old, and drops the table to restore that host's copy instead. The host must keep it.
+- **What it does:** it keeps the copy in both, and `check` names the host.
+
+## A named load that is retried after it was forgotten
+
+- **One run:** the name is new, and must be saved.
+- **The other:** it was used over 10,000 loads ago.
+- **Why not refuse both:** no table could take more than 10,000 loads. A hash of each name would only move the limit, as the origins' memory is bounded.
+
 ## The second reading
 
 | Case | Verdict | Left to try |

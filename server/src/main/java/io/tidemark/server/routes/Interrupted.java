@@ -22,6 +22,7 @@ final class Interrupted {
 
   private final Duration lifetime;
   private final AtomicReference<@Nullable Kept> kept = new AtomicReference<>();
+  private volatile boolean closed;
 
   Interrupted(Duration lifetime) {
     this.lifetime = lifetime;
@@ -30,6 +31,9 @@ final class Interrupted {
   void keep(List<String> files, Received received) {
     var next = new Kept(files, received);
     delete(kept.getAndSet(next));
+    if (closed) {
+      close();
+    }
     CompletableFuture.delayedExecutor(
             lifetime.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
         .execute(() -> delete(kept.compareAndSet(next, null) ? next : null));
@@ -45,7 +49,9 @@ final class Interrupted {
     return null;
   }
 
-  void clear() {
+  /** Keeps nothing from now on. */
+  void close() {
+    closed = true;
     delete(kept.getAndSet(null));
   }
 

@@ -126,7 +126,7 @@ public final class PublishRoutes {
 
   public void cancelAll() {
     uploads.values().forEach(upload -> upload.job().cancel());
-    interrupted.clear();
+    interrupted.close();
     try {
       preparation.close();
     } catch (IOException e) {

@@ -16,6 +16,16 @@ class InterruptedTest {
   private static final List<String> FILES = List.of("table.jsonl");
 
   @Test
+  void anUploadThatADropCutShortIsNotKept(@TempDir Path folder) throws IOException {
+    var interrupted = new Interrupted(Duration.ofHours(1));
+    interrupted.close();
+    try (var rows = new Received(new Spill(folder))) {
+      interrupted.keep(FILES, rows);
+      assertThat(folder).isEmptyDirectory();
+    }
+  }
+
+  @Test
   void rowsThatNoRetryTakesLeaveTheDiskAtTheirTimeAndThoseThatOneTookStay(
       @TempDir Path retried, @TempDir Path abandoned) throws IOException {
     var interrupted = new Interrupted(Duration.ofSeconds(1));

@@ -4,10 +4,12 @@ import io.tidemark.core.io.Clock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -62,6 +64,11 @@ final class Engine {
 
   /** Whether the stage is of another version, beside which the served rows must go on changing. */
   boolean stageLeavesRoom;
+
+  /**
+   * What its collection is to free. The way from there to a simulated clock would keep it alive.
+   */
+  private final List<Allocator> unclosed = new CopyOnWriteArrayList<>();
 
   /** Whether the stage brings back rows that were dropped, and which may have filled the cap. */
   boolean stageRestores;
@@ -129,8 +136,9 @@ final class Engine {
     shards = new ShardWriter(allocator, drafting, reclaimer, renewal);
     rows = new RowWriter(shards, drafting, dictionary, time -> viewClock.atLeast(time));
     upkeep = new Upkeep(this);
-    Allocator memory = allocator;
-    MemorySegment.NULL.reinterpret(lifetime, _ -> memory.close());
+    unclosed.add(allocator);
+    List<Allocator> memory = unclosed;
+    MemorySegment.NULL.reinterpret(lifetime, _ -> memory.forEach(Allocator::close));
   }
 
   void helpedBy(Executor workers) {
@@ -316,6 +324,7 @@ final class Engine {
     freeShared = null;
     reclaimer.close();
     allocator.close();
+    unclosed.clear();
     unlock.run();
   }
 }

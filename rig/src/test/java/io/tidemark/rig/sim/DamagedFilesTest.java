@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
+import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
 import io.tidemark.simkit.SimDisk;
 import io.tidemark.simkit.Simulation;
@@ -46,23 +47,29 @@ class DamagedFilesTest {
 
   static Stream<Arguments> cases() {
     return Stream.of(Victim.values())
-        .flatMap(victim -> Stream.of(Damage.values()).map(damage -> Arguments.of(victim, damage)));
+        .flatMap(victim ->
+            Stream.of(Damage.values())
+                .flatMap(damage ->
+                    Stream.of(false, true).map(named -> Arguments.of(victim, damage, named))));
   }
 
-  @ParameterizedTest
+  @ParameterizedTest(name = "{0}, {1}, in a named table: {2}")
   @MethodSource("cases")
-  void theFleetHealsByItselfOrALoneOriginNamesItsLoss(Victim victim, Damage damage)
+  void theFleetHealsByItselfOrALoneOriginNamesItsLoss(Victim victim, Damage damage, boolean named)
       throws IOException {
     Set<String> kinds;
-    try (var story = new Story(victim)) {
+    try (var story = new Story(victim, named)) {
       kinds =
           new TreeSet<>(
-              story.node.host.disk().paths().stream().map(DamagedFilesTest::kind).toList());
+              story.node.host.disk().paths().stream()
+                  .filter(story::isOfItsTable)
+                  .map(DamagedFilesTest::kind)
+                  .toList());
     }
     assertThat(kinds).contains("chunks/#.chunks").anyMatch(kind -> kind.endsWith(".log"));
     var failures = new TreeMap<String, String>();
     for (String kind : kinds) {
-      try (var story = new Story(victim)) {
+      try (var story = new Story(victim, named)) {
         story.restartWith(damage, kind);
         story.requireHealed();
       } catch (AssertionError e) {
@@ -77,13 +84,15 @@ class DamagedFilesTest {
     assertThat(failures).isEmpty();
   }
 
-  /** A path without the hashes and numbers in it. */
+  /** A path without its table's folder, and the hashes and numbers in it. */
   private static String kind(String path) {
-    return path.replaceAll("[0-9a-f-]{12,}|\\d+", "#");
+    return path.replaceFirst("^tables/(ads[^/]*/)+", "").replaceAll("[0-9a-f-]{12,}|\\d+", "#");
   }
 
   private static final class Story implements AutoCloseable {
     final Simulation sim = new Simulation(5);
+    final Fleet cluster;
+    final TableOperator tables;
     final Fleet fleet;
     final SimSubscriber host;
     final Member node;
@@ -91,17 +100,23 @@ class DamagedFilesTest {
     /**
      * Leaves a snapshot, a delta, a checkpoint, some log and a list of erased keys on the disks.
      */
-    Story(Victim victim) {
-      fleet = new Fleet(sim, 1, victim == Victim.ORIGIN ? 3 : 1, 1, 1);
-      host = fleet.subscribers().getFirst();
+    Story(Victim victim, boolean named) {
+      cluster = new Fleet(sim, 1, victim == Victim.ORIGIN ? 3 : 1, 1, named ? 2 : 1);
+      tables = new TableOperator(cluster, _ -> {});
       node =
           switch (victim) {
-            case ORIGIN, LONE_ORIGIN -> fleet.origins().getFirst();
-            case RELAY -> fleet.relays().getFirst();
-            case SUBSCRIBER -> host;
+            case ORIGIN, LONE_ORIGIN -> cluster.origins().getFirst();
+            case RELAY -> cluster.relays().getFirst();
+            case SUBSCRIBER -> cluster.subscribers().getFirst();
           };
+      if (named) {
+        cluster.haveTablesOf(tables);
+        cluster.writing(false);
+      }
+      cluster.start();
+      fleet = named ? tables.create(new TableName("ads")) : cluster;
       fleet.erase();
-      fleet.start();
+      host = fleet.subscribers().getFirst();
       sim.afterEachEvent(host::check);
       await(fleet::isSettled);
       fleet.refresh(0.05, true);
@@ -113,12 +128,18 @@ class DamagedFilesTest {
       sim.runFor(ofSeconds(2));
     }
 
+    boolean isOfItsTable(String path) {
+      return fleet.table().isDefault() || path.startsWith("tables/");
+    }
+
     void restartWith(Damage damage, String kind) throws IOException {
       node.host.kill();
       SimDisk disk = node.host.disk();
       for (String path : disk.paths()) {
         long middle = disk.size(path) / 2;
-        if (!kind(path).equals(kind) || (middle == 0 && damage != Damage.DELETION)) {
+        if (!isOfItsTable(path)
+            || !kind(path).equals(kind)
+            || (middle == 0 && damage != Damage.DELETION)) {
           continue;
         }
         List<String> steps = List.of(path.split("/"));
@@ -147,7 +168,7 @@ class DamagedFilesTest {
       requireExact();
       host.host.kill();
       host.wipe();
-      host.start();
+      cluster.subscribers().getFirst().start();
       requireExact();
       ChunkId list = fleet.control().erasures().list().manifest();
       await(() ->
@@ -190,7 +211,8 @@ class DamagedFilesTest {
 
     @Override
     public void close() {
-      fleet.freeMemory();
+      tables.freeMemory();
+      cluster.freeMemory();
     }
   }
 }

@@ -26,8 +26,7 @@ KEYS, SOURCES = [f"k{i}" for i in range(24)], ["feed-0", "feed-1", "feed-2"]
 # Only these rows get `cap`, a counter whose window lasts seconds. Jobs never reset it, which is a known issue.
 CAPPED = KEYS[:10]
 TEXTS, COUNTERS, FAR = ["a", "b", "seg"], ["n", "day", "cap"], int(time.time()) + 7 * 86400
-# `day` never falls, as the reset of an expiring counter that passes through 0 is the same known issue.
-FALLS = {"n": [-1], "day": [], "cap": [-1]}
+FALLS = {"n": [-1], "day": [-1], "cap": [-1]}
 # Rows that nothing changes keep the size check quiet.
 BALLAST = {f"ballast{i}": {"a": ("x" * 20, None)} for i in range(60)}
 BIDDER = """
@@ -397,7 +396,9 @@ class Play:
 
         read = replay(self.first, filter(includes, self.log))
         unseen = [] if cut else self.unseen(includes)
-        rows = replay(read | self.job(read, self.contested(cut, unseen=unseen)) | extra, [])
+        # A dropped row that expires for the job before its publish is the same known issue as a reset `cap`.
+        fleeting = {key for key, row in read.items() if unexpired(row, FAR - 1) is None}
+        rows = replay(read | self.job(read, self.contested(cut, unseen=unseen) | fleeting) | extra, [])
         table = merged(rows, read, replay(self.first, self.log), self.log, includes)
         # Whether a dropped row returns depends on its last change at the merge, so writes must not race with that.
         self.quiet = set(KEYS) - rows.keys()

@@ -83,6 +83,18 @@ class CounterWindowsTest extends ExpiringStory {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a build does not say when its job dropped a row",
+      withExceptions = AssertionError.class)
+  void butNotOneThatTheJobLeftOutBeforeItExpired() throws IOException {
+    publishPlain(10);
+    feed("slow", Change.setTags("u", Map.of("a", "")));
+    feed("fast", count(1, 10));
+    origin.nowMillis = 1000 * (now + 20);
+    assertThat(lagging(null)).isNull();
+  }
+
+  @Test
   void aFirstBuildGoesByAWholeLog() throws IOException {
     feed("fast", count(1, 10));
     feed("slow", count(700, 100));

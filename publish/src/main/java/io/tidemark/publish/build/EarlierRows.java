@@ -14,11 +14,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,13 +44,22 @@ final class EarlierRows implements Closeable {
     Rows read(int partition, Keys keys);
   }
 
-  private record Source(long position, Reader rows, Closeable files) {}
+  /** Some rows, and the Unix second of their position. */
+  record Dated(Rows rows, long time) {}
+
+  private record Stored(long version, VersionChain chain) {}
+
+  private record Source(long position, Reader rows, LongSupplier time, Closeable files) {}
 
   private final BuildSite site;
   private final Seam seam;
   private final Job job;
   private final Kind kind;
   private boolean opened;
+
+  /** Whether the source is the live version, exactly at the stamp. */
+  private volatile boolean exact;
+
   private @Nullable Source source;
 
   EarlierRows(BuildSite site, Seam seam, Kind kind, Job job) {
@@ -91,6 +100,13 @@ final class EarlierRows implements Closeable {
     });
   }
 
+  /** The live version's rows at a stamp by position; null if no chain gives them any more. */
+  @Nullable Dated atStamp(int partition, Keys keys) {
+    Source from = keys.isEmpty() || seam.stamp().offsets() != null ? null : source();
+    Rows rows = from == null || !exact ? null : unlessLost(from, partition, keys);
+    return from == null || rows == null ? null : new Dated(rows, from.time().getAsLong());
+  }
+
   /** A new table may be the cure for a lost one, so it must not wait for that. */
   private static @Nullable Rows unlessLost(Source from, int partition, Keys keys) {
     try {
@@ -128,14 +144,21 @@ final class EarlierRows implements Closeable {
   private Source openLog(BuildSite own) throws IOException {
     var log = new RollForward(own, logStart());
     return rolled(
-        new Source(seam.first(), log::alone, log), log.after(), to -> log.extend(to, new Job()));
+        new Source(seam.first(), log::alone, log::time, log),
+        log.after(),
+        to -> log.extend(to, new Job()));
   }
 
   private @Nullable Source openStored(BuildSite own) throws IOException {
-    VersionChain whole = chain().orElse(null);
-    if (whole == null) {
+    VersionHistory history = site.versions().history();
+    Stored chosen = chain(history).orElse(null);
+    if (chosen == null) {
       return null;
     }
+    VersionChain whole = chosen.chain();
+    exact =
+        whole.last().position() <= seam.first()
+            && history.live().filter(live -> live.number() == chosen.version()).isPresent();
     long from = whole.snapshot().position();
     long position = Math.max(seam.first(), from);
     var start =
@@ -144,7 +167,9 @@ final class EarlierRows implements Closeable {
             whole.deltas().stream().takeWhile(delta -> delta.position() <= position).toList());
     var stored = new StoredChain(own, start, Chunks.Fetch.TABLE, job);
     return rolled(
-        new Source(position, stored::read, stored), from, to -> stored.rollTo(to, new Job()));
+        new Source(position, stored::read, () -> stored.timeAt(position), stored),
+        from,
+        to -> stored.rollTo(to, new Job()));
   }
 
   private Source rolled(Source fresh, long from, LongConsumer roller) throws IOException {
@@ -164,8 +189,7 @@ final class EarlierRows implements Closeable {
    * The first chain that starts before all that the build lacks, or else the one that starts
    * earliest. Each is of a version that has been live.
    */
-  private Optional<VersionChain> chain() {
-    VersionHistory history = site.versions().history();
+  private Optional<Stored> chain(VersionHistory history) {
     Stream<Published> versions =
         history.live().stream()
             .flatMap(
@@ -182,12 +206,19 @@ final class EarlierRows implements Closeable {
             .max()
             .orElse(0);
     return Stream.concat(
-            versions.filter(version -> version.number() >= cutVersion).map(Published::chain),
-            cuts.stream().map(Hold::chain))
-        .filter(Objects::nonNull)
-        .filter(chain -> chain.manifests().stream().noneMatch(site.versions()::isLost))
+            versions
+                .filter(version -> version.number() >= cutVersion)
+                .flatMap(version -> ifSound(version.number(), version.chain())),
+            cuts.stream().flatMap(cut -> ifSound(cut.version(), cut.chain())))
         .min(
-            Comparator.comparingLong(chain -> Math.max(seam.first(), chain.snapshot().position())));
+            Comparator.comparingLong(
+                each -> Math.max(seam.first(), each.chain().snapshot().position())));
+  }
+
+  private Stream<Stored> ifSound(long version, @Nullable VersionChain chain) {
+    return chain == null || chain.manifests().stream().anyMatch(site.versions()::isLost)
+        ? Stream.empty()
+        : Stream.of(new Stored(version, chain));
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.origin.control.NewVersion;
 import java.io.IOException;
@@ -23,32 +25,82 @@ final class Edits implements AutoCloseable {
   private static final byte[] NO_VALUE = {};
 
   private final ChunkOutput output;
+  private final EarlierRows earlier;
 
   /** The remainders of partitions that have overtaken an earlier one. */
   private final Map<Integer, RowChunk> waiting = new HashMap<>();
 
   private int joined;
 
-  Edits(Chunks chunks) {
+  Edits(Chunks chunks, EarlierRows earlier) {
+    this.earlier = earlier;
     output = new ChunkOutput(chunks.write());
   }
 
   /**
-   * Takes one partition of both tables, at one position.
+   * One partition of the job's rows, before the log is applied to them.
    *
    * @param named the keys in the job's files
    * @param built those of them that it gave a row
+   * @param blurred those whose edits the log or a deadline may hide, or seem to make
    */
-  void note(int partition, Keys named, Keys built, Rows base, Rows next, long time) {
+  record Given(Keys named, Keys built, Rows blurred) {}
+
+  static Given given(int partition, Keys built, Rows base, Rows next, RollForward log) {
+    Keys named = Objects.requireNonNull(next.scope());
+    Keys keys =
+        Keys.of(
+            Stream.concat(next.all().stream(), base.all().stream().filter(named::contains))
+                .filter(row -> row.expiresBy(log.time()))
+                .toList());
+    log.stretch(partition, named)
+        .forEachPiece(piece -> {
+          for (Logged logged : piece) {
+            EncodedRow key = EncodedRow.ofKey(logged.change().key());
+            if (!built.contains(key) || countsFromZero(logged.change(), next.get(key))) {
+              keys.add(key);
+            }
+          }
+        });
+    var blurred = new Rows(keys);
+    next.all().stream().filter(keys::contains).forEach(blurred::add);
+    return new Given(named, built, blurred);
+  }
+
+  /** After an increment, a counter that was 0 looks like one that was absent. */
+  private static boolean countsFromZero(Change change, @Nullable EncodedRow row) {
+    TagCursor tag = change.tags().cursor();
+    if (change.op() != Change.Op.INCREMENT || !tag.next()) {
+      return false;
+    }
+    Counter.Count count = Counter.Count.in(row, tag.name());
+    return count == null || count.value() == 0;
+  }
+
+  /**
+   * Takes one partition of both tables, at one position. The blurred rows are compared at the stamp
+   * instead, if a stored chain still gives the base there.
+   */
+  void note(int partition, Given given, Rows base, Rows next, long time) {
+    EarlierRows.Dated read =
+        earlier.atStamp(partition, Objects.requireNonNull(given.blurred.scope()));
     var keys = new Rows();
-    named.all().forEach(keys::add);
+    given.named.all().forEach(keys::add);
     List<List<EncodedRow>> shards = keys.byShard();
     ChunkOutput.ShardEntries edits =
         (shard, entries) -> {
           for (EncodedRow key : shards.get(shard)) {
-            // A deletion counts even if the log has since made the row anew.
-            EncodedRow later = built.contains(key) ? next.at(key, time) : null;
-            add(entries, key, base.at(key, time), later);
+            if (read != null && given.blurred.knows(key)) {
+              add(
+                  entries,
+                  key,
+                  read.rows().at(key, read.time()),
+                  given.blurred.at(key, read.time()));
+            } else {
+              // A deletion counts even if the log has since made the row anew.
+              EncodedRow later = given.built.contains(key) ? next.at(key, time) : null;
+              add(entries, key, base.at(key, time), later);
+            }
           }
         };
     join(partition, output.write(partition, edits));

@@ -38,7 +38,8 @@ public final class Findings implements Closeable {
     List<Transfer> kept = plan.descent().kept();
     try {
       later = kept.isEmpty() ? null : new LaterBuilds(site, kept, job);
-      edits = plan.isChangedOnly() && plan.store() ? new Edits(site.chunks()) : null;
+      edits =
+          plan.isChangedOnly() && plan.store() ? new Edits(site.chunks(), live.earlier()) : null;
     } catch (RuntimeException e) {
       live.close();
       throw e;
@@ -54,8 +55,9 @@ public final class Findings implements Closeable {
             ? new Counters(
                 log.stretch(partition, next.scope()), stamps.getFirst(), next, live, partition)
             : null;
-    Keys named = next.scope();
     Keys built = Keys.of(later == null && edits == null ? List.of() : next.all());
+    Edits.Given given =
+        edits == null ? null : Edits.given(partition, built, tables.get(1), next, log);
     Misfits misfits = log.apply(partition, tables, stamps);
     Rows firstBase = tables.size() > 1 ? tables.get(1) : null;
     var crossings = new HashMap<>(misfits.reordered());
@@ -96,8 +98,7 @@ public final class Findings implements Closeable {
     if (edits != null) {
       edits.note(
           partition,
-          Objects.requireNonNull(named),
-          built,
+          Objects.requireNonNull(given),
           Objects.requireNonNull(firstBase),
           next,
           log.time());

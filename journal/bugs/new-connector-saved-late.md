@@ -19,4 +19,19 @@ It then failed four more times at such loads, always in its first night. The emp
 **Tried and dropped:** Running the test with no other beside it. That eases a fault test.
 
 **Since:** It has failed twice more in CI, once with only a soak on two other cores for company. Another run passed, with about 70 s of its 120 gone in the first night.
-On three shared cores, a build from before the last work on speed was as slow as one from after it. Untried: decoding a record before joining the group, and one write for all partitions.
+On three shared cores, a build from before the last work on speed was as slow as one from after it.
+
+## Traced again
+
+Each connector's life was timed, with copies of the test sharing a few cores of a busy machine. At 1.5 cores a copy, a connector needed 10 to 25 s to start, and got its first records 1.2 to 3.2 s after its partitions.
+None of 14 saved one before it was killed.
+
+| What held the first save up | Fix |
+|---|---|
+| The first fetch, decoding and encoding ran on cold code | With a backlog of 1,000 records, `Rehearsal` reads and encodes one poll before the connector joins its group |
+| A round of contacts and empty writes still came first, as it was due at once | Both wait for the first records, for at most 2 s after a connector that read nothing gets partitions |
+| The first fetch brought 1 MiB of each of 16 partitions | `fetch.max.bytes` is 2 MiB unless it is set |
+
+The three were timed only together.
+
+**Cost:** A connector with a backlog, or beside a frozen broker, joins up to 3 s later. One poll is read twice. A far broker gives 2 MiB a round trip.

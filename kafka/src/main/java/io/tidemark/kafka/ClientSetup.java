@@ -84,6 +84,8 @@ public final class ClientSetup {
     Properties properties = load(config, plugins);
     properties.putIfAbsent(ConsumerConfig.GROUP_ID_CONFIG, defaultGroup(topic, table));
     properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000");
+    // No record of a fetch is saved until all have come, and Kafka's default is 50 MiB.
+    properties.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, Integer.toString(2 << 20));
     // A consumer has one fetch open with each broker. A partition that has just been located waits
     // for that of the idle ones to end, and Kafka's default is 500 ms.
     properties.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "50");

@@ -95,6 +95,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private final Every contactDue = new Every(CONTACT);
   private List<Integer> offline = List.of();
   private GroupMembershipOperation onClose = GroupMembershipOperation.DEFAULT;
+  private long backlogDueNanos = System.nanoTime();
   private int partitionsSeen;
   private boolean joined;
   private boolean inTrouble;
@@ -164,7 +165,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private void step() {
     resumeLocated();
     locatePaused();
-    if (contactDue.now()) {
+    if (!awaitsBacklog() && contactDue.now()) {
       contact();
     }
     if (growthDue.now()) {
@@ -179,6 +180,12 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
     } finally {
       groupOffsets.report();
     }
+  }
+
+  /** Whether new partitions may be about to give records, which signs of life must not hold up. */
+  private boolean awaitsBacklog() {
+    return System.nanoTime() - backlogDueNanos < 0
+        && (active.size() < owned.size() || active.values().stream().anyMatch(Partition::wasBehind));
   }
 
   private void locatePaused() {
@@ -291,6 +298,9 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private void save(ConsumerRecords<byte[], byte[]> records) {
     if (!records.nextOffsets().isEmpty()) {
       feed.topic().confirm();
+      backlogDueNanos = System.nanoTime();
+    } else if (awaitsBacklog()) {
+      return;
     }
     var writes = new HashMap<TopicPartition, CompletableFuture<Boolean>>();
     Map.copyOf(active)
@@ -387,6 +397,9 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
         consumer.assignment().stream().map(TopicPartition::partition).sorted().toList(),
         feed.topic().name());
     joined = true;
+    if (active.isEmpty()) {
+ backlogDueNanos = System.nanoTime() + CONTACT.toNanos();
+ }
     owned.addAll(ids);
     forget(ids);
   }

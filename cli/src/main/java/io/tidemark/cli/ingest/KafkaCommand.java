@@ -1,5 +1,6 @@
 package io.tidemark.cli.ingest;
 
+import io.tidemark.kafka.Rehearsal;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
@@ -218,6 +219,9 @@ public final class KafkaCommand extends Action {
     properties.put(ConsumerConfig.GROUP_ID_CONFIG, joined);
     // Once it has joined the group, its partitions wait for whatever it has left to do.
     feed.writeSender().connect();
+    if (!untilEnd) {
+      Rehearsal.run(feed, properties);
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(finished)));
     try (var _ = untilEnd ? null : Prover.start(feed.origins(), feed.name(), new TopicEnds(feed))) {
       var bootstrap = new Bootstrap(properties, feed.topic().leaders());

@@ -26,13 +26,15 @@ public final class Suite {
   public static void main(String[] arguments)
       throws IOException, InterruptedException, ExecutionException {
     Path home = Path.of(arguments[0]);
-    Path out = Files.createDirectories(home.resolve("out/tests"));
+    Path out = Files.createDirectories(home.resolve(System.getProperty("out", "out/tests")));
     var times = Times.parse(Files.readAllLines(home.resolve("suite/times.tsv")));
     var fork = new Fork(home, out, List.of(arguments).subList(2, arguments.length));
     Runnable stop =
         () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     var results = new ArrayList<Result>();
-    var suite = new Suite(fork, Job.plan(TestModule.all(home), times));
+    String only = System.getProperty("only", ".*");
+ var modules = TestModule.all(home).stream().map(module -> module.only(only)).toList();
+    var suite = new Suite(fork, Job.plan(modules, times));
     try (var lanes = Executors.newFixedThreadPool(Integer.parseInt(arguments[1]))) {
       Runtime.getRuntime()
           .addShutdownHook(

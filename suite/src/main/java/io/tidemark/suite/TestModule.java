@@ -31,6 +31,11 @@ record TestModule(Path folder, List<String> flags, List<String> classes) {
     return modules;
   }
 
+  /** The same, with the classes whose simple names match. */
+  TestModule only(String pattern) {
+    return new TestModule(folder, flags, classes.stream().filter(name -> name.matches(".*\\.(" + pattern + ")")).toList());
+  }
+
   String classPath() throws IOException {
     Path target = folder.resolve("target");
     return String.join(

@@ -1,5 +1,7 @@
 package io.tidemark.cli.accidents;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.time.Duration;
 import static io.tidemark.cli.accidents.NodeProcess.JSON;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +20,8 @@ import tools.jackson.databind.JsonNode;
 /** Starts today's origins on the folders that each released build left. */
 @EnabledIfSystemProperty(named = "long", matches = "true")
 class ReleasedNightsTest {
+  private static final Duration FIRST_SWEEP = Duration.ofSeconds(8);
+
   /** In a cluster that was killed, the first origin's last entry is torn as well. */
   @ParameterizedTest
   @MethodSource("io.tidemark.origin.upgrade.Released#all")
@@ -41,6 +45,25 @@ class ReleasedNightsTest {
       FileTrees.delete(folders.getLast().resolve("raft"));
       requireFacts(cluster.start(), facts);
       assertThat(cluster.run("get", "b").out()).contains("new");
+    }
+  }
+
+  /** The log and the cut may then be dropped, but no row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a24d765-killed", "a24d765-snapshot"})
+  void theirRowsOutliveTheDefaultRetention(String name, @TempDir Path dir) throws Exception {
+    int members = Released.unpack(name, dir).size();
+    try (var cluster = new ProcessCluster(dir, members).start()) {
+      Thread.sleep(FIRST_SWEEP);
+      cluster.origins.forEach(NodeProcess::close);
+      List<String> rows = ReleasedSite.rows(cluster.start());
+      assertThat(cluster.write("w", 1, "b", "doubled")).as("a used number").isEqualTo(409);
+
+      Path copy = Files.createDirectory(dir.resolve("copy"));
+      Released.unpack(name, copy);
+      try (var keeping = ReleasedSite.origins(copy, members).start()) {
+        assertThat(rows).isNotEmpty().containsExactlyInAnyOrderElementsOf(ReleasedSite.rows(keeping));
+      }
     }
   }
 

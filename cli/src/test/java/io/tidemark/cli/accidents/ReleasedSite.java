@@ -63,10 +63,11 @@ abstract class ReleasedSite {
               .findAny()
               .orElseGet(() -> Assumptions.abort("libfaketime is not installed"));
     }
+    long ahead = Long.parseLong(System.getenv().getOrDefault("FAKETIME", "0"));
     var clock =
         Map.of(
             "LD_PRELOAD", library.toString(),
-            "FAKETIME", "%+d".formatted(Duration.between(Instant.now(), made).toSeconds()),
+            "FAKETIME", "%+d".formatted(ahead + Duration.between(Instant.now(), made).toSeconds()),
             "FAKETIME_DONT_FAKE_MONOTONIC", "1",
             "FAKETIME_FORCE_MONOTONIC_FIX", "0",
             "NO_FAKE_STAT", "1");

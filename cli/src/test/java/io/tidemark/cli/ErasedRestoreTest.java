@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.erasure.ErasureHistory;
@@ -491,6 +492,29 @@ class ErasedRestoreTest {
       ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
       assertThatThrownBy(() -> clerk(restored, 1, add("ann"))).hasMessageContaining("was erased");
       clerk(restored, 1, "");
+      clerk(restored, 2, "");
+      clerk(restored, 3, add("ann"));
+      assertThat(restored.rows()).contains(row("ann", 1));
+    }
+  }
+
+  /** A list that happens to be stored between the two writes shows that number 1 is older. */
+  @Test
+  void orIsPassedOverIfTheErasureWasAWriteOfItsOwn() throws IOException {
+    Path backup = backUp();
+    clerk(former, 1, add("ann"));
+    write(former, Change.erase("ann"));
+    clerk(former, 2, "");
+    write(former, Change.increment("ann", "n", 5));
+    clerk(former, 3, add("ann"));
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(restored.run("restore", "--from", backup, "--erasures", list(former)));
+      Throwable refusal = catchThrowable(() -> clerk(restored, 1, add("ann")));
+      if (refusal != null) {
+        assertThat(refusal).hasMessageContaining("was erased");
+        clerk(restored, 1, "");
+      }
+      assertThat(restored.rows()).noneMatch(row -> row.contains("ann"));
       clerk(restored, 2, "");
       clerk(restored, 3, add("ann"));
       assertThat(restored.rows()).contains(row("ann", 1));

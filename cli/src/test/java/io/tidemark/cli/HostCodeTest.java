@@ -188,7 +188,7 @@ class HostCodeTest {
         writer.write(Change.put("large" + i, Map.of("v", "x".repeat(3 << 20)))).join();
       }
       await().atMost(LIMIT).until(() -> subscriber.status().health().stalenessMillis() > 1000);
-      subscriber.awaitPosition(shown, LIMIT);
+      subscriber.awaitPosition(shown, Duration.ofMillis(100));
     }
   }
 

@@ -94,7 +94,10 @@ class KafkaCutOffNightsTest {
 
   @AfterEach
   void stop() throws Exception {
-    connectors.forEach(Process::destroyForcibly);
+    for (int i = 0; i < connectors.size(); i++) {
+      System.out.println(connectors.get(i) + "\n" + Files.readString(dir.resolve(i + ".log")));
+      connectors.get(i).destroyForcibly();
+    }
     toOrigin.close();
     for (Gate gate : toBrokers) {
       gate.close();
@@ -192,9 +195,11 @@ class KafkaCutOffNightsTest {
         new KafkaProducer<>(
             Map.of("bootstrap.servers", kafka.bootstrapServers()), serializer, serializer)) {
       for (int partition : partitions) {
-        producer.send(
-            new ProducerRecord<>(
-                TOPIC, partition, null, WithKafka.increment("p" + partition, "n", round)));
+        assertThat(
+                producer.send(
+                    new ProducerRecord<>(
+                        TOPIC, partition, null, WithKafka.increment("p" + partition, "n", round))))
+            .succeedsWithin(Duration.ofSeconds(90));
       }
     }
     List<Long> rounds = LongStream.rangeClosed(1, round).boxed().toList();

@@ -185,7 +185,8 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   /** Whether new partitions may be about to give records, which signs of life must not hold up. */
   private boolean awaitsBacklog() {
     return System.nanoTime() - backlogDueNanos < 0
-        && (active.size() < owned.size() || active.values().stream().anyMatch(Partition::wasBehind));
+        && (active.size() < owned.size()
+            || active.values().stream().anyMatch(Partition::wasBehind));
   }
 
   private void locatePaused() {
@@ -398,8 +399,8 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
         feed.topic().name());
     joined = true;
     if (active.isEmpty()) {
- backlogDueNanos = System.nanoTime() + CONTACT.toNanos();
- }
+      backlogDueNanos = System.nanoTime() + CONTACT.toNanos();
+    }
     owned.addAll(ids);
     forget(ids);
   }

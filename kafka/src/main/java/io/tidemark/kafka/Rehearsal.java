@@ -1,6 +1,7 @@
 package io.tidemark.kafka;
 
-import io.tidemark.core.Failures;import io.tidemark.formats.JsonStreams;import io.tidemark.net.SocketFailures;
+import io.tidemark.core.Failures;
+import io.tidemark.formats.JsonStreams;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.HashMap;

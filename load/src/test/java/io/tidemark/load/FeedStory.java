@@ -37,6 +37,7 @@ abstract class FeedStory {
   /** Whether a question at the start is answered with {@code --resume}. None may come later. */
   boolean resumesAfterOutage;
 
+  int questions;
   boolean hasBirths = true;
 
   private long nanos;
@@ -64,6 +65,7 @@ abstract class FeedStory {
         }
       } catch (Failure question) {
         assertThat(question).hasMessageContaining("--resume");
+        questions++;
         stop();
         started(Choice.RESUME);
       }

@@ -39,6 +39,7 @@ class TailTest extends FeedStory {
     // A file that was only renamed is known by its identity, however long the outage.
     resumesAfterOutage = (seed & 1) != 0 || (seed >> 3) % 3 > 0;
     rotateForDays(seed, random, kept);
+    assertThat(questions).as("questions in fifteen days").isLessThanOrEqualTo(7);
   }
 
   /** Whether one step, with more lines coming right after it, would prove the feed. */
@@ -135,6 +136,7 @@ class TailTest extends FeedStory {
         }
       }
       if (!(alike && copies) && random.nextInt(3) == 0) {
+        restartUnasked();
         stop();
       }
       if (random.nextBoolean() && !(alike && copies)) {
@@ -168,6 +170,16 @@ class TailTest extends FeedStory {
       }
     }
     assertAllSavedOnce();
+  }
+
+  /** A follower that has missed no rotation has nothing to ask. */
+  private void restartUnasked() throws IOException {
+    if (tail != null) {
+      int before = questions;
+      stop();
+      follow();
+      assertThat(questions).isEqualTo(before);
+    }
   }
 
   private boolean maybeFollow(Random random) throws IOException {

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table in a file, and a reader that has mapped the file at another address. */
 class SharedTableTest {
@@ -146,8 +147,9 @@ class SharedTableTest {
     Timeline.checkAll(attached.open(null));
   }
 
-  @Test
-  void aStageThatWaitsOutTheViewsReusesTheMemoryOfTheLast() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStageThatWaitsOutTheViewsReusesTheMemoryOfTheLast(boolean refusesReads) throws IOException {
     var large = new Model();
     Timeline.KEYS.forEach(key -> large.rows.put(key, Map.of("v", "x".repeat(10_000))));
     assertThat(table.awaitsAttachedViews()).isFalse();
@@ -159,7 +161,11 @@ class SharedTableTest {
 
     TableView view = attached.open(null);
     Timeline.applyNext(table);
-    for (int second = 0; second < 9; second++) {
+    var distrusted = new BitSet();
+    distrusted.set(0, refusesReads);
+    table.distrust(distrusted);
+    assertThat(table.awaitsAttachedViews()).isTrue();
+    for (int second = 1; second < (refusesReads ? 1 : 10); second++) {
       assertThat(table.awaitsAttachedViews()).isTrue();
       clock.advance(Duration.ofSeconds(1));
       Timeline.applyNext(table);
@@ -169,6 +175,8 @@ class SharedTableTest {
     Timeline.applyNext(table);
     settle(table);
     assertThat(table.awaitsAttachedViews()).isFalse();
+    assertThat(view.expired()).isTrue();
+    table.distrust(new BitSet());
     table.stage(9, 0).replace(large.snapshot(0, Shards.COUNT));
     assertThat(Files.size(path)).isLessThanOrEqualTo(size + Space.UNIT_BYTES);
   }

@@ -33,7 +33,7 @@ public final class Suite {
         () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     var results = new ArrayList<Result>();
     String only = System.getProperty("only", ".*");
- var modules = TestModule.all(home).stream().map(module -> module.only(only)).toList();
+    var modules = TestModule.all(home).stream().map(module -> module.only(only)).toList();
     var suite = new Suite(fork, Job.plan(modules, times));
     try (var lanes = Executors.newFixedThreadPool(Integer.parseInt(arguments[1]))) {
       Runtime.getRuntime()

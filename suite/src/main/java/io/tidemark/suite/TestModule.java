@@ -33,7 +33,10 @@ record TestModule(Path folder, List<String> flags, List<String> classes) {
 
   /** The same, with the classes whose simple names match. */
   TestModule only(String pattern) {
-    return new TestModule(folder, flags, classes.stream().filter(name -> name.matches(".*\\.(" + pattern + ")")).toList());
+    return new TestModule(
+        folder,
+        flags,
+        classes.stream().filter(name -> name.matches(".*\\.(" + pattern + ")")).toList());
   }
 
   String classPath() throws IOException {

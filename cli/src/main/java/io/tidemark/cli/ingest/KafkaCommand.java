@@ -1,6 +1,5 @@
 package io.tidemark.cli.ingest;
 
-import io.tidemark.kafka.Rehearsal;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
@@ -19,6 +18,7 @@ import io.tidemark.kafka.Isolation;
 import io.tidemark.kafka.Locator;
 import io.tidemark.kafka.Outage;
 import io.tidemark.kafka.Overlap;
+import io.tidemark.kafka.Rehearsal;
 import io.tidemark.kafka.Sample;
 import io.tidemark.kafka.SchemaWait;
 import io.tidemark.kafka.Tally;

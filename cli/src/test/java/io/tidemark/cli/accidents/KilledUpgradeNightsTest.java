@@ -40,7 +40,7 @@ class KilledUpgradeNightsTest extends ReleaseThreeSite {
 
   @Test
   void threeOriginsAndTheirSubscribersOpenWhole() throws Exception {
-    killAtEachStep(dir, "primary", 3, BIDDERS);
+    killAtEachStep(dir, "primary", 3, BIDDERS.reversed());
   }
 
   private void killAtEachStep(Path old, String name, int members, List<String> bidders)
@@ -52,7 +52,7 @@ class KilledUpgradeNightsTest extends ReleaseThreeSite {
       List<NodeProcess> nodes =
           Stream.concat(cluster.origins.stream(), subscribers.stream()).toList();
       copyFolders(old, nodes);
-      List<Path> traces = upgrade(cluster, nodes);
+      List<Path> traces = upgrade(nodes);
 
       var seen = new HashMap<String, Integer>();
       try (var steps = new DiskSteps(traces, site, old)) {
@@ -70,17 +70,13 @@ class KilledUpgradeNightsTest extends ReleaseThreeSite {
   }
 
   /** Returns the traces. */
-  private static List<Path> upgrade(ProcessCluster cluster, List<NodeProcess> nodes)
-      throws Exception {
+  private static List<Path> upgrade(List<NodeProcess> nodes) throws Exception {
     var traces = new ArrayList<Path>();
     for (NodeProcess node : nodes) {
       traces.add(Path.of(node.dir + ".trace"));
       node.main = TracedMain.class;
       node.jvmFlags.add("-D" + TracedMain.FILE_PROPERTY + "=" + traces.getLast());
       node.start();
-      if (!cluster.origins.contains(node)) {
-        awaitCanary(cluster);
-      }
     }
     nodes.forEach(NodeProcess::awaitReady);
     nodes.reversed().forEach(NodeProcess::close);
@@ -115,7 +111,6 @@ class KilledUpgradeNightsTest extends ReleaseThreeSite {
       requireWhole(cluster, name);
       for (NodeProcess subscriber : subscribers) {
         running.add(SidecarNode.start(options(subscriber, urls)));
-        awaitCanary(cluster);
       }
       for (NodeProcess subscriber : subscribers) {
         requireWhole(subscriber.awaitReady(), nameOf(subscriber));

@@ -20,12 +20,12 @@ class ReleaseFourNightsTest extends ReleaseThreeSite {
       requireWhole(cluster, "primary");
       requireNamedTable(cluster);
       cluster.relay("relay").start().awaitReady();
+      // The canary comes last.
       for (String name :
           BIDDERS.stream()
-              .sorted(Comparator.comparingLong(each -> -facts.at("/" + each + "/version").asLong()))
+              .sorted(Comparator.comparingLong(each -> facts.at("/" + each + "/version").asLong()))
               .toList()) {
         NodeProcess bidder = cluster.subscriber(name, name).start();
-        awaitCanary(cluster);
         requireWhole(bidder.awaitReady(), name);
         assertThat(bidder.get("/v1/status").required("snapshot_loads").asInt()).isZero();
       }

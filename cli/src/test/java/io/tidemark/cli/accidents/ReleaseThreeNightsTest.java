@@ -15,6 +15,23 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 @EnabledIfSystemProperty(named = "long", matches = "true")
 class ReleaseThreeNightsTest extends ReleaseThreeSite {
   @Test
+  void aHostThatIsUpgradedBeforeTheCanaryDoesNotTakeTheHeldBuild() throws Exception {
+    try (var cluster = origins(dir, 3).start()) {
+      String name = BIDDERS.getLast();
+      NodeProcess bidder = cluster.subscriber(name, name).start().awaitReady();
+      for (int second = 0; second < 15; second++) {
+        assertThat(bidder.get("/v1/status").get("version"))
+            .isEqualTo(facts.at("/" + name + "/version"));
+        Thread.sleep(1000);
+      }
+      requireWhole(
+          cluster.subscriber(BIDDERS.getFirst(), BIDDERS.getFirst()).start().awaitReady(),
+          BIDDERS.getFirst());
+      requireWhole(bidder, name);
+    }
+  }
+
+  @Test
   void everyNodeGoesOnWithItsStampsAndBookmarks() throws Exception {
     try (var cluster = originsBackThen().start()) {
       requireWhole(cluster, "primary");
@@ -22,7 +39,8 @@ class ReleaseThreeNightsTest extends ReleaseThreeSite {
       var bidders = new LinkedHashMap<String, NodeProcess>();
       for (String name : BIDDERS) {
         bidders.put(name, cluster.subscriber(name, name).start());
-        awaitCanary(cluster);
+      }
+      for (String name : BIDDERS) {
         requireWhole(bidders.get(name).awaitReady(), name);
         assertThat(bidders.get(name).get("/v1/status").required("snapshot_loads").asInt()).isZero();
       }

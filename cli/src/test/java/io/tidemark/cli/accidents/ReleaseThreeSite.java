@@ -58,13 +58,6 @@ abstract class ReleaseThreeSite extends ReleasedSite {
     }
   }
 
-  /** If the other bidder reported before it, that one would be drafted too. */
-  static void awaitCanary(ProcessCluster cluster) {
-    for (NodeProcess origin : cluster.origins) {
-      soon().until(() -> origin.get("/v1/rollout").path("serving").asInt(0) > 0);
-    }
-  }
-
   void requireWhole(NodeProcess bidder, String name) {
     soon()
         .untilAsserted(() -> {

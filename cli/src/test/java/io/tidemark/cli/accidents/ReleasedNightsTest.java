@@ -1,7 +1,5 @@
 package io.tidemark.cli.accidents;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.Duration;
 import static io.tidemark.cli.accidents.NodeProcess.JSON;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +7,14 @@ import io.tidemark.net.FileTrees;
 import io.tidemark.origin.upgrade.Released;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Starts today's origins on the folders that each released build left. */
@@ -62,7 +62,9 @@ class ReleasedNightsTest {
       Path copy = Files.createDirectory(dir.resolve("copy"));
       Released.unpack(name, copy);
       try (var keeping = ReleasedSite.origins(copy, members).start()) {
-        assertThat(rows).isNotEmpty().containsExactlyInAnyOrderElementsOf(ReleasedSite.rows(keeping));
+        assertThat(rows)
+            .isNotEmpty()
+            .containsExactlyInAnyOrderElementsOf(ReleasedSite.rows(keeping));
       }
     }
   }

@@ -19,10 +19,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Rolls a {@link LaterBuild} through a fleet that is taking writes, one node at a time. */
@@ -51,8 +52,9 @@ class RollingUpgradeNightsTest {
     }
   }
 
-  @Test
-  void noHostGoesStaleAndTheFeatureWaitsForTheLastOfThem() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noHostGoesStaleAndTheFeatureWaitsForTheLastOfThem(boolean newCatalog) throws Exception {
     later = LaterBuild.compile(dir.resolve("later"));
     cluster = new ProcessCluster(dir, 3).start();
     List<NodeProcess> origins = cluster.origins;
@@ -75,8 +77,11 @@ class RollingUpgradeNightsTest {
     upgrade(origins.get(0));
     upgrade(origins.get(1));
     upgrade(origins.get(2));
-    // The catalog that the relays hold may have come from an old origin, so make a new one.
-    publishKeepingTheCounter("third");
+    // Otherwise the catalog that the relays hold may have come from an old origin.
+    if (newCatalog) {
+      publishKeepingTheCounter("third");
+      awaitOutput(early, "a relay sent a field of Node from origin-");
+    }
     assertOldRelaysForwardWhatTheyDoNotKnow(early);
     assertRefusedFor("late, missed, relay-1, relay-2");
     for (NodeProcess relay : relays) {
@@ -119,7 +124,6 @@ class RollingUpgradeNightsTest {
 
   private void assertOldRelaysForwardWhatTheyDoNotKnow(NodeProcess subscriber) {
     awaitOutput(subscriber, "a relay sent a field of Tick from origin-");
-    awaitOutput(subscriber, "a relay sent a field of Node from origin-");
     soon()
         .untilAsserted(() ->
             assertThat(cluster.origins)

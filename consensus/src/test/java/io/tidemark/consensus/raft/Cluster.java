@@ -150,7 +150,11 @@ class Cluster {
         index = Math.min(index, invariants.newestOn(site.synced).index());
       }
       leader = leader();
-      long work = where.stream().mapToLong(site -> site.raft.self().storage.synced()).sum();
+      long work =
+          where.stream()
+              .filter(Site::isUp)
+              .mapToLong(site -> site.raft.self().storage.synced())
+              .sum();
       if (work > reached && leader != null && leader.raft.term() == term) {
         // A long backlog can take minutes with the smallest window. Elections alone are no
         // progress.

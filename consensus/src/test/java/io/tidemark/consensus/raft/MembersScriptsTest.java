@@ -123,6 +123,29 @@ class MembersScriptsTest {
     assertThat(s.a.raft.status().waitingFor()).contains("b (");
   }
 
+  /** Its only peer of that time lacks an entry that it saved with the third. */
+  @Test
+  void anOldDiskWaitsForAVoterThatItNeverKnew() {
+    var s = Script.withSpares(1);
+    add(s, s.b);
+    s.saveEverywhere();
+    Map<String, byte[]> old = s.b.backUp();
+    add(s, s.c);
+    s.saveEverywhere();
+    Wires.Cut cut = s.isolate(s.a);
+    s.elect(s.c);
+    EntryId saved = s.awaitProgress(List.of(s.b, s.c));
+    s.c.kill();
+    cut.lift();
+    s.favour(null);
+    s.b.swapDisk(old);
+    s.b.start();
+    s.pass(5000);
+    s.c.start();
+    s.saveEverywhere();
+    assertThat(s.a.synced.holds(saved)).isTrue();
+  }
+
   @Test
   void aDiskFromWhenItWasAloneCatchesUpIfItIsReached() {
     var s = Script.withSpares(1);

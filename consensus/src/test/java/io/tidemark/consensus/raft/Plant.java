@@ -41,6 +41,12 @@ final class Plant {
   /** A {@link Storm} that runs the faulty code. */
   @SuppressWarnings("unchecked")
   LongFunction<Map<String, Long>> grow(Path folder) throws Exception {
+    return (LongFunction<Map<String, Long>>)
+        load(Storm.class, folder).getConstructor().newInstance();
+  }
+
+  /** A copy of a class that uses the faulty code. */
+  Class<?> load(Class<?> user, Path folder) throws Exception {
     var sources = new LinkedHashMap<String, String>();
     for (Edit edit : edits) {
       String source = sources.get(edit.file);
@@ -62,8 +68,7 @@ final class Plant {
             ToolProvider.getSystemJavaCompiler()
                 .run(null, null, null, arguments.toArray(String[]::new)))
         .isZero();
-    return (LongFunction<Map<String, Long>>)
-        new Loader(folder).loadClass(Storm.class.getName()).getConstructor().newInstance();
+    return new Loader(folder).loadClass(user.getName());
   }
 
   @Override

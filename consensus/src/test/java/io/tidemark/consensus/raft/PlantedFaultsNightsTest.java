@@ -1,6 +1,7 @@
 package io.tidemark.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -8,10 +9,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * The seeds are worth something only if they catch faults: each of these must break an invariant.
@@ -135,6 +138,23 @@ class PlantedFaultsNightsTest {
             .findFirst();
     assertThat(caught).isPresent();
     System.out.println(plant + " -> " + caught.orElseThrow());
+  }
+
+  /** The seeds do not reach this one. */
+  @Test
+  void aScriptCatchesAStartThatHearsOnlyTheVotersOnItsOwnDisk(@TempDir Path folder)
+      throws Exception {
+    Class<?> scripts =
+        new Plant("own voters")
+            .edit(
+                "raft/Answers",
+                "members = answer.members();",
+                "members = members.voters().isEmpty() ? answer.members() : members;")
+            .load(MembersScriptsTest.class, folder);
+    var script = scripts.getDeclaredMethod("anOldDiskWaitsForAVoterThatItNeverKnew");
+    assertThatThrownBy(
+            () -> ReflectionSupport.invokeMethod(script, ReflectionSupport.newInstance(scripts)))
+        .hasStackTraceContaining(Invariants.Broken.class.getName());
   }
 
   /** A crash or a stall does not count. */

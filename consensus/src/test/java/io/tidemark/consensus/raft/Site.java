@@ -50,6 +50,7 @@ final class Site implements Output {
   private Journal journal;
   private Set<String> without = Set.of();
   private int life;
+  private int lateRemovals;
   private boolean paused;
   private boolean hangs;
   private boolean swapped;
@@ -252,7 +253,13 @@ final class Site implements Output {
     if (cluster.invariants.members().names().contains(name)) {
       cluster.count("a member heard late of an earlier removal");
       kill();
-      start();
+      // Each start makes the leader begin a new round. Endless starts that take no time would keep
+      // it from ever reaching the peer that tells of the removal.
+      if (++lateRemovals % 20 == 0) {
+        cluster.sim.schedule(Duration.ofSeconds(1), this::start);
+      } else {
+        start();
+      }
       return;
     }
     cluster.count("a removed member stopped");

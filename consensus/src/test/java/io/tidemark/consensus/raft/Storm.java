@@ -400,16 +400,20 @@ public final class Storm implements LongFunction<Map<String, Long>> {
       }
       for (Members before = null; !invariants.members().equals(before); ) {
         before = invariants.members();
-        // A change can lie behind a backlog of minutes.
-        await(
-            "a leader whose members are settled",
-            Duration.ofMinutes(5),
-            () -> {
-              sites.forEach(Site::start);
-              return leader() != null && leader().raft.isSettled() && members().contains(leader());
-            });
+        // A change can lie behind a long backlog, which must keep moving.
+        while (!hasSettledLeader()) {
+          long commit = invariants.commit();
+          await(
+              "a leader whose members are settled",
+              () -> hasSettledLeader() || invariants.commit() > commit);
+        }
         awaitProgress(members());
       }
+    }
+
+    private boolean hasSettledLeader() {
+      sites.forEach(Site::start);
+      return leader() != null && leader().raft.isSettled() && members().contains(leader());
     }
 
     private void emptyAsTold(Site site) {

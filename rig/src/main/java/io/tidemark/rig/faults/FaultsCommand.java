@@ -135,7 +135,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 expiry,
                 attached,
                 tables,
-                fairShares || soak != null,
+                fairShares,
                 soak);
         pool.execute(() -> runAndCheck(plan, hosts, out.resolve("seed-" + plan.seed())));
       }

@@ -42,8 +42,11 @@ final class AttachedReader implements AutoCloseable {
   private long position;
   private long freshAsOfNanos = Table.UNKNOWN;
 
-  /** Whether the file's rows have been made to rot, or may be dropped for want of room. */
-  boolean mayRefuse;
+  /** Whether the file's rows have been made to rot. */
+  boolean mayDiverge;
+
+  /** Whether they may be dropped for want of room. */
+  boolean mayBeUnready;
 
   AttachedReader(SimSubscriber agent) {
     this.agent = agent;
@@ -126,7 +129,8 @@ final class AttachedReader implements AutoCloseable {
     position = 0;
     freshAsOfNanos = Table.UNKNOWN;
     idleUntilNanos = 0;
-    mayRefuse = false;
+    mayDiverge = false;
+    mayBeUnready = false;
   }
 
   private void inspect(TableView view) {
@@ -174,8 +178,11 @@ final class AttachedReader implements AutoCloseable {
           .equals(truth.row(view.version(), key, view.position(), view.time()));
     } catch (NotHeldException e) {
       return agent.hasHeldASlice();
-    } catch (DivergedException | NotReadyException e) {
-      require(mayRefuse, "SERVES: it refuses to read " + key);
+    } catch (DivergedException e) {
+      require(mayDiverge, "SERVES: it says that it has diverged at " + key);
+      return true;
+    } catch (NotReadyException e) {
+      require(mayBeUnready, "SERVES: it refuses to read " + key);
       return true;
     }
   }

@@ -17,6 +17,7 @@ import io.tidemark.simkit.Residue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,8 +99,12 @@ final class Eraser {
 
   /** The secrets that are erased by now. Origins that went back may have lost an erasure. */
   List<String> erased() {
-    Set<String> live = fleet.truth().rows(fleet.catalog().live()).keySet();
-    return erased.stream().filter(secret -> !live.contains(secret)).toList();
+    Set<String> spared = new HashSet<>();
+    if (fleet.eras().size() > 1) {
+      spared.addAll(fleet.truth().keysOf(Change.Op.PUT));
+      spared.removeAll(fleet.truth().keysOf(Change.Op.ERASE));
+    }
+    return erased.stream().filter(secret -> !spared.contains(secret)).toList();
   }
 
   /** The files of all nodes that hold any of these. */

@@ -69,6 +69,8 @@ final class Reader {
   private long freshAsOfNanos;
   private long checkedAtNanos;
   private long time;
+  private boolean overtaken;
+  private long forcedLoads;
 
   Reader(Fleet fleet, SimHost host, Replica replica, Slice slice, Verdicts verdicts) {
     this.slice = slice;
@@ -156,6 +158,10 @@ final class Reader {
       require(view.time() >= time, "TIME_NEVER_FALLS: it had " + time);
       time = view.time();
     }
+    boolean wasOvertaken = overtaken;
+    overtaken =
+        fleet.control().erasures().last() > 0 && view.position() < fleet.control().logAfter();
+    forcedLoads += overtaken && !wasOvertaken ? 1 : 0;
     logId = served;
     states = eras.stream().map(this::stateIn).collect(Collectors.toSet());
     version = view.version();
@@ -287,6 +293,11 @@ final class Reader {
 
   boolean wasSpoiled() {
     return everSpoiled;
+  }
+
+  /** How often an erasure has made the origins drop log that it still needed. */
+  long forcedLoads() {
+    return forcedLoads;
   }
 
   long snapshotLoads() {

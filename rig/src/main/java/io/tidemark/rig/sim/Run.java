@@ -236,7 +236,8 @@ final class Run {
                 .flatMap(each -> each.subscribers().stream())
                 .allMatch(SimSubscriber::watcherIsLevel));
     forEachReader(reader -> {
-      if (relayFaultsOnly && eraser == null && reader.snapshotLoads() != 1) {
+      if (relayFaultsOnly
+          && (reader.snapshotLoads() < 1 || reader.snapshotLoads() > 1 + reader.forcedLoads())) {
         throw new AssertionError("NO_CASCADE: relay faults made a subscriber reload");
       }
     });

@@ -121,7 +121,7 @@ final class SimSubscriber extends Member {
     reader = new Reader(fleet, host, subscription.replica(), slice, verdicts);
     everHeld.add(slice);
     reader.gainsGroups = everHeld.size() > 1;
-    reader.everSpoiled = attached != null && attached.mayRefuse;
+    reader.everSpoiled = attached != null && attached.mayDiverge;
     watcher =
         watched
             ? new SimWatcher(host, subscription.replica(), env.loop(), random.nextLong())
@@ -137,7 +137,7 @@ final class SimSubscriber extends Member {
       watcher.check(fleet.sim().nanos());
     }
     if (reader != null && attached != null) {
-      attached.mayRefuse |= reader.wasSpoiled();
+      attached.mayDiverge |= reader.wasSpoiled();
       attached.check();
     }
   }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One log, and every row of every version at every position, kept with plain maps. */
@@ -62,6 +63,15 @@ final class Truth {
     }
     head += changes.size();
     writeEnds.put(head, new Object());
+  }
+
+  /** The keys that this history's writes have changed in this way. */
+  Set<String> keysOf(Change.Op op) {
+    return writes.values().stream()
+        .flatMap(List::stream)
+        .filter(change -> change.op() == op)
+        .map(change -> new String(change.key(), UTF_8))
+        .collect(Collectors.toSet());
   }
 
   private void apply(long version, long after, List<Change> changes) {

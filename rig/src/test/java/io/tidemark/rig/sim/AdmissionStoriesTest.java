@@ -748,8 +748,6 @@ class AdmissionStoriesTest {
     restartWithRoomFor(6 << 20);
     UUID former = host().health().logId();
     fleet.isolate(List.copyOf(fleet.subscribers()));
-    // A report that a relay still held would make the new cluster wait for that host as a canary.
-    sim.runFor(ofSeconds(2));
     fleet.recreateLog();
     until(fleet::isSettled);
     publish(blobs("other", 200));

@@ -47,7 +47,7 @@ class AgentAtItsCapStoriesTest {
       until(() -> isStuck() && isReady());
     }
 
-    agent.attached().mayRefuse = true;
+    agent.attached().mayBeUnready = true;
     fleet.publish(rows("y", 100));
     until(() -> !isReady());
     if (takeover == Takeover.ONCE_ITS_ROWS_ARE_DROPPED) {
@@ -76,7 +76,7 @@ class AgentAtItsCapStoriesTest {
     until(fleet::isIdle);
     fleet.cutSnapshot();
     until(() -> fleet.catalog().logAfter() > stuckAt);
-    agent.attached().mayRefuse = true;
+    agent.attached().mayBeUnready = true;
     if (wasDown) {
       agent.start();
     }
@@ -99,7 +99,7 @@ class AgentAtItsCapStoriesTest {
     until(() -> fleet.catalog().logAfter() > stuckAt && !hasCheckpoint());
     assertThat(isReady()).isTrue();
 
-    agent.attached().mayRefuse = true;
+    agent.attached().mayBeUnready = true;
     fleet.command(new Command.Announce(new TablePolicy(true, 0, 0, fleet.catalog().logAfter())));
     until(() -> agent.subscription().replica().rows() == 0 && !isReady());
     fleet.publish(rows("y", 100));

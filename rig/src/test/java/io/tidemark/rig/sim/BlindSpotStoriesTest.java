@@ -15,6 +15,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that a subscriber fails to notice before it answers. */
@@ -120,12 +122,18 @@ class BlindSpotStoriesTest {
     }
   }
 
-  @Test
-  void awayWhileTheOriginsWentBackAndDroppedTheirLogItAwaitsAdoption() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void awayWhileTheOriginsWentBackAndDroppedTheirLogItAwaitsAdoption(boolean level) {
+    fleet.writing(!level);
+    if (level) {
+      sim.runFor(ofSeconds(1));
+    }
     canary.host.pause();
     long position = canary.health().position();
-    long lostHead = fleet.truth().head();
+    long lostHead = level ? position : fleet.truth().head();
     fleet.restoreFirstDay();
+    fleet.writing(true);
     sim.runUntil(() -> fleet.isSettled() && fleet.truth().head() > 2 * position, ofSeconds(100));
     fleet.writing(false);
     sim.runFor(ofSeconds(2));
@@ -147,7 +155,7 @@ class BlindSpotStoriesTest {
     canary.host.resume();
     sim.runFor(ofSeconds(60));
 
-    // A batch of the lost history may have been on its way as the pause began.
+    // Unless it was level, a batch of the lost history may have been on its way at the pause.
     assertThat(canary.health().position()).as("%s", canary.health()).isBetween(position, lostHead);
     assertThat(canary.health().reason()).contains("tidemark adopt");
     fleet.adopt();

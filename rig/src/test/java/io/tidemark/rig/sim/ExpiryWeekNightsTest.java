@@ -46,7 +46,8 @@ class ExpiryWeekNightsTest {
       System.out.println("bytes at an origin and each host, by day: " + days);
 
       assertThat(tables().getFirst().rows()).isBetween(9L * USERS_A_STEP, 12L * USERS_A_STEP);
-      assertThat(tables()).allMatch(table -> table.version() >= 7);
+      sim.runUntil(() -> tables().stream().allMatch(table -> table.version() > 7), ofSeconds(60));
+      assertThat(tables()).map(Table::version).containsOnly(8L);
       for (List<Long> day : days.subList(2, 7)) {
         assertThat(day)
             .zipSatisfy(

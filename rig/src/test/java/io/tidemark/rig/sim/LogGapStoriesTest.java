@@ -68,7 +68,7 @@ class LogGapStoriesTest {
     loseVersionAndLog(fleet.copyOrigins(), true, true);
     deleteFiles(path -> path.startsWith("chunks/") && !before.contains(path));
 
-    assertKeepsItsDiskUntilAdopted();
+    assertKeepsItsDiskUntilAdopted(List.of("checkpoint"));
   }
 
   @ParameterizedTest(name = "number taken again: {0}, new writes: {1}")
@@ -78,7 +78,8 @@ class LogGapStoriesTest {
     write();
     loseVersionAndLog(copies, rival, writes);
 
-    assertKeepsItsDiskUntilAdopted();
+    assertKeepsItsDiskUntilAdopted(
+        host.host.disk().paths().stream().filter(path -> path.startsWith("chunks/")).toList());
     write();
     assertLevel();
   }
@@ -95,10 +96,12 @@ class LogGapStoriesTest {
     assertLevel();
   }
 
-  private void assertKeepsItsDiskUntilAdopted() {
+  private void assertKeepsItsDiskUntilAdopted(List<String> files) {
+    assertThat(files).isNotEmpty();
     for (int start = 0; start < 2; start++) {
       host.start();
       sim.runFor(ofSeconds(90));
+      assertThat(host.host.disk().paths()).containsAll(files);
       assertThat(host.health()).as("%s", host.health()).returns(CUT_OFF, Health::state);
       assertThat(host.health().reason()).contains("tidemark adopt");
       assertThat(host.subscription().replica().ready()).isTrue();

@@ -10,8 +10,10 @@ import io.tidemark.simkit.Simulation;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A lone origin with no relay has too narrow a link for its hosts. They have slices, attached
@@ -20,12 +22,24 @@ import org.junit.jupiter.api.Test;
 class StandInStoriesTest {
   private static final int HOSTS = 36;
 
-  private final Simulation sim = new Simulation(Long.getLong("seed", 1));
-  private final Fleet fleet = new Fleet(sim, 1, 1, 0, HOSTS);
-  private final OriginHost origin = fleet.origins().getFirst();
+  private Simulation sim;
+  private Fleet fleet;
+  private OriginHost origin;
 
-  @BeforeEach
-  void fillTheOrigin() {
+  /** No broken invariant is one of these. */
+  private static final class TooLate extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    TooLate(List<Health> healths) {
+      super("the time ran out, with " + healths);
+    }
+  }
+
+  private void fillTheOrigin(long seed) {
+    freeMemory();
+    sim = new Simulation(Long.getLong("seed", seed));
+    fleet = new Fleet(sim, 1, 1, 0, HOSTS);
+    origin = fleet.origins().getFirst();
     for (int i = 0; i < HOSTS; i++) {
       SimSubscriber host = fleet.subscribers().get(i);
       host.slice = new Slice(i % 4, 4);
@@ -45,11 +59,15 @@ class StandInStoriesTest {
 
   @AfterEach
   void freeMemory() {
-    fleet.freeMemory();
+    if (fleet != null) {
+      fleet.freeMemory();
+    }
   }
 
-  @Test
-  void hostsInLineTakeASmallBuildAndItsRollback() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void hostsInLineTakeASmallBuildAndItsRollback(long seed) {
+    fillTheOrigin(seed);
     fleet.refresh(0.1, true);
     awaitCurrent(2);
     await(() -> fleet.isSettled() && standInsFeedSome());
@@ -65,6 +83,21 @@ class StandInStoriesTest {
 
   @Test
   void hostsInLineTakeNothingFromAnOldDisksHistoryUntilItIsAdopted() {
+    adoptAnOldDisk(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "their downloads keep the origin's link full",
+      withExceptions = TooLate.class)
+  void allHaveAdoptedItWithinAMinuteOnOtherSeeds() {
+    for (long seed = 2; seed <= 12; seed++) {
+      adoptAnOldDisk(seed);
+    }
+  }
+
+  private void adoptAnOldDisk(long seed) {
+    fillTheOrigin(seed);
     DiskCopies copies = fleet.copyOrigins();
     sim.runFor(ofSeconds(1));
     awaitCurrent(1);
@@ -105,7 +138,9 @@ class StandInStoriesTest {
   private void await(BooleanSupplier condition) {
     long end = sim.nanos() + ofSeconds(60).toNanos();
     while (!condition.getAsBoolean()) {
-      assertThat(sim.nanos()).as(() -> "the time, with " + healths()).isLessThan(end);
+      if (sim.nanos() >= end) {
+        throw new TooLate(healths());
+      }
       sim.runFor(ofMillis(100));
     }
   }

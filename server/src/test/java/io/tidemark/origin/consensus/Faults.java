@@ -7,16 +7,27 @@ import io.tidemark.core.Role;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Loop;
 import io.tidemark.core.io.Network;
 import io.tidemark.core.io.Plane;
 import io.tidemark.simkit.TappedDisk;
 import io.tidemark.simkit.TappedDisk.Step;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What is wrong with one member's machine. It outlasts the member's restarts. */
 final class Faults {
@@ -32,6 +43,16 @@ final class Faults {
     HUNG
   }
 
+  private static final Duration ONE_WAY = Duration.ofMillis(15);
+  private static final int TRAILER_BYTES = Integer.BYTES + 1;
+  private static final byte LAST = 1;
+
+  private final Map<Long, Bundle> bundles = new ConcurrentHashMap<>();
+
+  /** Whether its peers are so far away that its links are striped. Set before it starts. */
+  volatile boolean far = Boolean.getBoolean("far");
+
+  volatile boolean hasStriped;
   volatile Ailment ailment = Ailment.NONE;
   volatile long freeBytes = Long.MAX_VALUE;
 
@@ -67,7 +88,7 @@ final class Faults {
           @Override
           public Link connect(String address, Plane plane, Link.Receiver receiver) {
             Link link = real.connect(address, plane, receiver);
-            return plane == Plane.RAFT ? new Censored(link) : link;
+            return plane == Plane.RAFT ? new Censored(link, env.loop()) : link;
           }
 
           @Override
@@ -83,31 +104,69 @@ final class Faults {
     return new Env(env.clock(), env.loop(), env.workers(), network, env.random());
   }
 
+  /** Joins a striped link's pieces, and sends each message that may get out as one piece. */
+  private final class Bundle {
+    final List<Censored> stripes = new ArrayList<>();
+    private final ByteArrayOutputStream message = new ByteArrayOutputStream();
+    private int taken;
+    private int sent;
+
+    void add(byte[] piece) {
+      int length = piece.length - TRAILER_BYTES;
+      if (ByteBuffer.wrap(piece).getInt(length) != taken) {
+        return; // It was sent on two stripes.
+      }
+      taken++;
+      message.write(piece, 0, length);
+      if (piece[piece.length - 1] == LAST) {
+        byte[] whole = message.toByteArray();
+        message.reset();
+        if (says.test(Envelope.decode(whole).message())) {
+          var out =
+              ByteBuffer.allocate(whole.length + TRAILER_BYTES).put(whole).putInt(sent).put(LAST);
+          stripes.get(sent++ % stripes.size()).pass(out.array());
+          hasStriped = true;
+        }
+      }
+    }
+  }
+
   private final class Censored implements Link {
     private final Link link;
     private boolean greeted;
-    private boolean stripe;
+    private final Loop loop;
+    private final Queue<byte[]> onTheWay = new ArrayDeque<>();
+    private @Nullable Bundle bundle;
 
-    Censored(Link link) {
+    Censored(Link link, Loop loop) {
+      this.loop = loop;
       this.link = link;
     }
 
     @Override
     public void send(byte[] frame) {
-      // A busy machine can make a peer seem far. A stripe's pieces cannot be told apart here, so it
-      // never comes up, and all messages stay on the plain links.
-      stripe =
-          stripe
-              || (!greeted
-                  && FieldReader.of(Arrays.copyOfRange(frame, 1, frame.length)).uint(4) != 0);
-      if (stripe) {
-        link.close();
-        return;
+      if (!greeted) {
+        greeted = true;
+        long id = FieldReader.of(Arrays.copyOfRange(frame, 1, frame.length)).uint(4);
+        bundle = id == 0 ? null : bundles.computeIfAbsent(id, _ -> new Bundle());
+        if (bundle != null) {
+          bundle.stripes.add(this);
+        }
+        pass(frame);
+      } else if (bundle != null && frame.length > 0) {
+        bundle.add(frame);
+      } else if (frame.length == 0 || says.test(Envelope.decode(frame).message())) {
+        pass(frame);
       }
-      if (!greeted || frame.length == 0 || says.test(Envelope.decode(frame).message())) {
+    }
+
+    void pass(byte[] frame) {
+      if (far) {
+        onTheWay.add(frame);
+        loop.schedule(ONE_WAY, () -> link.send(onTheWay.remove()));
+      } else {
         link.send(frame);
       }
-      greeted = true;
     }
 
     @Override

@@ -11,22 +11,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a loss of power leaves of the last segment of a and b, while the ballot of c rots. */
+@ParameterizedClass(name = "far apart: {0}")
+@ValueSource(booleans = {false, true})
 class TornLogTest {
   private static final byte[] TORN_ENTRY = {0, 0, 0, 9, 2, 3, 4, 5, 6, 7, 8, 9, 0, 0, 0, 0, 0, 7};
 
   @TempDir Path root;
+  @Parameter boolean far;
 
   @Test
   @Execution(CONCURRENT)
   void aTornEntryAndADamagedBallotCostOnlyTime() throws Exception {
-    try (var cluster = new TestCluster(root, 3, 1 << 20).startAll()) {
+    try (var cluster = new TestCluster(root, 3, 1 << 20)) {
+      start(cluster);
       cluster.write("a", "w", 1, "k").positions();
       cluster.awaitLog(List.of("k"));
       cluster.stop("a", "b", "c");
@@ -50,7 +58,8 @@ class TornLogTest {
   @EnumSource
   @Execution(CONCURRENT)
   void soDoesOneInTheMiddleOfAHandover(Handover cut) throws Exception {
-    try (var cluster = new TestCluster(root, 3, 1 << 20).startAll()) {
+    try (var cluster = new TestCluster(root, 3, 1 << 20)) {
+      start(cluster);
       cluster.write("a", "w", 1, "k").positions();
       cluster.awaitLog(List.of("k"));
       long term = cluster.lead("a").lead("b").member("b").consensus.term();
@@ -86,6 +95,13 @@ class TornLogTest {
 
   private static Path segment(TestCluster cluster, String name) throws IOException {
     return cluster.journalFiles(name, "log-").getLast();
+  }
+
+  private void start(TestCluster cluster) throws IOException {
+    List<Faults> all = Stream.of("a", "b", "c").map(cluster::faults).toList();
+    all.forEach(faults -> faults.far = far);
+    cluster.startAll();
+    TestCluster.soon().until(() -> !far || all.stream().anyMatch(faults -> faults.hasStriped));
   }
 
   private static void cutTo(TestCluster cluster, String name, int bytes) throws IOException {

@@ -49,7 +49,7 @@ class ReleaseFourNightsTest extends ReleaseThreeSite {
 
   @Test
   void aBackupOfAllTablesIsRestoredWhole() throws Exception {
-    try (var cluster = origins(dir.resolve("new"), 1).start()) {
+    try (var cluster = backThen(origins(dir.resolve("new"), 1)).start()) {
       cluster.run("restore", "--from", dir.resolve("all-tables"));
       assertThat(rows(cluster)).containsExactlyInAnyOrderElementsOf(fact("backed_up"));
       requireNamedTable(cluster);

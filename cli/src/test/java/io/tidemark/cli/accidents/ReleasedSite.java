@@ -53,6 +53,10 @@ abstract class ReleasedSite {
 
   /** The site's origins, with their wall clocks set back to when its cut was still held. */
   ProcessCluster originsBackThen() throws IOException {
+    return backThen(origins(dir, 3));
+  }
+
+  ProcessCluster backThen(ProcessCluster cluster) throws IOException {
     Instant made = Files.getLastModifiedTime(dir.resolve("facts.json")).toInstant();
     Path library;
     try (var folders = Files.list(Path.of("/usr/lib"))) {
@@ -71,7 +75,6 @@ abstract class ReleasedSite {
             "FAKETIME_DONT_FAKE_MONOTONIC", "1",
             "FAKETIME_FORCE_MONOTONIC_FIX", "0",
             "NO_FAKE_STAT", "1");
-    ProcessCluster cluster = origins(dir, 3);
     cluster.origins.forEach(origin -> origin.environment.putAll(clock));
     return cluster;
   }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a whole build from undoing the versions that came after the one which its job read. The
  * commit takes the number that follows this history, so no other version can come between.
  *
- * @param reached the build reflects every change up to this position
+ * @param reached the position of the last change that the build has, before the first that it lacks
  * @param lost the edits that are damaged on every origin
  */
 record Lineage(

@@ -286,8 +286,14 @@ public final class Publication implements Closeable {
             .map(edits -> edits.manifest())
             .filter(site.versions()::isLost)
             .collect(Collectors.toSet());
+    // Sweeps and erasures after its last record say nothing of when the job read.
+    long reached =
+        Math.clamp(
+            seam.pastErasures(site.log(), lease.after()).stamp().at(),
+            Math.min(lease.after(), seam.first()),
+            seam.first());
     return new Lineage(
-        request, seam.first(), history, site.versions().holds(), site.versions().tenures(), lost);
+        request, reached, history, site.versions().holds(), site.versions().tenures(), lost);
   }
 
   private PublishResult build(

@@ -315,6 +315,19 @@ class LineageTest {
     publish(table, origin.log.head());
   }
 
+  @Test
+  void anErasureTakesNoOffsetsPastAnHourlyBuild() throws IOException {
+    long direct = origin.log.head();
+    origin.write(List.of(origin.log.from("feed", List.of(Change.delete("u7")), random)));
+    table.rows().remove("u7");
+    Model nightly = idleHourly();
+    origin.write(Change.erase("nobody"));
+    origin.holds.add(new Hold("unread", Hold.Kind.CUT, direct, 0, null, List.of(), 0, 0));
+    origin.publish(
+        nightly, TestOrigin.request(new Stamp(direct, Map.copyOf(origin.log.sources)), Set.of()));
+    assertThat(origin.table(3).digest()).isEqualTo(table.digest());
+  }
+
   private Model idleHourly() throws IOException {
     Model before = table.copy();
     table.row("u1").put("optout", "1");

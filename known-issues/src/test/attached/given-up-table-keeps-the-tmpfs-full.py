@@ -24,7 +24,10 @@ def test(r):
     ready = until(a.ready, 60)
     note(a.files(), a.brief("new"))
     dropped = r.reader("python", a.share, "old").get("k1")
-    return ready and "row" not in dropped, f"expected a ready agent and no dropped rows, got ready={ready} and {dropped}"
+    return (
+        ready and "row" not in dropped,
+        f"expected a ready agent and no dropped rows, got ready={ready} and {dropped}",
+    )
 
 
 run(test)

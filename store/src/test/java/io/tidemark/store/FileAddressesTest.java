@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The files of an agent's tables fit a process's addresses, however its list changes. */
 class FileAddressesTest {
   /** So many that each has 64 MiB of addresses, which is less than any disk has room. */
-  private static final int TABLES = (int) (Space.BYTES / 8 * 7 >> 26);
+  private static final int TABLES = (int) ((Space.BYTES / 8 * 7) >> 26);
 
   private final Fixtures.ManualClock clock = new Fixtures.ManualClock();
   @TempDir Path folder;

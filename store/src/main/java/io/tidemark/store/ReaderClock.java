@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.core.io.Clock;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** An attached reader's time, through all its files. It falls only when the history changes. */
@@ -17,7 +18,7 @@ final class ReaderClock {
 
   /** Takes a state's times, and the {@linkplain FileSource#log log} of its file. */
   long seconds(FileState.Times times, long ofFile) {
-    History was = known.get();
+    History was = Objects.requireNonNull(known.get());
     long log = ofFile == FileLayout.DAMAGED ? was.log : ofFile;
     long adoptions = times.logLeadMillis() == ViewClock.UNSET ? was.adoptions : times.adoptions();
     boolean restarts =

@@ -54,30 +54,29 @@ record Lineage(
   /** The history to compare the stamp with, which is rightly behind those of the kept builds. */
   VersionHistory beforeKept() {
     List<Published> kept = keptBuilds();
-    Input input = input();
     if (kept.isEmpty()) {
       return history;
     }
-    return history.through(
-        input != null
-            ? input.version
-            : ancestry().stream()
-                .dropWhile(kept::contains)
-                .mapToLong(Published::number)
-                .findFirst()
-                .orElse(0));
+    Published oldest =
+        ancestry().stream().takeWhile(kept::contains).reduce((_, next) -> next).orElse(null);
+    return oldest == null ? history : history.through(oldest.number() - 1);
   }
 
   private List<Published> keptBuilds() {
-    Input input = input();
     if (isExempt()) {
       return List.of();
-    } else if (input != null) {
-      return canKeep(input) ? history.buildsSince(input.version).orElseThrow() : List.of();
     }
-    // A job that stamps by offsets reads no version, so it has none of their changes.
-    List<Published> unseen = request.offsets() == null ? List.of() : unseen();
-    return unseen.stream().allMatch(this::hasEdits) ? unseen : List.of();
+    Input input = input();
+    List<Published> sinceCut =
+        input != null && canKeep(input)
+            ? history.buildsSince(input.version).orElseThrow()
+            : List.of();
+    // A warehouse has none of their changes, whenever the job took its cut.
+    List<Published> sinceOffsets = request.offsets() == null ? List.of() : unseen();
+    return Stream.concat(sinceCut.stream(), sinceOffsets.stream())
+        .distinct()
+        .filter(this::hasEdits)
+        .toList();
   }
 
   /** Refuses a build that would undo a rollback, or a build whose changes cannot be kept. */
@@ -92,7 +91,7 @@ record Lineage(
     }
     boolean proven =
         input != null && (input.hold != null || (request.cut() != null && request.point() != null));
-    if (!proven && keptBuilds().isEmpty()) {
+    if (!proven || request.offsets() != null) {
       checkByPosition(basis);
     }
   }
@@ -109,7 +108,9 @@ record Lineage(
             .mapToLong(hold -> input(hold).version)
             .min()
             .orElse(0);
-    String undone = numbers(unseen().stream().filter(build -> build.number() > cut));
+    List<Published> kept = keptBuilds();
+    String undone =
+        numbers(unseen().stream().filter(build -> build.number() > cut && !kept.contains(build)));
     if (!undone.isEmpty()) {
       throw refusal(
           "input that is not known to be later than version %s, which it would undo"
@@ -241,7 +242,18 @@ record Lineage(
         held.isEmpty()
             ? (name == null && isCutHeld() ? null : ended())
             : held.stream().filter(this::canKeep).findFirst().orElse(held.getLast());
-    return input == null || input.version == Hold.NO_VERSION ? null : input;
+    return input == null || input.version == Hold.NO_VERSION || isOnlyPosition(input)
+        ? null
+        : input;
+  }
+
+  /** Beside offsets, one position may stand for the direct writes night after night. */
+  private boolean isOnlyPosition(Input input) {
+    boolean mayBeSource =
+        input.read
+            && (input.hold != null
+                || (request.cut() != null && history.buildsSince(input.version).isEmpty()));
+    return request.offsets() != null && !mayBeSource && !canKeep(input);
   }
 
   private boolean isCutHeld() {

@@ -328,6 +328,29 @@ class LineageTest {
     assertThat(origin.table(3).digest()).isEqualTo(table.digest());
   }
 
+  @Test
+  void aLaterCutTakesNoOffsetsPastAnHourlyBuild() throws IOException {
+    Map<String, Long> offsets = feed();
+    feed();
+    Model nightly = idleHourly();
+    origin.publish(nightly, TestOrigin.request(new Stamp(read(cut()), offsets), Set.of()));
+    assertThat(origin.table(3).digest()).isEqualTo(table.digest());
+  }
+
+  @Test
+  void anOldPositionDoesNotHoldBackOffsetsThatHavePassedAnHourlyBuild() throws IOException {
+    long direct = origin.log.head();
+    feed();
+    Model nightly = idleHourly();
+    origin.publish(nightly, TestOrigin.request(new Stamp(direct, feed()), Set.of()));
+    assertThat(origin.table(3).digest()).isEqualTo(nightly.digest());
+  }
+
+  private Map<String, Long> feed() {
+    origin.write(List.of(origin.log.from("feed", List.of(Change.delete("nobody")), random)));
+    return Map.copyOf(origin.log.sources);
+  }
+
   private Model idleHourly() throws IOException {
     Model before = table.copy();
     table.row("u1").put("optout", "1");

@@ -86,6 +86,18 @@ To refuse the plain form on newer nodes would push callers to `/named`, but woul
 - **The other:** it was used over 10,000 loads ago.
 - **Why not refuse both:** no table could take more than 10,000 loads. A hash of each name would only move the limit, as the origins' memory is bounded.
 
+## A disk that took no write at a rollback, and works at the restart
+
+- **One run:** a host loses power just before a rollback, and restarts with no source in reach. It must serve the version on its disk.
+- **The other:** its disk fails just before the rollback. It serves the rollback from memory, loses power, and restarts on the mended disk with no source. It must not serve that version.
+- **Why not refuse both:** every crashed host would be unready through an outage. The disk has the same bytes in both, and a second note in memory goes with the power. To refuse the switch instead would keep a bad build served on each host with a broken disk. A 0.3.0 host that was killed before it noted a rollback leaves the same pair.
+
+## A host that is killed at its switch back from a rewrite
+
+This is a choice between three promises, and no proof. A rollback by a switch takes 2 s, a disk holds two tables, and a restart needs no source.
+Once the log calls for a new checkpoint, the disk has the old and the new one of the served version, and no room for the version before. A host that then switches back needs seconds for each GB to write it.
+Waiting for that would keep the bad build served on every host, to spare one that is killed and cut off in those seconds. That one is unready, and never wrong.
+
 ## The second reading
 
 | Case | Verdict | Left to try |

@@ -176,7 +176,7 @@ class LostSnapshotTest {
   }
 
   @Test
-  @ExpectedToFail("nothing rebuilds the list")
+  @ExpectedToFail("only a backup has the list's secret, and the keys that have left the log")
   void aLostListOfErasedKeysIsRebuilt() throws IOException {
     loseTheListOfErasedKeys();
     publishOneRow();

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.put;
 import static io.tidemark.store.Fixtures.settle;
@@ -293,6 +294,40 @@ class SharedRoomTest {
     passTime(shrunk);
     passTime(other);
     add(other, 10_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the copy is made before the old file goes",
+      withExceptions = AssertionError.class)
+  void aMoveToASmallerFileStaysUnderTheCap() throws IOException {
+    var peak = new AtomicLong();
+    tmpfs = new Tmpfs(() -> (1 << 30) - peak.accumulateAndGet(fileBytes(), Math::max), 2, 0);
+    var cap = new SharedCap(80 << 20, 2);
+    TableSettings settings = keeping(0).withShare(cap.newShare());
+    Table other = show("b", keeping(0).withShare(cap.newShare()));
+    Table shrunk = show("a", settings);
+    add(shrunk, 45_000);
+    delete(shrunk, 6000, 45_000);
+    fill(other);
+    assertThatThrownBy(() -> passTime(shrunk)).hasMessageContaining("smaller file");
+    shrunk.close();
+    open("a", -1, settings);
+    assertThat(peak).hasValueLessThanOrEqualTo(82 << 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reader has no thread, and would fault on a file that was emptied under it",
+      withExceptions = AssertionError.class)
+  void anIdleReaderKeepsNoMemoryOfADroppedTable() throws IOException {
+    show("a", keeping(0)).close();
+    try (var _ = new AttachedTable(folder.resolve("a"), clock)) {
+      SharedTables.drop(folder.resolve("a"));
+      clock.advance(Duration.ofMinutes(1));
+      assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+          .noneMatch(mapping -> mapping.contains(folder.toString()));
+    }
   }
 
   @Test

@@ -127,6 +127,10 @@ public final class ErasureList {
     return new ErasureList(logId, position, secret, other, erasureHistory, entries);
   }
 
+  public ErasureList notFollowing() {
+    return following(NO_LOG);
+  }
+
   public ErasureHistory erasureHistory() {
     return erasureHistory;
   }

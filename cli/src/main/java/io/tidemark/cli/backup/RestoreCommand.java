@@ -1,5 +1,7 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.transfer.backup.ErasureTransfer;
+import tools.jackson.databind.JsonNode;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.status.Drops;
 import io.tidemark.cli.StorePaths;
@@ -70,6 +72,11 @@ public final class RestoreCommand extends TablesAction {
       description = "Restore one table under another name.")
   @Nullable TableName as;
 
+  @Option(
+      names = "--only-erasures",
+      description = "Only rebuild a table's list of erased keys, which every origin has lost.")
+  boolean onlyErasures;
+
   /** One table's backup, which has passed every check. */
   private record Source(BackupFolder.Checked checked, Restoration plan) {}
 
@@ -79,11 +86,28 @@ public final class RestoreCommand extends TablesAction {
       cluster.urls(); // Wrong usage is told before any file is read.
     }
     BackupSet set = BackupSet.in(from).orElse(null);
-    if (set != null) {
+    if (onlyErasures) {
+      return repairList(set == null ? from : from.resolve(cluster.table().value()));
+    } else if (set != null) {
       return restoreSet(set);
     }
     Result done = restore(check(from, cluster.tables().isEmpty() ? null : cluster.table()));
     return result(done.forPrograms(), done.forPeople());
+  }
+
+  private int repairList(Path dir) throws IOException {
+    if (dryRun || forgetErasures || erasures != null || as != null) {
+      throw usage("--only-erasures takes only --from and one --table");
+    }
+    ErasureList list = BackupFolder.readErasures(dir, cluster.table().value());
+    try (Origins origins = cluster.connect(cluster.table())) {
+      JsonNode answer = ErasureTransfer.repair(origins, list);
+      return result(
+          answer,
+          answer.path("rebuilt").asBoolean()
+              ? "Rebuilt the list, of %d erased keys.".formatted(answer.path("erased_keys").asLong())
+              : "The origins do not report their list as lost, so nothing was changed.");
+    }
   }
 
   @Override

@@ -46,7 +46,23 @@ public record StoredErasures(BuildSite site, Job job) {
     Transfer stored = state.list();
     ErasureList list =
         stored == null ? ErasureList.empty(site.catalog().logId()) : read(stored.manifest());
-    long after = state.listedAt();
+    return advanced(list, state.listedAt(), state, position, unlisted);
+  }
+
+  /** An earlier list of this history, carried to a position by the log, which must be held. */
+  public ErasureList carriedOn(ErasureList earlier, Erasures state, long position, Consumer<byte[]> unlisted) {
+    ErasureList list = advanced(earlier, earlier.position(), state, position, unlisted);
+    return watchedAfter(earlier.position(), list, state);
+  }
+
+  private ErasureList watchedAfter(long after, ErasureList list, Erasures state) {
+    return Math.min(list.position(), state.last()) > after
+        ? new Watcher(site, job).watch(list, after)
+        : list;
+  }
+
+  private ErasureList advanced(
+      ErasureList list, long after, Erasures state, long position, Consumer<byte[]> unlisted) {
     long through = Math.min(position, state.last());
     var updates = new ArrayList<ErasureList.Entry>();
     var events = new ArrayList<ErasureEvent>();
@@ -67,10 +83,7 @@ public record StoredErasures(BuildSite site, Job job) {
 
   /** The same for a list that is stored or backed up, which a restore must be able to go by. */
   public ErasureList watched(Erasures state, long position, Consumer<byte[]> unlisted) {
-    ErasureList list = at(state, position, unlisted);
-    return Math.min(position, state.last()) > state.listedAt()
-        ? new Watcher(site, job).watch(list, state.listedAt())
-        : list;
+    return watchedAfter(state.listedAt(), at(state, position, unlisted), state);
   }
 
   private record Found(

@@ -1,5 +1,6 @@
 package io.tidemark.publish.erasure;
 
+import java.util.function.Consumer;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Erasures;
@@ -65,12 +66,16 @@ public final class ListKeeper {
     }
   }
 
-  /** The copies go first, as the keys are known only until the list lets the log go. */
   private ErasureList fold(Erasures state, Job job) throws IOException {
+    return store(seek -> new StoredErasures(site, job).watched(state, state.last(), seek), job);
+  }
+
+  /** The copies go first, as the keys are known only until the list lets the log go. */
+  ErasureList store(Function<Consumer<byte[]>, ErasureList> maker, Job job) throws IOException {
     var stored = new StoredErasures(site, job);
     List<SetAside.Kept> kept = setAside.get();
     var mentions = new Mentions(kept.stream().map(SetAside.Kept::record));
-    ErasureList list = stored.watched(state, state.last(), mentions::seek);
+    ErasureList list = maker.apply(mentions::seek);
     List<Long> ids =
         kept.stream().filter(one -> mentions.names(one.record())).map(SetAside.Kept::id).toList();
     if (!ids.isEmpty()) {

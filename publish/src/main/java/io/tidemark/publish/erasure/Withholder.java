@@ -101,7 +101,7 @@ public final class Withholder {
             && seed.get() != null
             && list != null
             && site.versions().isLost(list.manifest())
-        ? "its list of erased keys, which is damaged on every origin: put chunks/ back, or restore the table"
+        ? "its list of erased keys, which is damaged on every origin: put chunks/ back, or run `tidemark restore --only-erasures` on a backup that was taken since the restore"
         : null;
   }
 

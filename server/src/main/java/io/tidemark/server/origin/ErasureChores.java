@@ -42,14 +42,17 @@ final class ErasureChores {
     this.imported = imported;
   }
 
+  static ListKeeper keeper(BuildSite site, Consensus consensus, Duration retention) {
+    return new ListKeeper(
+        site,
+        new ErasureTimes(retention).chore(),
+        () -> consensus.sources().stream().flatMap(source -> source.kept().stream()).toList(),
+        ids -> consensus.submit(new Proposal.Redact(ids), DEADLINE));
+  }
+
   void start(Chores chores, Duration retention) {
     Duration pace = new ErasureTimes(retention).chore();
-    var keeper =
-        new ListKeeper(
-            site,
-            pace,
-            () -> consensus.sources().stream().flatMap(source -> source.kept().stream()).toList(),
-            ids -> consensus.submit(new Proposal.Redact(ids), DEADLINE));
+    ListKeeper keeper = keeper(site, consensus, retention);
     chores.every(
         LOOK_EVERY,
         "list the erased keys",

@@ -174,7 +174,8 @@ final class ServedTable {
     new CutRoutes(publisher.site()).register(http, seeds::awaited, proposer);
     new TicketRoutes(proposer, consensus::wallMillis).register(http);
     new ExportRoutes(publisher.site()).register(http);
-    new ErasureRoutes(publisher.site(), consensus::seed).register(http);
+    var listKeeper = ErasureChores.keeper(publisher.site(), consensus, options.logRetention());
+    new ErasureRoutes(publisher.site(), listKeeper, consensus::seed).register(http);
     http.get("/v1/catalog", Permission.OBSERVE, this::catalog);
     http.post(
         "/v1/read",

@@ -1,5 +1,8 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.publish.erasure.ListRepair;
+import io.tidemark.publish.erasure.ListKeeper;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.core.MalformedException;
 import io.tidemark.formats.Json;
@@ -20,7 +23,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a backup the list of erased keys, and seeds an empty cluster with one. */
+/** Gives a backup the list of erased keys, and takes one for an empty cluster or in place of a lost one. */
 public final class ErasureRoutes {
   /** Each takes the whole list into memory. */
   private static final int AT_ONCE = 2;
@@ -29,15 +32,18 @@ public final class ErasureRoutes {
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final BuildSite site;
+  private final ListKeeper keeper;
   private final Supplier<@Nullable RestorePoint> seed;
   private final Semaphore room = new Semaphore(AT_ONCE);
 
-  public ErasureRoutes(BuildSite site, Supplier<@Nullable RestorePoint> seed) {
+  public ErasureRoutes(BuildSite site, ListKeeper keeper, Supplier<@Nullable RestorePoint> seed) {
+this.keeper = keeper;
     this.site = site;
     this.seed = seed;
   }
 
   public void register(HttpServer http) {
+    http.post("/v1/erasures", Permission.ADMIN, this::repair);
     http.get("/v1/erasures", Permission.PUBLISH, this::list);
     http.post("/v1/seed/erasures", Permission.ADMIN, this::startRestore);
   }
@@ -79,17 +85,27 @@ public final class ErasureRoutes {
     if (started == null || !started.id().equals(id)) {
       throw new ApiException(404, "no_such_seed", "no seed with that id was started here");
     } else if (!started.finished()) {
-      work(job -> new StoredErasures(site, job).replace(read(request)));
+      work(job -> new StoredErasures(site, job).replace(asSeed(read(request))));
     }
     return Response.json(Json.object("erased_keys", site.erasures().state().keys()));
   }
 
+  private Response repair(Request request) {
+    var rebuilt = new AtomicBoolean();
+    work(job -> rebuilt.set(new ListRepair(site, keeper, job).from(read(request))));
+    return Response.json(
+        Json.object("rebuilt", rebuilt.get(), "erased_keys", site.erasures().state().keys()));
+  }
+
   /** Positions become 0, or 1 for an erasure that the seed's table does not reflect. */
-  private ErasureList read(Request request) throws IOException {
+  private ErasureList asSeed(ErasureList list) {
+    return list.carriedTo(site.catalog().logId(), erased -> erased > list.position() ? 1 : 0);
+  }
+
+  private static ErasureList read(Request request) throws IOException {
     try {
       // No list may be so large that reading it would take the origin's heap.
-      ErasureList list = ErasureList.read(request.stream(Runtime.getRuntime().maxMemory() / 4));
-      return list.carriedTo(site.catalog().logId(), erased -> erased > list.position() ? 1 : 0);
+      return ErasureList.read(request.stream(Runtime.getRuntime().maxMemory() / 4));
     } catch (MalformedException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }

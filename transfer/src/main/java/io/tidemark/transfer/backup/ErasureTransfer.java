@@ -125,11 +125,19 @@ public final class ErasureTransfer {
 
   /** The seed's table loses the rows of the keys that were erased after the list's own position. */
   public static void startRestore(Origins origins, String id, ErasureList list) throws IOException {
+    send(origins, Call.post("/v1/seed/erasures").query("id", id), list);
+  }
+
+  /** Has the origins rebuild their own list from this earlier one, if they have lost theirs. */
+  public static JsonNode repair(Origins origins, ErasureList list) throws IOException {
+    return Replies.tree(send(origins, Call.post("/v1/erasures"), list));
+  }
+
+  private static byte[] send(Origins origins, Call call, ErasureList list) throws IOException {
     var bytes = new ByteArrayOutputStream();
     list.writeTo(bytes);
-    origins.call(
-        Call.post("/v1/seed/erasures")
-            .query("id", id)
+    return origins.call(
+        call
             .body(Call.BINARY, bytes.toByteArray())
             .patience(PATIENCE)
             .retryFor(RETRY));

@@ -12,9 +12,8 @@ The origins state no digest for that version, so none is required of the result.
 
 **Test:** `AdmissionStoriesTest.aHostThatIsLeftOnARetiredVersionRepairsRotFromItsCheckpoint`.
 
-**Cost:** None. A host with no checkpoint of that version still refuses those shards until a version that it accepts comes.
-
-**Still open:** `AdmissionStoriesTest.aHostOnARetiredVersionRepairsRotThough…` shows that with a broken disk, and is expected to fail. No copy of those rows is then left to repair from, and the host refuses them.
+**Later:** The origins do keep a retired version's snapshot, for rollbacks, though no catalog offers it. A host now remembers the last that was offered of its version, and repairs from that if it has no checkpoint. `AdmissionStoriesTest.aHostOnARetiredVersionRepairsRotThough…` shows it with a broken disk.
+Once that snapshot has aged out too, or if the host has restarted since, it knows no copy of those rows, and refuses them.
 
 **Tried and dropped:** Between a delta and its checkpoint, repairing from the older checkpoint, with each delta replayed as changes at its position. It took about 160 lines.
 That is a second way to apply a delta, so its result had to match the digest that the table has kept. In the simulator, under writes, it repaired seven rotted rows, and was refused for good at the eighth.

@@ -48,15 +48,17 @@ class DamagedNotesTest extends TableStory {
     create("a", "b", "gone");
     try (RelayNode _ = relay();
         Subscriber _ = agent()) {
-      await().atMost(LIMIT).until(() -> Files.exists(dir.resolve("relay/tables/gone/stream/catalog")));
+      await()
+          .atMost(LIMIT)
+          .until(() -> Files.exists(dir.resolve("relay/tables/gone/stream/catalog")));
       run("table", "drop", "gone", "--yes");
       await().atMost(LIMIT).until(() -> files.stream().allMatch(Files::exists));
     }
     for (Path file : files) {
       // A tmpfs has no sectors to go bad.
       if (damage != Damage.READ_ERROR || !file.startsWith(shared)) {
-inflict(damage, file);
-}
+        inflict(damage, file);
+      }
     }
 
     try (RelayNode _ = relay();

@@ -19,7 +19,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Ann is erased before a backup and Bob after it. Then the origin loses both copies of its list. */
+/**
+ * Ann is erased before a backup and Bob after it. Then the origin loses both copies of its list.
+ */
 class LostErasureListTest extends TableStory {
   private final Set<String> lists = new HashSet<>();
   private Path backup;
@@ -52,7 +54,8 @@ class LostErasureListTest extends TableStory {
     origin = new OneOrigin(dir, Duration.ofSeconds(1));
     await()
         .atMost(LIMIT.multipliedBy(2))
-        .until(() -> Catalog.fromBytes(origin.http().call(Call.get("/v1/catalog"))).logAfter() >= 2);
+        .until(
+            () -> Catalog.fromBytes(origin.http().call(Call.get("/v1/catalog"))).logAfter() >= 2);
     loseTheList();
     assertThat(repair(backup).err()).contains("use a later backup");
   }

@@ -5,6 +5,7 @@ import io.tidemark.core.VersionChain;
 import io.tidemark.store.Table;
 import java.util.BitSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which {@link Step} the table needs next: a load, a repair, a refresh, or none. */
@@ -29,6 +30,9 @@ final class Needs {
   private final LastServed lastServed;
   private final DeltasOnDisk leftovers;
   private final WayBack wayBack;
+
+  /** The served version's snapshot, as last offered. The origins keep it for rollbacks. */
+  private @Nullable Step lastOwn;
 
   Needs(
       ReplicaParts parts, Outcomes outcomes, Admission admission, Keeper keeper, WayBack wayBack) {
@@ -63,6 +67,9 @@ final class Needs {
             outcomes::failedToFit,
             leftovers::bytesToFetch,
             (after, through) -> parts.served().logBytes(parts.feed().heldThrough(after), through));
+    Step own =
+        table.loaded() && !parts.served().foreign() ? routes.snapshot(table.version()) : null;
+    lastOwn = own == null ? lastOwn : own;
     // With no source, the catalog on the disk may be older than what was last served.
     Step needed = parts.feed().upstream() == null ? retake(catalog) : null;
     needed =
@@ -198,21 +205,30 @@ final class Needs {
         || parts.integrity().whollyDamaged()
         || cannotWait) {
       Step whole = routes.snapshot(wanted);
-      return whole != null || own != null ? whole : fromCheckpoint(damaged);
+      return whole != null || own != null ? whole : ofRetired(catalog, damaged);
     }
     return parts.integrity().searching() ? null : repairFrom(own.asChain(), damaged);
   }
 
-  /** The origins keep no snapshot of a retired version, so a host that stays on one has its own. */
-  private @Nullable Step fromCheckpoint(BitSet damaged) {
-    VersionChain kept = keeper.checkpointOf(table.version());
+  /** No catalog offers a retired version's snapshot. */
+  private @Nullable Step ofRetired(Catalog catalog, BitSet damaged) {
+    VersionChain kept =
+        Stream.concat(
+                Stream.ofNullable(keeper.checkpointOf(table.version())),
+                Stream.ofNullable(lastOwn)
+                    .filter(own ->
+                        own.version() == table.version()
+                            && own.commit().equals(parts.served().commit()))
+                    .filter(own -> own.transfer().position() >= catalog.logAfter())
+                    .map(Step::asChain))
+            .filter(chain -> outcomes.usable(chain.links()))
+            .findFirst()
+            .orElse(null);
     Integrity integrity = parts.integrity();
     // A change that meets rot is dropped, so the digest may differ though the checkpoint is right.
     boolean located =
         !integrity.lacksGroups() && !integrity.searching() && !integrity.whollyDamaged();
-    return kept != null && outcomes.usable(kept.links()) && (integrity.digestsHold() || located)
-        ? repairFrom(kept, damaged)
-        : null;
+    return kept != null && (integrity.digestsHold() || located) ? repairFrom(kept, damaged) : null;
   }
 
   private Step repairFrom(VersionChain chain, BitSet damaged) {

@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static io.tidemark.store.Fixtures.apply;
 import static io.tidemark.store.Fixtures.put;
 import static io.tidemark.store.Fixtures.settle;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -308,7 +308,7 @@ class SharedRoomTest {
     Table other = show("b", keeping(0).withShare(cap.newShare()));
     Table shrunk = show("a", settings);
     add(shrunk, 45_000);
-    delete(shrunk, 6000, 45_000);
+    delete(shrunk, 10_000, 45_000);
     fill(other);
     assertThatThrownBy(() -> passTime(shrunk)).hasMessageContaining("smaller file");
     shrunk.close();

@@ -1,7 +1,5 @@
 package io.tidemark.cli.backup;
 
-import io.tidemark.transfer.backup.ErasureTransfer;
-import tools.jackson.databind.JsonNode;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.status.Drops;
 import io.tidemark.cli.StorePaths;
@@ -15,6 +13,7 @@ import io.tidemark.transfer.backup.Backup;
 import io.tidemark.transfer.backup.BackupFolder;
 import io.tidemark.transfer.backup.BackupSet;
 import io.tidemark.transfer.backup.DropTransfer;
+import io.tidemark.transfer.backup.ErasureTransfer;
 import io.tidemark.transfer.backup.Restoration;
 import io.tidemark.transfer.backup.Seeding;
 import java.io.IOException;
@@ -28,6 +27,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** Checks a backup, and seeds an empty cluster with it. */
 @Command(
@@ -105,7 +105,8 @@ public final class RestoreCommand extends TablesAction {
       return result(
           answer,
           answer.path("rebuilt").asBoolean()
-              ? "Rebuilt the list, of %d erased keys.".formatted(answer.path("erased_keys").asLong())
+              ? "Rebuilt the list, of %d erased keys."
+                  .formatted(answer.path("erased_keys").asLong())
               : "The origins do not report their list as lost, so nothing was changed.");
     }
   }

@@ -86,7 +86,9 @@ public final class LostTables {
         " is damaged or missing in chunks/ on every origin"
             + (allAnswer ? "" : " that answers (a silent one may have it: keep its disk)");
     if (contains(control.erasures().list())) {
-      return "the list of erased keys" + damaged + ", so no table can be built: rebuild it from a backup with `tidemark restore --only-erasures`";
+      return "the list of erased keys"
+          + damaged
+          + ", so no table can be built: rebuild it from a backup with `tidemark restore --only-erasures`";
     }
     List<Published> versions =
         control.history().all().reversed().stream()

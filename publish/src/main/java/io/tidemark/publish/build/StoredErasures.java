@@ -50,7 +50,8 @@ public record StoredErasures(BuildSite site, Job job) {
   }
 
   /** An earlier list of this history, carried to a position by the log, which must be held. */
-  public ErasureList carriedOn(ErasureList earlier, Erasures state, long position, Consumer<byte[]> unlisted) {
+  public ErasureList carriedOn(
+      ErasureList earlier, Erasures state, long position, Consumer<byte[]> unlisted) {
     ErasureList list = advanced(earlier, earlier.position(), state, position, unlisted);
     return watchedAfter(earlier.position(), list, state);
   }

@@ -1,6 +1,5 @@
 package io.tidemark.publish.erasure;
 
-import java.util.function.Consumer;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Erasures;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 

@@ -49,9 +49,10 @@ public record ListRepair(BuildSite site, ListKeeper keeper, Job job) {
   /** Without what only a backup notes. */
   private static ErasureList asStored(ErasureList list) {
     ErasureHistory noted = list.erasureHistory();
-    return list.notFollowing().with(
-        ErasureHistory.from(noted.since(), noted.withheld())
-            .plus(noted.events())
-            .withWatches(noted.watches()));
+    return list.notFollowing()
+        .with(
+            ErasureHistory.from(noted.since(), noted.withheld())
+                .plus(noted.events())
+                .withWatches(noted.watches()));
   }
 }

@@ -716,7 +716,6 @@ class AdmissionStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("nobody keeps a copy of a retired version for it")
   void aHostOnARetiredVersionRepairsRotThoughItsDiskKeptNothing() {
     start();
     host().host.disk().broken(true);
@@ -738,6 +737,8 @@ class AdmissionStoriesTest {
     until(() -> host().health().state() == DIVERGED);
     sim.runFor(ofSeconds(60));
     assertThat(host().health().state()).isNotEqualTo(DIVERGED);
+    assertThat(host().health().version()).isEqualTo(2);
+    host().reader().requireExact();
   }
 
   /** Returns the former log. The host has room for half of the other rows beside its own. */

@@ -1,8 +1,5 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.publish.erasure.ListRepair;
-import io.tidemark.publish.erasure.ListKeeper;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.core.MalformedException;
 import io.tidemark.formats.Json;
@@ -16,14 +13,20 @@ import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.StoredErasures;
+import io.tidemark.publish.erasure.ListKeeper;
+import io.tidemark.publish.erasure.ListRepair;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a backup the list of erased keys, and takes one for an empty cluster or in place of a lost one. */
+/**
+ * Gives a backup the list of erased keys, and takes one for an empty cluster or in place of a lost
+ * one.
+ */
 public final class ErasureRoutes {
   /** Each takes the whole list into memory. */
   private static final int AT_ONCE = 2;
@@ -37,7 +40,7 @@ public final class ErasureRoutes {
   private final Semaphore room = new Semaphore(AT_ONCE);
 
   public ErasureRoutes(BuildSite site, ListKeeper keeper, Supplier<@Nullable RestorePoint> seed) {
-this.keeper = keeper;
+    this.keeper = keeper;
     this.site = site;
     this.seed = seed;
   }

@@ -137,9 +137,6 @@ public final class ErasureTransfer {
     var bytes = new ByteArrayOutputStream();
     list.writeTo(bytes);
     return origins.call(
-        call
-            .body(Call.BINARY, bytes.toByteArray())
-            .patience(PATIENCE)
-            .retryFor(RETRY));
+        call.body(Call.BINARY, bytes.toByteArray()).patience(PATIENCE).retryFor(RETRY));
   }
 }

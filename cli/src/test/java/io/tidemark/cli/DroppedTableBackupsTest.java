@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -99,19 +100,33 @@ class DroppedTableBackupsTest extends TableStory {
 
   @Test
   void aStandbyDropsItsCopyUnlessItHasTakenOver() throws Exception {
-    create("spend", "ids", "kept");
+    String[] all = {"spend", "ids", "kept", "fed"};
+    create(all);
     try (var standby = OneOrigin.awaitingRestore(dir.resolve("standby"))) {
-      for (String table : new String[] {"spend", "ids", "kept"}) {
+      for (String table : all) {
         done(standby.run("table", "create", table, "--no-builds", "--await-restore"));
         done(standby.run("follow", "--from", origin.url(), "--table", table, "--until-end"));
       }
+      done(standby.run("sources", "retire", "tidemark.followed", "--table", "fed"));
+      String record =
+          "{'source': 's', 'after': -1, 'through': 0, 'changes': [{'op': 'delete', 'key': 'x', 'offset': 0}]}";
+      standby.call(
+          Call.post("/v1/changes")
+              .query("table", "fed")
+              .json(record.replace('\'', '"').getBytes(UTF_8)));
+      done(standby.run("follow", "--from", origin.url(), "--table", "fed", "--until-end"));
       done(standby.run("sources", "retire", "tidemark.followed", "--table", "spend"));
-      run("table", "drop", "ids", "--yes");
-      run("table", "drop", "spend", "--yes");
+      for (String table : all) {
+        run("table", "drop", table, "--yes");
+      }
       assertThat(standby.run("follow", "--from", origin.url(), "--table", "ids").err())
           .contains("dropped the table ids");
+      for (String used : new String[] {"spend", "fed"}) {
+        assertThat(standby.run("follow", "--from", origin.url(), "--table", used).err())
+            .contains("It is kept here");
+      }
       assertThat(standby.run("table", "list").out())
-          .contains("spend", "kept")
+          .contains("spend", "kept", "fed ")
           .doesNotContain("ids");
     }
   }

@@ -129,7 +129,7 @@ class ErasedBacklogTest {
   void aFollowerAsksAboutOthersErasuresAlone() throws IOException {
     erase("ann");
     // The bad line ends the follower before it can prove.
-    String lines = "{'op': 'erase', 'key': 'bob'}\n";
+    String lines = "{'op': 'erase', 'key': 'bob'}\n".repeat(2);
     Path file = Files.writeString(dir.resolve("feed"), json(lines + "bad\n"));
     assertThat(origin.run("write", "--follow", file).err()).contains("line 2");
     lines += "{" + put("bob") + "}\n";

@@ -352,6 +352,26 @@ class TableGrantsTest {
   }
 
   @Test
+  void soDoesTheDefaultTable() throws Exception {
+    issue("regranted=relay");
+    try (var node =
+            RelayNode.start(
+                node("regranted", List.of(origin.node().http())),
+                BulkSettings.defaults(),
+                StreamSettings.defaults());
+        var caller = new Origins(List.of(node.node().http()), Credentials.load(pki("admin")))) {
+      for (String grant : new String[] {"relay", "relay:users", "relay"}) {
+        issue("regranted=" + grant);
+        await()
+            .atMost(LIMIT)
+            .until(() ->
+                Replies.tree(caller.call(Call.get("/v1/carried-tables"))).has("default")
+                    == grant.equals("relay"));
+      }
+    }
+  }
+
+  @Test
   void aRelayStaysReadyWhenATableOnItsListIsDropped() throws Exception {
     issue("listing=relay");
     TableStory.done(as("admin", "table", "create", "brief", "--no-builds"));

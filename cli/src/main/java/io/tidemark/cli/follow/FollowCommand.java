@@ -18,6 +18,7 @@ import io.tidemark.follow.Rewrites;
 import io.tidemark.follow.Upstream;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -94,13 +95,13 @@ public final class FollowCommand extends Action {
         // With another name, the clusters do not mean the same tables by their names.
         var dropped =
             fromTable == null || fromTable.equals(cluster.table())
-                ? new DroppedTables(primary, this::connectTo, this::progress)
+                ? new DroppedTables(primary, cluster.table(), this::connectTo, this::progress)
                 : null) {
       try {
         return follow(theirs, dropped);
-      } catch (RefusedException e) {
-        if (dropped != null && e.code().equals("no_such_table")) {
-          dropped.tryCopy();
+      } catch (RefusedException | Failure e) {
+        if (dropped != null && !erasuresBack) {
+          dropped.tryCopy(); // It may have ended because its table was dropped.
         }
         throw e;
       }

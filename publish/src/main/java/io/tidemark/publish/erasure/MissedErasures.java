@@ -11,8 +11,9 @@ import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Logged;
 import io.tidemark.publish.build.StoredErasures;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,8 @@ final class MissedErasures {
 
   private final BuildSite site;
 
-  /** A followed file's changes have no source, so its own erasures are known by their keys. */
-  private final Set<ChunkId> own = new HashSet<>();
+  /** A followed file's changes have no source, so its own erasures are counted by their keys. */
+  private final Map<ChunkId, Integer> own = new HashMap<>();
 
   private @Nullable ErasureList keys;
   private long read;
@@ -35,7 +36,7 @@ final class MissedErasures {
   }
 
   synchronized void expectOwn(byte[] key) {
-    own.add(ChunkId.of(key));
+    own.merge(ChunkId.of(key), 1, Integer::sum);
   }
 
   /** Blocks while it reads what has been erased since the last call. */
@@ -103,8 +104,12 @@ final class MissedErasures {
   }
 
   private boolean isOwn(Logged erasure, Set<String> ownSources) {
-    return erasure.source().isEmpty()
-        ? own.remove(ChunkId.of(erasure.change().key()))
-        : ownSources.contains(erasure.source());
+    if (!erasure.source().isEmpty()) {
+      return ownSources.contains(erasure.source());
+    }
+    ChunkId key = ChunkId.of(erasure.change().key());
+    boolean expected = own.containsKey(key);
+    own.computeIfPresent(key, (_, count) -> count > 1 ? count - 1 : null);
+    return expected;
   }
 }

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -86,8 +87,17 @@ public final class RelayNode implements RunningNode {
     http.metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
     http.server()
         .onUnknownTable(table -> {
-          throw ApiException.unavailable("this relay does not carry the table " + table);
+          throw notCarried(table);
         });
+    // The default table's routes are the port's own, and outlast it.
+    http.server()
+        .get(
+            "/v1/catalog",
+            Permission.OBSERVE,
+            _ ->
+                Optional.ofNullable(tables.get(TableName.DEFAULT))
+                    .orElseThrow(() -> notCarried(TableName.DEFAULT))
+                    .catalog());
     http.server().wholeNode().get(TableWatch.CARRIED_PATH, Permission.OBSERVE, this::carried);
     http.start(this::whyNotReady, this::whyNotReady, this::status, Json.object());
     watch =
@@ -139,6 +149,10 @@ public final class RelayNode implements RunningNode {
     } catch (IOException e) {
       LOG.warn("could not look through the tables on the disk: {}", Failures.describe(e));
     }
+  }
+
+  private static ApiException notCarried(TableName table) {
+    return ApiException.unavailable("this relay does not carry the table " + table);
   }
 
   Map<TableName, RelayedTable> tables() {

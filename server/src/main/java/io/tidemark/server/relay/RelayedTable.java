@@ -67,8 +67,8 @@ final class RelayedTable {
             streamSettings);
     HttpServer port = host.http().server();
     routes = name.isDefault() ? port : port.newView();
-    routes.get("/v1/catalog", Permission.OBSERVE, _ -> catalog());
     if (!name.isDefault()) {
+      routes.get("/v1/catalog", Permission.OBSERVE, _ -> catalog());
       routes.serveAs(name);
     }
   }
@@ -117,7 +117,7 @@ final class RelayedTable {
     return bulk;
   }
 
-  private Response catalog() {
+  Response catalog() {
     Catalog catalog = relay.catalogForNewcomers();
     if (catalog == null) {
       throw ApiException.unavailable("this relay has not heard from an origin yet");

@@ -1,0 +1,67 @@
+package io.tidemark.follow;
+
+import io.tidemark.api.status.FleetStatus;
+import io.tidemark.api.status.TableList;
+import io.tidemark.api.write.Copy;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.Ticket;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import tools.jackson.databind.JsonNode;
+
+/** A named table that follows another cluster's, and goes with it unless it may be a last copy. */
+record StandbyTable(Origins origins) {
+  /** Says what it did, if the table follows one of these logs. */
+  Optional<String> dropIfCopyOf(List<UUID> dropped, Origins cluster) {
+    JsonNode answer = get("/v1/seed");
+    JsonNode seed = answer.path("seed");
+    String former = seed.path("former_log").asString("");
+    if (!seed.path("id").asString("").equals(Copy.SEED)
+        || dropped.stream().noneMatch(log -> log.toString().equals(former))) {
+      return Optional.empty();
+    } else if (seed.path("last_direct_write").asLong(0) > 0
+        || hasOwnRecords()
+        || hasOwnBuild()
+        || hasSubscribers()) {
+      return Optional.of(
+          "the followed cluster has dropped the table %s. It is kept here, as it has been used here: `tidemark table drop` removes it"
+              .formatted(origins.table()));
+    }
+    Ticket.onceForTables(
+        cluster,
+        Call.of("DELETE", TableList.PATH + "/" + origins.table())
+            .query("log_id", answer.path("log_id").asString()));
+    return Optional.of(
+        "dropped the table %s, as the followed cluster has".formatted(origins.table()));
+  }
+
+  private boolean hasOwnRecords() {
+    List<JsonNode> sources = get("/v1/sources").path("sources").valueStream().toList();
+    return sources.stream()
+        .filter(source -> source.path("name").asString().equals(Copy.SOURCE))
+        .anyMatch(copy ->
+            copy.path("retired").asBoolean()
+                || sources.stream()
+                    .anyMatch(source ->
+                        source.path("position").asLong() > copy.path("position").asLong()));
+  }
+
+  /** A table with no builds starts with an empty version. */
+  private boolean hasOwnBuild() {
+    return get("/v1/versions")
+        .path("versions")
+        .valueStream()
+        .anyMatch(version -> version.path("version").asLong() > 1 && !Taken.isFollowed(version));
+  }
+
+  private boolean hasSubscribers() {
+    return Replies.as(FleetStatus.class, get("/v1/fleet")).totals().subscribers() > 0;
+  }
+
+  private JsonNode get(String path) {
+    return Replies.tree(origins.call(Call.get(path)));
+  }
+}

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the log and the settings give a peer different addresses, they are tried in turn. Either
  * may be out of date.
+ *
+ * <p>Only the process that answers at a peer's address speaks for that peer. Another of that name,
+ * such as one that was removed while it was frozen, is ignored and told so.
  */
 final class Links {
   private static final int FORMAT = 3;
@@ -75,11 +78,18 @@ final class Links {
 
     /** The peer has closed its tripwire, as it does when it dies or dials again. */
     void onTripped(String peer);
+
+    /** A peer, which knows these members, reaches another process under this member's name. */
+    void onNamesake(Members theirs);
   }
 
   private final Env env;
   private final Settings settings;
   private final Inbox inbox;
+
+  /** Tells this process from others of its name. Release 0.4.0 gives none, which reads as 0. */
+  private final long process;
+
   private final Map<String, Pair> pairs = new TreeMap<>();
   private final Map<String, Outgoing> striped = new TreeMap<>();
   private final List<Outgoing> outgoing = new ArrayList<>();
@@ -93,6 +103,7 @@ final class Links {
     this.env = env;
     this.settings = settings;
     this.inbox = inbox;
+    this.process = (env.clock().wallMillis() * 1_000_000 + env.clock().nanos()) | 1;
     this.members = settings.founders();
   }
 
@@ -173,7 +184,7 @@ final class Links {
         if (now - caller.heardAt > ABANDONED_NANOS) {
           caller.drop();
         } else {
-          caller.link.send(PING);
+          caller.ping();
         }
       }
       outgoing.stream()
@@ -225,6 +236,8 @@ final class Links {
     private String address;
     private String otherAddress;
     private boolean answered = true;
+    private long answerer;
+    private long answeredAt;
     private @Nullable Link link;
     private @Nullable Tripwire tripwire;
 
@@ -281,11 +294,12 @@ final class Links {
         otherAddress = tried;
       }
       answered = false;
+      answerer = 0;
       if (equals(striped.get(peer))) {
         long bundle = env.random().nextLong(1, Long.MAX_VALUE);
         link = new StripedLink(this, receiver -> connect(receiver, out -> out.uint(4, bundle)));
       } else {
-        link = connect(this, _ -> {});
+        link = connect(this, out -> out.bool(8, true));
       }
       deadline = now + CONNECT_NANOS;
     }
@@ -297,7 +311,10 @@ final class Links {
               FORMAT,
               out ->
                   purpose.accept(
-                      out.string(1, settings.self()).strings(2, founders()).string(3, peer))));
+                      out.string(1, settings.self())
+                          .strings(2, founders())
+                          .string(3, peer)
+                          .fixed(7, process))));
       return opened;
     }
 
@@ -327,11 +344,22 @@ final class Links {
           link != null && link.peerMayBe(Role.ORIGIN) && link.peerMayBeNamed(peer),
           "its credentials are for another node");
       if (frame.length > 0) {
-        String refusal = new Decoder(frame).string();
-        drop();
-        onClose(refusal);
-        return;
+        var in = new Decoder(frame);
+        String refusal = in.string();
+        if (!refusal.isEmpty()) {
+          drop();
+          onClose(refusal);
+          return;
+        }
+        FieldReader said = in.fields();
+        answerer = said.fixed(1);
+        Members theirs = said.optionalMessage(2, Members::read);
+        if (theirs != null) {
+          inbox.onNamesake(theirs);
+          return;
+        }
       }
+      answeredAt = env.clock().nanos();
       problem = "";
       answered = true;
       if (tripwire == null && equals(Objects.requireNonNull(pairs.get(peer)).prompt)) {
@@ -392,7 +420,9 @@ final class Links {
 
     private StripedLink.@Nullable Assembler assembler;
 
-    private long heardAt = env.clock().nanos();
+    private final long calledAt = env.clock().nanos();
+    private long heardAt = calledAt;
+    private long caller;
 
     Incoming(Link link) {
       this.link = link;
@@ -409,7 +439,7 @@ final class Links {
         for (byte[] whole : assembler == null ? List.of(frame) : assembler.add(frame)) {
           // Raft itself tells guests from members, by the log id in each message.
           Envelope envelope = Envelope.decode(whole);
-          if (envelope != null) {
+          if (envelope != null && rival() == null) {
             inbox.receive(from, envelope);
           }
         }
@@ -443,7 +473,36 @@ final class Links {
                 .orElseGet(StripedLink.Assembler::new);
       }
       from = name;
+      caller = in.fixed(7);
+      link.send(in.bool(8) ? word(null) : PING);
+    }
+
+    /** Only for a caller that names its process: an earlier release takes it for a refusal. */
+    private byte[] word(@Nullable Members forNamesake) {
+      var out = new Encoder().string("");
+      new FieldWriter(out).fixed(1, process).message(2, forNamesake, Members::write);
+      return out.toBytes();
+    }
+
+    /** The link on which another process answers under the caller's name, if there is one. */
+    private @Nullable Outgoing rival() {
+      Pair pair = from == null ? null : pairs.get(from);
+      return pair != null && pair.prompt.isUp() && pair.prompt.answerer != caller
+          ? pair.prompt
+          : null;
+    }
+
+    /** A rival that still answers so long after the call is not the caller's former process. */
+    void ping() {
       link.send(PING);
+      Outgoing rival = rival();
+      if (rival != null
+          && caller != 0
+          && bundle == 0
+          && rival.answeredAt - calledAt > SILENCE_NANOS
+          && rival.address.equals(members.addresses().get(rival.peer))) {
+        link.send(word(members));
+      }
     }
 
     void drop() {

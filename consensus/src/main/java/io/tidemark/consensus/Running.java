@@ -158,6 +158,11 @@ final class Running implements Output, Links.Inbox {
   }
 
   @Override
+  public void onNamesake(Members theirs) {
+    guard(() -> raft.onNamesake(theirs));
+  }
+
+  @Override
   public void receive(String from, Envelope envelope) {
     guard(() -> {
       long now = env.clock().nanos();

@@ -180,8 +180,12 @@ final class Fleet {
     int discards;
 
     Origin(String name) {
+      this(name, name);
+    }
+
+    Origin(String name, String machine) {
       this.name = name;
-      this.host = sim.host(name);
+      this.host = sim.host(machine);
     }
 
     void start() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.consensus.Fleet.Origin;
 import io.tidemark.consensus.journal.DamageException;
 import io.tidemark.simkit.Seed;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,28 @@ class RaftDriverTest {
     fleet.origins.forEach(Origin::start);
     fleet.sim.runUntil(() -> fleet.leader() != null, ofSeconds(2));
     assertThat(fleet.leader().lastWrite).isGreaterThanOrEqualTo(saved);
+  }
+
+  @Test
+  void aFrozenMemberWhoseNameHasPassedToAnotherMachineDisturbsNobodyAndStops() {
+    Fleet far = new Fleet(1, 5);
+    far.sim.network().delay(Duration.ofMillis(20), Duration.ofNanos(200_000));
+    far.settle();
+    Fleet.Origin former = far.follower();
+    former.host.pause();
+    Fleet.Origin heir = far.new Origin(former.name, "new");
+    heir.host.disk().restore(former.host.disk().copy());
+    heir.start();
+    far.leader()
+        .driver
+        .change(far.leader().status().members().with(heir.name, heir.host.address()));
+    far.sim.runFor(Duration.ofSeconds(10));
+    assertThat(heir.status().leader()).isNotNull();
+
+    former.host.resume();
+    assertThat(far.worstMillisOver(Duration.ofSeconds(10))).isLessThan(200);
+    assertThat(former.driver.failed().exceptionNow()).hasMessageContaining("has been removed");
+    assertThat(heir.driver.failed()).isNotDone();
   }
 
   @Test

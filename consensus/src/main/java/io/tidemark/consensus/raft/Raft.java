@@ -191,6 +191,20 @@ public final class Raft {
     }
   }
 
+  /**
+   * Takes a peer's word that another process runs under this member's name, and stops if the name
+   * has since been given to another address.
+   */
+  public void onNamesake(Members theirs) {
+    String own = self.members().addresses().get(self.name);
+    if (!self.isEmpty()
+        && own != null
+        && theirs.version() > members().version()
+        && !own.equals(theirs.addresses().get(self.name))) {
+      throw new RemovedException(theirs);
+    }
+  }
+
   private void sawIncarnation(String member, long incarnation) {
     if (self.sawIncarnation(member, incarnation)) {
       election.onNewRound();

@@ -3,6 +3,7 @@ package io.tidemark.origin.consensus;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Node;
@@ -134,7 +135,7 @@ public final class Consensus {
             loops.checks.workers(),
             tables,
             applier,
-            proposer::submit,
+            proposal -> proposer.submit(proposal, () -> mayOpenWindow(proposal)),
             group.writeMemory);
     caps = new RateCaps(env.clock());
     succession =
@@ -169,6 +170,18 @@ public final class Consensus {
 
   public Membership membership() {
     return membership;
+  }
+
+  /** Whether it has an increment whose counter may have expired. */
+  private boolean mayOpenWindow(Proposal proposal) {
+    if (!(proposal instanceof Proposal.Save save)) {
+      return false;
+    }
+    boolean anyExpires = applier.cursors(1).hasDeadlines();
+    return save.parts().stream()
+        .flatMap(part -> part.changes().stream())
+        .filter(change -> change.op().effect() == Change.Op.INCREMENT)
+        .anyMatch(change -> anyExpires || change.tags().hasDeadlines());
   }
 
   /** Takes a proposal as the leader. */
@@ -386,6 +399,9 @@ public final class Consensus {
   /** Trouble with this member's disk or links, in words, or null. */
   public @Nullable String problem() {
     String sickness = Optional.ofNullable(sickness()).orElseGet(this::loss);
+    if (sickness == null && isLeader() && group.clock.isInDoubt()) {
+      return "the origins' clocks disagree on how long an outage took, so expired tags may show, and writes that need the time are refused. Set the clocks, or start another origin";
+    }
     return sickness == null && room.isLow()
         ? "the disk is nearly full; writes are refused unless a majority of origins has room"
         : sickness;

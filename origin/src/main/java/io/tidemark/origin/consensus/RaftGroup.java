@@ -66,6 +66,7 @@ public final class RaftGroup {
   final Env env;
   final long clockId;
   final MemberClocks clocks;
+  final LeaderClock clock;
   final Replication replication;
   final DiskRoom room;
   final WriteMemory writeMemory = new WriteMemory(Runtime.getRuntime().maxMemory());
@@ -104,7 +105,7 @@ public final class RaftGroup {
     writeLinks = newLinks();
     wallClocks =
         new PeerClocks(env.clock(), links, () -> membership().otherVoters(), this::onClockHeard);
-    var clock =
+    clock =
         new LeaderClock(
             env.clock(), () -> status().members().voters().size(), wallClocks::readings);
     replication = new Replication(env, journal, options, highWater, clock, new Changes());
@@ -119,8 +120,14 @@ public final class RaftGroup {
             name -> isReady.test(name),
             others -> tables.values().forEach(table -> table.peers(others)),
             name -> defaultTable().applier().member(name));
-    forwarder =
-        forwarderOf(TableDefinition.DIRECTORY, env.loop(), replication.directoryProposer()::submit);
+    forwarder = forwarderOf(TableDefinition.DIRECTORY, env.loop(), this::lead);
+  }
+
+  /** A time that is in doubt may take a lapsed ticket for an open one. */
+  private CompletableFuture<Outcome> lead(Proposal proposal) {
+    return replication
+        .directoryProposer()
+        .submit(proposal, () -> TableCommand.of(proposal) instanceof TableCommand.Ticketed);
   }
 
   private PeerLinks newLinks() {
@@ -246,7 +253,8 @@ public final class RaftGroup {
   private CompletableFuture<Consumer<FieldWriter>> answer(PeerRequest request) {
     return switch (request) {
       case PeerRequest.AskTime _ ->
-          CompletableFuture.completedFuture(out -> out.uint(1, env.clock().wallMillis()));
+          CompletableFuture.completedFuture(
+              out -> out.uint(1, env.clock().wallMillis()).uint(2, clock.sureMillis()));
       case PeerRequest.Change change -> {
         boolean begun = membership.begin(change.next());
         yield CompletableFuture.completedFuture(out -> out.bool(1, begun));
@@ -320,7 +328,8 @@ public final class RaftGroup {
     }
   }
 
-  private void onClockHeard() {
+  private void onClockHeard(long sureMillis) {
+    clock.vouch(sureMillis);
     replication.setClock();
   }
 

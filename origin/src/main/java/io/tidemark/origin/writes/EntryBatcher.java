@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,7 @@ public final class EntryBatcher {
   private static final Outcome NO_TIME =
       new Outcome.Refused(
           Router.BUSY.reason(),
-          "a ttl cannot be counted, because the clocks of the origins that have started disagree. Set their clocks, or start another origin, and send the same write again");
+          "a ttl or a deadline cannot be counted, because the clocks of the origins that have started disagree. Set their clocks, or start another origin, and send the same write again");
 
   /** Where entries go. */
   public interface Log {
@@ -139,10 +140,15 @@ public final class EntryBatcher {
 
   /** Safe on any thread, which encodes it. Entries keep the order of the calls. */
   public CompletableFuture<Outcome> submit(Proposal proposal) {
+    return submit(proposal, () -> false);
+  }
+
+  /** The same for one that may depend on the time, though it has no {@code ttl}. */
+  public CompletableFuture<Outcome> submit(Proposal proposal, BooleanSupplier needsTime) {
     if (!log.isLeader()) {
       return CompletableFuture.completedFuture(NOT_LEADER);
     }
-    if (clock.isInDoubt() && hasTtl(proposal)) {
+    if (clock.isInDoubt() && (hasTtl(proposal) || needsTime.getAsBoolean())) {
       return CompletableFuture.completedFuture(NO_TIME);
     }
     int weight = proposal.weight();

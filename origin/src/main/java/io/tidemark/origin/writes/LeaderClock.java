@@ -90,17 +90,36 @@ public final class LeaderClock {
    */
   public void follow(long ledgerMillis, long ledgerUnixMillis) {
     inheritDowntime(ledgerMillis, ledgerUnixMillis);
+    long[] walls = walls(peerClocks.get());
+    boolean witnessed = walls.length >= witnesses();
     if (ledgerMillis > seenMillis) {
-      // A time that runs slow takes ten seconds for nine.
-      long slowed = MILLISECONDS.toNanos(ledgerMillis - seenMillis) / 9;
+      // A time that runs slow takes ten seconds for nine. It does so only while it is ahead of the
+      // clocks: a ledger that is behind them has a leader in doubt.
+      long ahead = witnessed ? carriedOffsetNanos + clock.nanos() - notPassedNanos(walls) : 0;
+      long slowed = Math.clamp(ahead, 0, MILLISECONDS.toNanos(ledgerMillis - seenMillis) / 9);
       carriedOffsetNanos =
           Math.max(MILLISECONDS.toNanos(ledgerMillis) - clock.nanos(), carriedOffsetNanos - slowed);
       seenMillis = ledgerMillis;
     }
-    long[] walls = walls(peerClocks.get());
     isSure |=
-        walls.length >= witnesses()
-            && notPassedNanos(walls) - (carriedOffsetNanos + clock.nanos()) < DOUBTFUL_NANOS;
+        witnessed && notPassedNanos(walls) - (carriedOffsetNanos + clock.nanos()) < DOUBTFUL_NANOS;
+  }
+
+  /** The ledger's time as this process has carried it through any outage; 0 if it has not. */
+  public long sureMillis() {
+    long led =
+        NANOSECONDS.toMillis(timeNanos) >= seenMillis ? timeNanos - atNanos : carriedOffsetNanos;
+    long nanos = Math.max(led, carriedOffsetNanos) + clock.nanos();
+    return isSure ? Math.max(0, NANOSECONDS.toMillis(nanos)) : 0;
+  }
+
+  /** Takes a peer's {@link #sureMillis}, which ends any doubt. */
+  public void vouch(long sureMillis) {
+    if (!isSure && sureMillis > 0) {
+      carriedOffsetNanos =
+          Math.max(carriedOffsetNanos, MILLISECONDS.toNanos(sureMillis) - clock.nanos());
+      isSure = true;
+    }
   }
 
   private void inheritDowntime(long ledgerMillis, long ledgerUnixMillis) {
@@ -125,7 +144,7 @@ public final class LeaderClock {
    * Whether the time may lack part of an outage, as only clocks that disagree can tell its length.
    * Safe on any thread.
    */
-  boolean isInDoubt() {
+  public boolean isInDoubt() {
     return isInDoubt;
   }
 

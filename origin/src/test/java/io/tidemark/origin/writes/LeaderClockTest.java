@@ -90,6 +90,28 @@ class LeaderClockTest implements Clock {
   }
 
   @Test
+  void oneThatLivedThroughAnOutageNeverForgetsItAndEndsItsLeadersDoubt() {
+    elapsed = Duration.ofDays(100);
+    long ledger = elapsed.toMillis();
+    var survivor = leader(-60_000);
+    survivor.follow(ledger, ledger);
+    elapsed = elapsed.plusSeconds(15);
+    for (int second = 0; second < 200; second++) {
+      elapsed = elapsed.plusSeconds(1);
+      ledger += 1000;
+      survivor.follow(ledger, ledger);
+    }
+    assertThat(survivor.sureMillis()).isEqualTo(elapsed.toMillis());
+
+    var leader = leader(-60_000);
+    assertThat(leader.millis(ledger)).isEqualTo(ledger);
+    assertThat(leader.sureMillis()).isZero();
+    leader.vouch(survivor.sureMillis());
+    assertThat(leader.millis(ledger)).isEqualTo(elapsed.toMillis());
+    assertThat(leader.isInDoubt()).isFalse();
+  }
+
+  @Test
   void theDowntimeOfAClusterThatWasOnceAloneRaisesNoDoubt() {
     elapsed = Duration.ofDays(100);
     long last = elapsed.toMillis() - 60_000;

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** What the other voters' wall clocks read, never more than they really do. */
@@ -12,17 +13,20 @@ public final class PeerClocks {
   private static final long ASK_EVERY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long GOOD_FOR_NANOS = 3 * ASK_EVERY_NANOS;
 
+  private record Told(long wallMillis, long sureMillis) {}
+
   private record Reading(long wallMillis, long heardNanos) {}
 
   private final Clock clock;
   private final PeerLinks links;
   private final Supplier<List<String>> peers;
   private final Map<String, Reading> latest = new ConcurrentHashMap<>();
-  private final Runnable onReading;
+  private final LongConsumer onReading;
   private long dueNanos;
 
+  /** {@code onReading} gets the ledger's time if the peer is sure of it, and otherwise 0. */
   public PeerClocks(
-      Clock clock, PeerLinks links, Supplier<List<String>> peers, Runnable onReading) {
+      Clock clock, PeerLinks links, Supplier<List<String>> peers, LongConsumer onReading) {
     this.onReading = onReading;
     this.clock = clock;
     this.links = links;
@@ -44,10 +48,10 @@ public final class PeerClocks {
     latest.keySet().retainAll(peers.get());
     for (String peer : peers.get()) {
       links
-          .call(peer, new PeerRequest.AskTime(), answer -> answer.uint(1))
-          .thenAccept(millis -> {
-            latest.put(peer, new Reading(millis, clock.nanos()));
-            onReading.run();
+          .call(peer, new PeerRequest.AskTime(), answer -> new Told(answer.uint(1), answer.uint(2)))
+          .thenAccept(told -> {
+            latest.put(peer, new Reading(told.wallMillis, clock.nanos()));
+            onReading.accept(told.sureMillis);
           });
     }
   }

@@ -131,13 +131,13 @@ class ErasedBacklogTest {
     // The bad line ends the follower before it can prove.
     String lines = "{'op': 'erase', 'key': 'bob'}\n".repeat(2);
     Path file = Files.writeString(dir.resolve("feed"), json(lines + "bad\n"));
-    assertThat(origin.run("write", "--follow", file).err()).contains("line 2");
+    assertThat(origin.run("write", "--follow", file).err()).contains("line 3");
     lines += "{" + put("bob") + "}\n";
     Files.writeString(file, json(lines + "bad\n"));
-    assertThat(origin.run("write", "--follow", file).err()).contains("line 3");
+    assertThat(origin.run("write", "--follow", file).err()).contains("line 4");
     Files.writeString(file, json(lines + "{" + put("ann") + "}\nbad\n"));
-    assertThat(origin.run("write", "--follow", file).err()).contains("line 3", "--erased skip");
-    assertThat(origin.run("write", "--follow", file, "--erased", "skip").err()).contains("line 4");
+    assertThat(origin.run("write", "--follow", file).err()).contains("line 4", "--erased skip");
+    assertThat(origin.run("write", "--follow", file, "--erased", "skip").err()).contains("line 5");
     assertThat(origin.rows()).singleElement().asString().contains("bob");
   }
 

@@ -359,7 +359,8 @@ class TableGrantsTest {
                 node("regranted", List.of(origin.node().http())),
                 BulkSettings.defaults(),
                 StreamSettings.defaults());
-        var caller = new Origins(List.of(node.node().http()), Credentials.load(pki("admin")))) {
+        var caller =
+            new Origins(List.of(node.node().http()), Credentials.load(pki("admin")), Grant.NODES)) {
       for (String grant : new String[] {"relay", "relay:users", "relay"}) {
         issue("regranted=" + grant);
         await()

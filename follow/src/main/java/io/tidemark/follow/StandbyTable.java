@@ -23,7 +23,8 @@ record StandbyTable(Origins origins) {
         || dropped.stream().noneMatch(log -> log.toString().equals(former))) {
       return Optional.empty();
     } else if (seed.path("last_direct_write").asLong(0) > 0
-        || hasOwnRecords()
+        || seed.path("has_own_changes").asBoolean(true)
+        || hasTakenOver()
         || hasOwnBuild()
         || hasSubscribers()) {
       return Optional.of(
@@ -38,15 +39,13 @@ record StandbyTable(Origins origins) {
         "dropped the table %s, as the followed cluster has".formatted(origins.table()));
   }
 
-  private boolean hasOwnRecords() {
-    List<JsonNode> sources = get("/v1/sources").path("sources").valueStream().toList();
-    return sources.stream()
-        .filter(source -> source.path("name").asString().equals(Copy.SOURCE))
-        .anyMatch(copy ->
-            copy.path("retired").asBoolean()
-                || sources.stream()
-                    .anyMatch(source ->
-                        source.path("position").asLong() > copy.path("position").asLong()));
+  private boolean hasTakenOver() {
+    return get("/v1/sources")
+        .path("sources")
+        .valueStream()
+        .anyMatch(source ->
+            source.path("name").asString().equals(Copy.SOURCE)
+                && source.path("retired").asBoolean());
   }
 
   /** A table with no builds starts with an empty version. */

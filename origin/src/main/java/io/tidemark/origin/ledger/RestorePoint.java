@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     a followed cluster, erasures aside; 0 if there is none
  * @param lastDirectErasure the same for a write with an erasure, whatever its source
  * @param formerEpochs those that led to the former position, or to as far as a standby has copied
+ * @param hasOwnChanges whether any change was not copied. Release 0.4.0 did not note that
  */
 public record RestorePoint(
     String id,
@@ -32,7 +33,29 @@ public record RestorePoint(
     boolean finished,
     long lastDirectWrite,
     long lastDirectErasure,
-    List<Epoch> formerEpochs) {
+    List<Epoch> formerEpochs,
+    boolean hasOwnChanges) {
+  public RestorePoint(
+      String id,
+      UUID formerLog,
+      long formerPosition,
+      long formerVersion,
+      boolean finished,
+      long lastDirectWrite,
+      long lastDirectErasure,
+      List<Epoch> formerEpochs) {
+    this(
+        id,
+        formerLog,
+        formerPosition,
+        formerVersion,
+        finished,
+        lastDirectWrite,
+        lastDirectErasure,
+        formerEpochs,
+        false);
+  }
+
   static final Outcome UNFINISHED =
       new Outcome.Refused(
           Outcome.Reason.SEEDING,
@@ -89,7 +112,8 @@ public record RestorePoint(
         true,
         lastDirectWrite,
         lastDirectErasure,
-        formerEpochs);
+        formerEpochs,
+        hasOwnChanges);
   }
 
   /** With these epochs of the former log, in place of any that were said to begin as late. */
@@ -107,25 +131,43 @@ public record RestorePoint(
         finished,
         lastDirectWrite,
         lastDirectErasure,
-        EpochHistory.append(earlier, former.epochs()));
+        EpochHistory.append(earlier, former.epochs()),
+        hasOwnChanges);
   }
 
   /** After a write that was not copied, and ends at this position. */
   RestorePoint after(Write write, long head) {
     boolean direct = write.source().isEmpty() && write.hasData();
     long erasure = Write.anyErasure(List.of(write)) ? head : lastDirectErasure;
-    return withDirect(direct ? head : lastDirectWrite, erasure);
+    return new RestorePoint(
+        id,
+        formerLog,
+        formerPosition,
+        formerVersion,
+        finished,
+        direct ? head : lastDirectWrite,
+        erasure,
+        formerEpochs,
+        true);
   }
 
   RestorePoint withDirect(long write, long erasure) {
     return new RestorePoint(
-        id, formerLog, formerPosition, formerVersion, finished, write, erasure, formerEpochs);
+        id,
+        formerLog,
+        formerPosition,
+        formerVersion,
+        finished,
+        write,
+        erasure,
+        formerEpochs,
+        hasOwnChanges);
   }
 
   void write(FieldWriter out) {
     out.string(1, id).uuid(2, formerLog).uint(3, formerPosition).uint(4, formerVersion);
     out.bool(5, finished).uint(6, lastDirectWrite).uint(7, lastDirectErasure);
-    out.messages(8, formerEpochs, Epoch::write);
+    out.messages(8, formerEpochs, Epoch::write).bool(9, hasOwnChanges);
   }
 
   static RestorePoint read(FieldReader in) {
@@ -137,7 +179,8 @@ public record RestorePoint(
         in.bool(5),
         in.uint(6),
         in.uint(7),
-        in.messages(8, Epoch::read));
+        in.messages(8, Epoch::read),
+        in.bool(9));
   }
 
   /**

@@ -118,6 +118,29 @@ class ErasedBacklogTest {
   }
 
   @Test
+  void anErasureThatIsSentAgainAfterARestoreHoldsBackNoLaterRecord() throws IOException {
+    send(put("cy"));
+    assertThat(origin.run("backup", "--to", dir.resolve("backup")).code()).isZero();
+    erase("ann");
+    prove(token());
+    send(put("ann"));
+    assertThat(origin.run("backup", "--only-erasures", "--to", dir.resolve("list")).code())
+        .isZero();
+    origin.close();
+    origin = OneOrigin.awaitingRestore(dir.resolve("heir"));
+    assertThat(
+            origin
+                .run("restore", "--from", dir.resolve("backup"), "--erasures", dir.resolve("list"))
+                .code())
+        .isZero();
+    seq--;
+    offset--;
+    erase("ann");
+    send(put("ann"));
+    assertThat(origin.rows()).hasSize(2);
+  }
+
+  @Test
   void writeErasesThoughAFeedIsDown() throws IOException {
     Path input = Files.writeString(dir.resolve("input"), json("{'op': 'erase', 'key': 'ann'}\n"));
     assertThat(origin.run("write", input).code()).isZero();

@@ -163,7 +163,9 @@ public final class RestoreCommand extends TablesAction {
                       .logs()
                       .contains(BackupFolder.check(from.resolve(table.value())).backup().logId()));
       if (dropped) {
-        progress("leaving out the table %s, which was dropped after the backup".formatted(table));
+        progress(
+            "leaving out the table %s, which was dropped after the backup: --table restores it"
+                .formatted(table));
       } else {
         left.add(table);
       }

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -31,11 +32,17 @@ public final class BacklogScreen {
   private static final Duration BEHIND = Duration.ofSeconds(1);
 
   private final BuildSite site;
+  private final Withholder restore;
   private final Supplier<List<Feed>> feeds;
   private final ToLongFunction<Feed> lagNanos;
   private final Map<String, MissedErasures> byFeed = new ConcurrentHashMap<>();
 
-  public BacklogScreen(BuildSite site, Supplier<List<Feed>> feeds, ToLongFunction<Feed> lagNanos) {
+  public BacklogScreen(
+      BuildSite site,
+      Supplier<List<Feed>> feeds,
+      ToLongFunction<Feed> lagNanos,
+      Withholder restore) {
+    this.restore = restore;
     this.site = site;
     this.feeds = feeds;
     this.lagNanos = lagNanos;
@@ -71,7 +78,10 @@ public final class BacklogScreen {
     if (site.erasures().state().last() > missed.after
         && lagNanos.applyAsLong(feed) > BEHIND.toNanos()) {
       ErasureList erased = missed.keys(feed.sources());
-      screened = erased.size() == 0 ? save : withhold(save, erased);
+      screened =
+          erased.size() == 0
+              ? save
+              : withhold(save, erased, key -> missed.after == 0 && restore.judges(key));
     }
     if (screened instanceof Proposal.Save && save.claim() instanceof IdempotencyKey.Marked) {
       save.parts().stream()
@@ -94,7 +104,9 @@ public final class BacklogScreen {
     return missed;
   }
 
-  private static Proposal withhold(Proposal.Save save, ErasureList erased) {
+  /** {@code isResent} says whether a key's erasure is only a repeat, after a restore. */
+  private static Proposal withhold(
+      Proposal.Save save, ErasureList erased, Predicate<byte[]> isResent) {
     KeyHash.Hasher hasher = erased.hasher();
     var parts = new ArrayList<Write>();
     var doubtful = new TreeSet<Long>();
@@ -102,7 +114,9 @@ public final class BacklogScreen {
       var changes = new ArrayList<>(write.changes());
       for (int i = 0; i < changes.size(); i++) {
         Change change = changes.get(i);
-        if (!bringsData(change) || erased.find(hasher.of(change.key())) == null) {
+        if (!bringsData(change)
+            || erased.find(hasher.of(change.key())) == null
+            || isResent.test(change.key())) {
           continue;
         } else if (save.claim() instanceof IdempotencyKey.Offsets claim) {
           doubtful.add(write.offsets().isEmpty() ? claim.through() : write.offsets().get(i));

@@ -94,6 +94,14 @@ public final class Withholder {
     }
   }
 
+  /** Whether it judges the resent changes to this key, which was erased after the backup. */
+  public boolean judges(byte[] key) {
+    Known read = known;
+    return read != null
+        && !read.keys().isEmpty()
+        && read.keys().contains(read.list().hasher().of(key));
+  }
+
   /** What writes wait for, in words, if {@link #load} cannot succeed; otherwise null. */
   public @Nullable String awaited() {
     Transfer list = site.erasures().state().list();

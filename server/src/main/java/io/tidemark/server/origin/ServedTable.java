@@ -133,7 +133,7 @@ final class ServedTable {
     var withholder = new Withholder(publisher.site(), consensus::seed, consensus.proofs()::feeds);
     var backlogs =
         new BacklogScreen(
-            publisher.site(), consensus.proofs()::feeds, consensus.proofs()::lagNanos);
+            publisher.site(), consensus.proofs()::feeds, consensus.proofs()::lagNanos, withholder);
     observer =
         new StatusAssembler(
             host.self().name(),

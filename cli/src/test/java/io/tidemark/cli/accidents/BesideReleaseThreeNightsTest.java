@@ -40,7 +40,7 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
   private void startOld() throws Exception {
     old = origins(dir, 3);
     for (NodeProcess origin : old.origins) {
-      launch(OLD, origin.args.stream());
+      launch(OLD, origin.args.stream().takeWhile(word -> !word.equals("--max-downtime")));
     }
     old.origins.forEach(NodeProcess::awaitReady);
   }
@@ -102,7 +102,11 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
   }
 
   private void goBack(ProcessCluster next) throws Exception {
-    next.run("follow", "--from", old.origins.getFirst().url(), "--send-erasures-back");
+    String url = old.origins.getFirst().url();
+    var refused = next.attempt("follow", "--from", url, "--send-erasures-back");
+    assertThat(refused.code()).isOne();
+    assertThat(refused.out()).contains("3 named loads have run here");
+    next.run("follow", "--from", url, "--send-erasures-back", "--allow-doubled-lines");
     Path backup = dir.resolve("back");
     next.run("backup", "--to", backup);
     var offsets = new HashMap<String, Long>();

@@ -51,6 +51,10 @@ record Lineage(
         .toList();
   }
 
+  long oldestKept() {
+    return keptBuilds().stream().mapToLong(Published::number).min().orElse(0);
+  }
+
   /** The history to compare the stamp with, which is rightly behind those of the kept builds. */
   VersionHistory beforeKept() {
     List<Published> kept = keptBuilds();
@@ -154,19 +158,31 @@ record Lineage(
    */
   private List<Published> unseen() {
     var unseen = new ArrayList<Published>();
+    long oldest = 0;
     for (Published build : ancestry()) {
       Basis basis = build.terms().basis();
-      if (basis == null) {
+      if (basis == null || build.number() < oldest) {
         break;
       } else if (basis.isChangedOnly()
           ? begunAt(build) >= reached
-          : mayBeChangedOnly(build) && basis.first() > reached && !hasOwnStamp(basis)) {
+          : mayBeChangedOnly(build) && publishedBy(build, basis) > reached && !hasOwnStamp(basis)) {
         unseen.add(build);
       } else if (basis.kept() == 0) {
         break;
+      } else {
+        oldest = Math.max(oldest, basis.keptFrom());
       }
     }
     return unseen;
+  }
+
+  /** Release 0.4.0 records no position, but a delta has it, and the switch came after it. */
+  private long publishedBy(Published build, Basis basis) {
+    var replaced = tenures.reach().lowerEntry(build.number());
+    long switched = replaced == null ? 0 : replaced.getValue();
+    return Math.max(
+        basis.first(),
+        build.deltas().stream().mapToLong(Transfer::position).min().orElse(switched));
   }
 
   private List<Published> ancestry() {

@@ -13,6 +13,7 @@ import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.VersionHistory;
+import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.audit.Rivals;
 import io.tidemark.publish.audit.SeamAudit;
 import io.tidemark.publish.audit.Verdict;
@@ -221,6 +222,7 @@ public final class Publication implements Closeable {
             request.ageMs() == null ? request.files().size() : 0,
             request.expectRows() != null,
             0,
+            0,
             null);
     VersionHistory history = site.versions().history();
 
@@ -243,6 +245,10 @@ public final class Publication implements Closeable {
         try {
           return build(rows, sentRows, seam, basis, audit);
         } catch (RefusedException e) {
+          if (e.code().equals(Versions.TABLE_LOST)) {
+            // If it was a kept build's edits, this names that build.
+            lineage(seam, site.versions().history()).check(basis);
+          }
           if (!e.code().equals("version_moved") || attempt == ATTEMPTS) {
             throw e;
           }
@@ -361,7 +367,8 @@ public final class Publication implements Closeable {
       Long version =
           request.dryRun()
               ? null
-              : application.commit(draft, basis.keeping(descent.kept().isEmpty() ? 0 : base));
+              : application.commit(
+                  draft, basis.keeping(lineage.oldestKept(), descent.kept().isEmpty() ? 0 : base));
       return draft.measures().result(version, base, verdict, uploadedBytes.get());
     }
   }

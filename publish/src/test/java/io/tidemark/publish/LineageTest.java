@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other versions are published between a nightly job's cut and its publish. */
 class LineageTest {
@@ -344,6 +345,63 @@ class LineageTest {
     Model nightly = idleHourly();
     origin.publish(nightly, TestOrigin.request(new Stamp(direct, feed()), Set.of()));
     assertThat(origin.table(3).digest()).isEqualTo(nightly.digest());
+  }
+
+  @Test
+  void offsetsFromBeforeThePublishOfAnHourlyBuildOfReleaseFourAreRefused() throws IOException {
+    long direct = origin.log.head();
+    Model nightly = table.copy();
+    var request = TestOrigin.request(new Stamp(direct, feed()), Set.of());
+    feed();
+    table.row("u1").put("optout", "1");
+    origin.publishChanges(nightly, table, direct);
+    origin.asReleaseFour();
+    assertThatThrownBy(() -> origin.publish(nightly, request)).hasMessageContaining("version 2");
+    origin.publish(nightly, TestOrigin.request(new Stamp(direct, feed()), Set.of()));
+  }
+
+  @Test
+  void aBuildThatIsPutBackKeepsNoTagOfTheBadOneForAnHourlyBuildWhichThatReplaced()
+      throws IOException {
+    long direct = origin.log.head();
+    var yesterday = TestOrigin.request(new Stamp(direct, feed()), Set.of());
+    origin.publish(table, yesterday);
+    Model good = idleHourly();
+    var today = TestOrigin.request(new Stamp(direct, feed()), Set.of());
+    Model bad = table.copy();
+    table.row("u2").put("h", "1");
+    origin.publishChanges(bad, table, origin.log.head());
+    bad.row("u1").put("optout", "bad");
+    origin.publish(bad, today);
+    origin.publish(good, yesterday);
+    good.row("u2").put("h", "1");
+    assertThat(origin.table(6).digest()).isEqualTo(good.digest());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the bad version still has that row",
+      withExceptions = AssertionError.class)
+  void norInARowThatTheMendedBuildLeavesOut() throws IOException {
+    var request = TestOrigin.request(new Stamp(origin.log.head(), feed()), Set.of());
+    Model nightly = idleHourly();
+    nightly.row("u1").put("score", "bad");
+    origin.publish(nightly, request);
+    nightly.rows().remove("u1");
+    origin.publish(nightly, request);
+    assertThat(origin.table(4).digest()).isEqualTo(table.digest());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rows are measured before the merge",
+      withExceptions = AssertionError.class)
+  void keptTagsTakeNoRowPastItsLimit() throws IOException {
+    long at = read(cut());
+    Model nightly = table.copy();
+    nightly.row("u2").put("night", "n".repeat(3 << 20));
+    hourly(model -> model.row("u2").put("hour", "h".repeat(3 << 20)));
+    assertThatThrownBy(() -> publish(nightly, at)).hasMessageContaining("u2");
   }
 
   private Map<String, Long> feed() {

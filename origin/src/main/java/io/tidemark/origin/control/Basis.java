@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param parts how many files its job wrote; 0 if that is not known
  * @param counted whether it came with a count of its rows
  * @param kept the newest later version whose changes were merged into it; 0 if none
+ * @param keptFrom the oldest of those
  * @param edits which rows and tags a build of changed rows changed; null once that is let go
  */
 public record Basis(
@@ -32,6 +33,7 @@ public record Basis(
     int parts,
     boolean counted,
     long kept,
+    long keptFrom,
     @Nullable Transfer edits) {
   /** As {@link #first}, where release 0.4.0 keeps it and takes no harm from it. */
   public static final long CHANGED_ONLY = -1;
@@ -40,15 +42,15 @@ public record Basis(
   private static final String HASH = "";
 
   public Basis(long at, @Nullable Map<String, Long> offsets, long first, String files) {
-    this(at, offsets, first, files, 0, false, 0, null);
+    this(at, offsets, first, files, 0, false, 0, 0, null);
   }
 
-  public Basis keeping(long version) {
-    return new Basis(at, offsets, first, files, parts, counted, version, edits);
+  public Basis keeping(long oldest, long newest) {
+    return new Basis(at, offsets, first, files, parts, counted, newest, oldest, edits);
   }
 
   Basis withEdits(@Nullable Transfer other) {
-    return new Basis(at, offsets, first, files, parts, counted, kept, other);
+    return new Basis(at, offsets, first, files, parts, counted, kept, keptFrom, other);
   }
 
   /** Whether it is known to be a job's whole table. Neither a copy nor release 0.4.0 tells. */
@@ -81,7 +83,7 @@ public record Basis(
     var rest = new TreeMap<>(offsets);
     rest.entrySet().removeIf(own -> own.getValue() <= later.getOrDefault(own.getKey(), -1L));
     rest.put(HASH, offsets.containsKey(HASH) ? offsets.get(HASH) : hash(offsets));
-    return new Basis(at, rest, first, files, parts, counted, kept, edits);
+    return new Basis(at, rest, first, files, parts, counted, kept, keptFrom, edits);
   }
 
   private static long hash(Map<String, Long> offsets) {
@@ -97,7 +99,7 @@ public record Basis(
             offsets,
             (all, to) -> to.map(1, new TreeMap<>(all), (offset, into) -> into.uint(2, offset)));
     out.uint(3, first).string(4, files).uint(5, parts).uint(6, kept);
-    out.message(7, edits, Transfer::write).bool(8, counted);
+    out.message(7, edits, Transfer::write).bool(8, counted).uint(9, keptFrom);
   }
 
   static Basis read(FieldReader in) {
@@ -109,6 +111,7 @@ public record Basis(
         in.upTo(5, Integer.MAX_VALUE),
         in.bool(8),
         in.uint(6),
+        in.uint(9),
         in.optionalMessage(7, Transfer::read));
   }
 

@@ -38,8 +38,9 @@ final class LaterBuilds implements AutoCloseable {
    * Applies their edits to one partition of the job's build, which stands where the base does.
    *
    * @param built the keys that the job gave a row
+   * @return the keys of the merged rows that are past the limit
    */
-  void keep(int partition, Keys built, Rows next, Rows base, long time) {
+  List<EncodedRow> keep(int partition, Keys built, Rows next, Rows base, long time) {
     var edits = new HashMap<EncodedRow, Edit>();
     DeltaChunk.Visitor collect =
         (entry, row) -> {
@@ -58,6 +59,7 @@ final class LaterBuilds implements AutoCloseable {
                 : merged(key, next.at(key, time), base.at(key, time), edit.names));
       }
     });
+    return edits.keySet().stream().filter(key -> Misfits.isOverfull(next.get(key))).toList();
   }
 
   /** The job's row, with these tags as the later row has them. */

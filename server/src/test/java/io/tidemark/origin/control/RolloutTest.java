@@ -66,7 +66,7 @@ class RolloutTest {
   void aBuildThatKeptAnothersChangesSharesItsFate(boolean vetoed) {
     Story story = serving(300);
     story.publish();
-    story.publish(new Terms("", 0, false, false, new Basis(0, null, 0, "").keeping(2)));
+    story.publish(new Terms("", 0, false, false, new Basis(0, null, 0, "").keeping(2, 2)));
     if (vetoed) {
       story.actors.get(canaries(story).getFirst()).vetoes = 2;
     }

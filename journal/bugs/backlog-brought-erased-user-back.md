@@ -8,4 +8,4 @@
 - **Test:** `ErasedBacklogTest`. It replaces two cases of `FeedCommandsTest`, one of which expected that failure of `write`.
 - **Cost:** A record that is newer than the erasure, and in the same backlog, is set aside too. An origin reads the log from the feed's last proof to the last erasure, once for each backlog.
 - **Still open:** A standby has no proofs of its primary's feeds, and 0.4.0's proofs have no position. To doubt every erasure then would set aside right records of returning users at each failover and upgrade.
-- **Faults of the fix,** found by an independent test of it: a file that erased one key twice was asked about its own erasure, and an erasure that was resent after a restore held back a later record. Both have a case in that test.
+- **Faults of the fix,** found by an independent test of it: a file that erased one key twice was asked about its own erasure, and an erasure that was resent after a restore held back a later record. A failover doubted every erasure that had left the log, and a restore saved a record that had been left out. Those have cases in that test. An origin that lagged let a backlog through, so it now catches up before each write of a feed that is behind. That costs a round trip to a majority, and only the finder's script shows it.

@@ -99,9 +99,7 @@ class ErasedBacklogTest {
     erase("ann");
     origin.close();
     origin = new OneOrigin(dir, Duration.ofSeconds(1));
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .until(() -> !origin.run("status", "--json").out().matches("(?s).*\"log_after\" ?: ?0.*"));
+    awaitDroppedLog();
     send(put("ann"));
     send(put("cy"));
     assertThat(origin.rows()).singleElement().asString().contains("cy");
@@ -124,6 +122,27 @@ class ErasedBacklogTest {
     erase("ann");
     prove(token());
     send(put("ann"));
+    restoreWithANewList();
+    seq--;
+    offset--;
+    erase("ann");
+    send(put("ann"));
+    assertThat(origin.rows()).hasSize(2);
+  }
+
+  @Test
+  void aRestoreLeavesOutWhatWasLeftOut() throws IOException {
+    send(put("cy"));
+    assertThat(origin.run("backup", "--to", dir.resolve("backup")).code()).isZero();
+    erase("ann");
+    send(put("ann"));
+    restoreWithANewList();
+    offset--;
+    send(put("ann"));
+    assertThat(origin.rows()).singleElement().asString().contains("cy");
+  }
+
+  private void restoreWithANewList() throws IOException {
     assertThat(origin.run("backup", "--only-erasures", "--to", dir.resolve("list")).code())
         .isZero();
     origin.close();
@@ -133,11 +152,40 @@ class ErasedBacklogTest {
                 .run("restore", "--from", dir.resolve("backup"), "--erasures", dir.resolve("list"))
                 .code())
         .isZero();
-    seq--;
-    offset--;
-    erase("ann");
+  }
+
+  @Test
+  void aFailoverDoubtsNoErasureThatWasCopiedLongAgo() throws IOException {
+    var standby = new OneOrigin(dir.resolve("standby"), Duration.ofSeconds(1));
+    try (OneOrigin primary = origin) {
+      assertThat(standby.run("follow", "--from", primary.url(), "--until-end").code()).isZero();
+      erase("ann");
+      origin = standby;
+      assertThat(standby.run("follow", "--from", primary.url(), "--until-end").code()).isZero();
+    }
+    assertThat(origin.run("sources", "retire", "tidemark.followed").code()).isZero();
+    awaitDroppedLog();
+    prove("null");
     send(put("ann"));
-    assertThat(origin.rows()).hasSize(2);
+    assertThat(origin.rows()).hasSize(1);
+  }
+
+  private void awaitDroppedLog() {
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> !origin.run("status", "--json").out().matches("(?s).*\"log_after\" ?: ?0.*"));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "only memory knows whose it was")
+  void aFollowersOwnErasureIsNoQuestionAfterItsOriginRestarts() throws IOException {
+    String lines = "{'op': 'erase', 'key': 'bob'}\n";
+    Path file = Files.writeString(dir.resolve("feed"), json(lines + "bad\n"));
+    origin.run("write", "--follow", file);
+    origin.close();
+    origin = new OneOrigin(dir);
+    Files.writeString(file, json(lines + "{" + put("bob") + "}\nbad\n"));
+    assertThat(origin.run("write", "--follow", file).err()).contains("line 3");
   }
 
   @Test

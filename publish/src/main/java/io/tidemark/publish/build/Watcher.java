@@ -6,6 +6,7 @@ import io.tidemark.api.erasure.Screen;
 import io.tidemark.api.erasure.Watch;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Batch;
+import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Write;
 import java.util.ArrayList;
@@ -97,7 +98,7 @@ record Watcher(BuildSite site, Job job) {
         for (int i = 0; counts && i < write.changes().size(); i++) {
           KeyHash key = hasher.of(write.changes().get(i).key());
           long erased = erasedAt(list, key);
-          if (erased <= erasedAfter || erased > after + i) {
+          if (erased <= erasedAfter || erased > after + i || wasLeftOut(write.changes().get(i))) {
             continue;
           }
           if (plain) {
@@ -111,6 +112,11 @@ record Watcher(BuildSite site, Job job) {
       }
     }
     return found;
+  }
+
+  /** It stands for a change that may have been older than the erasure. */
+  private static boolean wasLeftOut(Change change) {
+    return change.op() == Change.Op.REMOVE_TAGS && change.tags().encoded().length == 0;
   }
 
   /** A write with no known author may be any of these writers', under any number so far. */

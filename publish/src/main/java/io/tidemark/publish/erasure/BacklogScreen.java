@@ -33,25 +33,28 @@ public final class BacklogScreen {
 
   private final BuildSite site;
   private final Withholder restore;
+  private final Runnable catchUp;
   private final Supplier<List<Feed>> feeds;
   private final ToLongFunction<Feed> lagNanos;
   private final Map<String, MissedErasures> byFeed = new ConcurrentHashMap<>();
 
+  /** {@code catchUp} blocks until this origin has applied all that was acknowledged. */
   public BacklogScreen(
       BuildSite site,
       Supplier<List<Feed>> feeds,
       ToLongFunction<Feed> lagNanos,
-      Withholder restore) {
+      Withholder restore,
+      Runnable catchUp) {
+    this.catchUp = catchUp;
     this.restore = restore;
     this.site = site;
     this.feeds = feeds;
     this.lagNanos = lagNanos;
   }
 
-  /** The proposal as it may be saved. It blocks only for a feed that is behind an erasure. */
+  /** The proposal as it may be saved. It blocks only for a feed that is behind. */
   public Proposal filter(Proposal proposal) {
-    return proposal instanceof Proposal.Save save
-            && (site.erasures().state().last() > 0 || Write.anyErasure(save.parts()))
+    return proposal instanceof Proposal.Save save && Write.count(save.parts()) > 0
         ? feedOf(save.claim()).map(feed -> filter(save, feed)).orElse(save)
         : proposal;
   }
@@ -75,8 +78,11 @@ public final class BacklogScreen {
     }
     MissedErasures missed = missedBy(feed, proved.getAsLong());
     Proposal screened = save;
-    if (site.erasures().state().last() > missed.after
-        && lagNanos.applyAsLong(feed) > BEHIND.toNanos()) {
+    boolean behind = lagNanos.applyAsLong(feed) > BEHIND.toNanos();
+    if (behind) {
+      catchUp.run();
+    }
+    if (behind && site.erasures().state().last() > missed.after) {
       ErasureList erased = missed.keys(feed.sources());
       screened =
           erased.size() == 0

@@ -62,9 +62,14 @@ final class MissedErasures {
     }
     ErasureList all = new StoredErasures(site, new Job()).at(state, 0, _ -> {});
     long dropped = Math.max(site.log().after(), all.erasureHistory().since());
+    long copied =
+        all.erasureHistory().events().stream()
+            .filter(event -> event.followed() != ErasureEvent.NOT_COPIED)
+            .mapToLong(ErasureEvent::through)
+            .reduce(after, Math::max);
     var found = new ArrayList<ErasureList.Entry>();
     all.entries()
-        .filter(entry -> entry.position() > after && entry.position() <= dropped)
+        .filter(entry -> entry.position() > copied && entry.position() <= dropped)
         .forEach(found::add);
     long from = Math.max(after, dropped);
     KeyHash.Hasher hasher = all.hasher();

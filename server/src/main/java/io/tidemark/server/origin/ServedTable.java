@@ -133,7 +133,11 @@ final class ServedTable {
     var withholder = new Withholder(publisher.site(), consensus::seed, consensus.proofs()::feeds);
     var backlogs =
         new BacklogScreen(
-            publisher.site(), consensus.proofs()::feeds, consensus.proofs()::lagNanos, withholder);
+            publisher.site(),
+            consensus.proofs()::feeds,
+            consensus.proofs()::lagNanos,
+            withholder,
+            new FeedRoutes(consensus)::catchUp);
     observer =
         new StatusAssembler(
             host.self().name(),

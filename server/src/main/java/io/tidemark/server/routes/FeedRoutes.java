@@ -61,9 +61,14 @@ public record FeedRoutes(Consensus member) {
     return lagNanos == Tick.UNPROVED ? null : Math.ceilDiv(lagNanos, 1_000_000);
   }
 
-  private Response list() {
+  /** Blocks until this origin has applied all that was acknowledged. */
+  public void catchUp() {
     WriteRoutes.requireCaughtUp(member);
     ControlAnswers.await(member.current());
+  }
+
+  private Response list() {
+    catchUp();
     return Response.json(Json.object("feeds", feeds()));
   }
 

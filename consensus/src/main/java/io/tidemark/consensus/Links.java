@@ -131,6 +131,17 @@ final class Links {
     return out;
   }
 
+  /** What answers at the address in the settings may be a namesake that has taken its place. */
+  private void seekAtLoggedAddress(String peer) {
+    for (Outgoing out : outgoing) {
+      if (out.peer.equals(peer) && !out.address.equals(addresses.get(peer))) {
+        out.drop();
+        out.answered = false;
+        out.dial(env.clock().nanos());
+      }
+    }
+  }
+
   /** The address at which that peer answers, or is being tried. */
   @Nullable String addressOf(String peer) {
     Pair pair = pairs.get(peer);
@@ -423,6 +434,7 @@ final class Links {
     private final long calledAt = env.clock().nanos();
     private long heardAt = calledAt;
     private long caller;
+    private boolean wasSought;
 
     Incoming(Link link) {
       this.link = link;
@@ -496,11 +508,18 @@ final class Links {
     void ping() {
       link.send(PING);
       Outgoing rival = rival();
-      if (rival != null
-          && caller != 0
+      if (rival == null) {
+        return;
+      }
+      if (!rival.address.equals(addresses.get(rival.peer))) {
+        if (!wasSought) {
+          wasSought = true;
+          seekAtLoggedAddress(rival.peer);
+        }
+      } else if (caller != 0
           && bundle == 0
           && rival.answeredAt - calledAt > SILENCE_NANOS
-          && rival.address.equals(members.addresses().get(rival.peer))) {
+          && members.names().contains(rival.peer)) {
         link.send(word(members));
       }
     }

@@ -57,8 +57,9 @@ class RaftDriverTest {
     assertThat(fleet.leader().lastWrite).isGreaterThanOrEqualTo(saved);
   }
 
-  @Test
-  void aFrozenMemberWhoseNameHasPassedToAnotherMachineDisturbsNobodyAndStops() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFrozenMemberWhoseNameHasPassedToAnotherMachineDisturbsNobodyAndStops(boolean heirIsDown) {
     Fleet far = new Fleet(1, 5);
     far.sim.network().delay(Duration.ofMillis(20), Duration.ofNanos(200_000));
     far.settle();
@@ -73,7 +74,17 @@ class RaftDriverTest {
     far.sim.runFor(Duration.ofSeconds(10));
     assertThat(heir.status().leader()).isNotNull();
 
-    former.host.resume();
+    if (heirIsDown) {
+      heir.host.kill();
+      former.host.kill();
+      former.start();
+      far.sim.runFor(Duration.ofSeconds(15));
+      heir.start();
+      far.sim.runFor(Duration.ofSeconds(10));
+      assertThat(heir.status().leader()).isNotNull();
+    } else {
+      former.host.resume();
+    }
     assertThat(far.worstMillisOver(Duration.ofSeconds(10))).isLessThan(200);
     assertThat(former.driver.failed().exceptionNow()).hasMessageContaining("has been removed");
     assertThat(heir.driver.failed()).isNotDone();

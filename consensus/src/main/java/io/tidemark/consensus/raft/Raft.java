@@ -46,6 +46,7 @@ public final class Raft {
   public static final Duration TICK = Duration.ofNanos(Time.TICK);
 
   private final Self self;
+  private final Members startedWith;
   private final SafeStart start;
   private final FailureDetector health;
   private final Election election;
@@ -62,6 +63,7 @@ public final class Raft {
 
   public Raft(Settings settings, Stored stored, long clock, RandomGenerator random, Output out) {
     self = new Self(settings, stored, clock, random, out);
+    startedWith = self.members();
     start = new SafeStart(self);
     health = new FailureDetector(self);
     election = new Election(self, start, health);
@@ -196,10 +198,11 @@ public final class Raft {
    * has since been given to another address.
    */
   public void onNamesake(Members theirs) {
-    String own = self.members().addresses().get(self.name);
+    String own = startedWith.addresses().get(self.name);
     if (!self.isEmpty()
         && own != null
-        && theirs.version() > members().version()
+        && theirs.version() > startedWith.version()
+        && theirs.version() >= members().version()
         && !own.equals(theirs.addresses().get(self.name))) {
       throw new RemovedException(theirs);
     }

@@ -8,3 +8,4 @@
 - **Cost:** A build with such a counter reads the log since the snapshot once more, and the chunks that hold those rows. A right build can be refused if no snapshot is old enough.
 - **Left open:** Without such a snapshot, a counter that shows no deadline anywhere counts as plain. Refusing it would refuse every job that corrects a counter which passes through 0.
 - **Failed attempts:** The model of builds found three faults in the first fix. It skipped a counter whose plain sum equalled the live count, which a correction can bring about. It trusted a live count that an earlier job had corrected. And where an earlier job had had a say, it took every drop for a reset.
+  An independent test found a fourth: the log alone then overruled the live table's deadline, and a copy turned 1 into 51. Which rows an earlier job had a say in is now read from its record of edits.

@@ -140,6 +140,15 @@ class CounterWindowsTest extends ExpiringStory {
         .isEqualTo(cap(5).withDeadline(now + 100));
   }
 
+  @Test
+  void norDoesItHideAWindowThatOnlyTheLiveTableShows() throws IOException {
+    feed("slow", count(50, 100));
+    now += 10;
+    feed("fast", count(1, 100));
+    Tags last = cap(1).withDeadline(now + 100);
+    assertThat(behindAnotherJob(last, last)).isEqualTo(last);
+  }
+
   private record Window(long sum, long deadline, boolean seenByJob) {
     static final Window NONE = new Window(0, 0, false);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.core.Change;
+import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.publish.build.Stamp;
@@ -37,6 +38,13 @@ class HourlyEditsTest extends ExpiringStory {
     publish(Map.of("u", row), TestOrigin.changedOnly(cut, Set.of(Guess.values())));
   }
 
+  private void hourlyDeletion() throws IOException {
+    var listed = new Model(new TreeMap<>());
+    listed.rows().put("u", new TreeMap<>());
+    origin.publishChanges(listed, new Model(new TreeMap<>()), cut);
+    version++;
+  }
+
   private Tags nightly(Tags row) throws IOException {
     read.put("u", row);
     publish(read, Stamp.at(cut));
@@ -61,13 +69,19 @@ class HourlyEditsTest extends ExpiringStory {
   }
 
   @Test
+  void andTheDeletionOfARowThatIsSweptMeanwhile() throws IOException {
+    cutAfter(count(5, 5));
+    now += 10;
+    write(Change.sweepShards(0, Shards.COUNT));
+    hourlyDeletion();
+    assertThat(nightly(cap(2))).isNull();
+  }
+
+  @Test
   void theDeletionOfARowThatWasAbsentOverridesNothing() throws IOException {
     cutAfter(Change.delete("u"));
     write(Change.increment("u", "cap", 1));
-    var listed = new Model(new TreeMap<>());
-    listed.rows().put("u", new TreeMap<>());
-    origin.publishChanges(listed, new Model(new TreeMap<>()), cut);
-    version++;
+    hourlyDeletion();
     assertThat(nightly(cap(2))).isEqualTo(cap(3));
   }
 }

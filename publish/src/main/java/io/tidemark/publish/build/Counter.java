@@ -149,10 +149,14 @@ final class Counter {
 
   /** Takes that count as the log alone gives it, which cannot show a build's deadline. */
   void mayStartFrom(@Nullable Count earlier) {
-    if (!takenLive) {
-      startsFrom(earlier); // An earlier job had a say in the live count, so the log is surer.
-    } else if (!looksPlain() || Count.expires(earlier)) {
-      readings().prefer(deadlineOf(earlier));
+    if (takenLive) {
+      if (!looksPlain() || Count.expires(earlier)) {
+        readings().prefer(deadlineOf(earlier));
+      }
+    } else if (built == null || readings().fitsLiveDeadline(deadlineOf(earlier))) {
+      startsFrom(earlier); // An earlier job had a say in the live value, so the log is surer.
+    } else {
+      readings().goBySigns(takenLive);
     }
   }
 

@@ -29,7 +29,11 @@ final class Divergence implements AutoCloseable {
   private final @Nullable List<StoredChunks<DeltaChunk>> deltas;
 
   Divergence(BuildSite site, long one, long other, Job job) {
-    List<Transfer> way = way(edges(site.versions()), one, other);
+    this(site, way(edges(site.versions()), one, other), job);
+  }
+
+  /** Takes the deltas, or {@link Edits}, that join them. */
+  Divergence(BuildSite site, @Nullable List<Transfer> way, Job job) {
     deltas =
         way == null
             ? null

@@ -46,13 +46,12 @@ final class Edits implements AutoCloseable {
    */
   record Given(Keys named, Keys built, Rows blurred) {}
 
-  static Given given(int partition, Keys built, Rows base, Rows next, RollForward log) {
+  static Given given(int partition, Keys built, Rows next, RollForward log, boolean expiring) {
     Keys named = Objects.requireNonNull(next.scope());
-    Keys keys =
-        Keys.of(
-            Stream.concat(next.all().stream(), base.all().stream().filter(named::contains))
-                .filter(row -> row.expiresBy(log.time()))
-                .toList());
+    var keys = new Keys();
+    if (expiring) {
+      named.all().forEach(keys::add); // A sweep may have left no trace of what expired.
+    }
     log.stretch(partition, named)
         .forEachPiece(piece -> {
           for (Logged logged : piece) {

@@ -56,8 +56,7 @@ public final class Findings implements Closeable {
                 log.stretch(partition, next.scope()), stamps.getFirst(), next, live, partition)
             : null;
     Keys built = Keys.of(later == null && edits == null ? List.of() : next.all());
-    Edits.Given given =
-        edits == null ? null : Edits.given(partition, built, tables.get(1), next, log);
+    Edits.Given given = edits == null ? null : Edits.given(partition, built, next, log, expiring);
     Misfits misfits = log.apply(partition, tables, stamps);
     Rows firstBase = tables.size() > 1 ? tables.get(1) : null;
     var crossings = new HashMap<>(misfits.reordered());

@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +29,10 @@ final class LiveTable implements Closeable {
   /** That of its last whole build; null if no counter is to be judged by it alone. */
   private final @Nullable Stamp whole;
 
-  /** Those of the builds of changed rows since. */
+  /** Those of the builds of changed rows that it reflects. */
   private final List<Stamp> partial;
 
-  /** The rows that those have changed; null if there are none. */
+  /** The rows that those have changed; null if there are none, or they left no record. */
   private final @Nullable Divergence edited;
 
   /** {@code base} is the version that the build is compared with, or 0. */
@@ -44,13 +46,20 @@ final class LiveTable implements Closeable {
     exists = live != null;
     now = site.sources().builtMillis(0) / 1000;
     List<Published> builds = live == null || copied ? List.of() : history.ancestry(live.number());
-    partial =
+    whole =
         builds.stream()
-            .takeWhile(Published::isChangedOnly)
-            .flatMap(build -> stamp(build).stream())
+            .filter(build -> !build.isChangedOnly())
+            .findFirst()
+            .flatMap(LiveTable::stamp)
+            .orElse(null);
+    List<Published> changed =
+        builds.stream()
+            .takeWhile(build -> build.isChangedOnly() || keptOthers(build))
+            .filter(build -> build.isChangedOnly() && mayHoldAny(build, plan.seam()))
             .toList();
-    Optional<Published> lastWhole = builds.stream().skip(partial.size()).findFirst();
-    whole = lastWhole.filter(build -> !keptOthers(build)).flatMap(LiveTable::stamp).orElse(null);
+    partial = changed.stream().flatMap(build -> stamp(build).stream()).toList();
+    List<Transfer> edits =
+        changed.stream().flatMap(build -> Stream.ofNullable(build.terms().edits())).toList();
     // A new table may be the cure for a lost one, so it must not wait for that.
     stored =
         expiring
@@ -61,9 +70,14 @@ final class LiveTable implements Closeable {
             ? StoredChain.at(site, live.chain(), position, job)
             : null;
     edited =
-        expiring && live != null && lastWhole.isPresent() && !partial.isEmpty()
-            ? new Divergence(site, lastWhole.get().number(), live.number(), job)
+        expiring && !changed.isEmpty() && edits.size() == changed.size()
+            ? new Divergence(site, edits, job)
             : null;
+  }
+
+  /** Whether it may have held a change from after the seam's start. */
+  private static boolean mayHoldAny(Published build, Seam seam) {
+    return stamp(build).filter(own -> own.offsets() != null || own.at() > seam.first()).isPresent();
   }
 
   /** Whether builds with later stamps had a say in it. */

@@ -102,7 +102,7 @@ final class Readings {
     return counts.built() == null || endsAt(counts.built(), jobsDeadline(earlier));
   }
 
-  private boolean fitsLiveDeadline(long earlier) {
+  boolean fitsLiveDeadline(long earlier) {
     Window window = logged.last(earlier);
     long deadline = window == null ? earlier : window.count().deadline();
     return counts.live() == null ? deadline <= time : endsAt(counts.live(), deadline);

@@ -393,9 +393,6 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rows are measured before the merge",
-      withExceptions = AssertionError.class)
   void keptTagsTakeNoRowPastItsLimit() throws IOException {
     long at = read(cut());
     Model nightly = table.copy();

@@ -3,6 +3,7 @@ package io.tidemark.publish.build;
 import io.tidemark.core.Catalog.Transfer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,7 @@ public final class Findings implements Closeable {
   /** Takes one partition of the new version, and then of each base, to the log's end. */
   void roll(int partition, List<Rows> tables, List<Stamp> stamps, RollForward log) {
     Rows next = tables.getFirst();
-    List<EncodedRow> overfull = next.all().stream().filter(Misfits::isOverfull).toList();
+    var overfull = new ArrayList<>(next.all().stream().filter(Misfits::isOverfull).toList());
     Counters counters =
         expiring
             ? new Counters(
@@ -79,7 +80,7 @@ public final class Findings implements Closeable {
       next.widen(firstBase);
     }
     if (later != null && firstBase != null) {
-      later.keep(partition, built, next, firstBase, log.time());
+      overfull.addAll(later.keep(partition, built, next, firstBase, log.time()));
       fittedToBase = true;
     }
     if (!restores) {

@@ -610,7 +610,7 @@ public final class Ledger {
   }
 
   public LedgerRoom taken() {
-    return new LedgerRoom(writers.faultBytes(), sources.count(), sources.setAsideBytes());
+    return new LedgerRoom(writers.faultBytes(), sources.count(), sources.setAsideBytes(), writers.countedNames());
   }
 
   /** Every source's past, which says whether a build has started it. */

@@ -40,9 +40,9 @@ record LedgerGate(
       return judgeTableRead(build);
     }
     long added = offsets.keySet().stream().filter(name -> !sources.has(name)).count();
-    if (sources.list().size() + added > Sources.CAP) {
+    if (added > 0 && sources.list().size() + added > sources.most()) {
       return new Refusal(
-          "too_many_sources", "the stamp would pass the cap of " + Sources.CAP + " sources");
+          "too_many_sources", "the stamp would pass the cap of " + sources.most() + " sources");
     }
     for (Source source : stampable()) {
       refusal = refusal != null ? refusal : judge(source, stamp(offsets, source), build);

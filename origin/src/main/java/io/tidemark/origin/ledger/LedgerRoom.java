@@ -10,23 +10,26 @@ import java.util.function.ToLongFunction;
  * entries at their own pace, so only the leader can bound their total. It states the room in each
  * entry.
  */
-public record LedgerRoom(long faultBytes, long sources, long setAsideBytes) {
-  public static final LedgerRoom NONE = new LedgerRoom(0, 0, 0);
+public record LedgerRoom(long faultBytes, long sources, long setAsideBytes, long namedWriters) {
+  /** More count for nothing in the total, as it took an operator to allow them. */
+  static final int COUNTED_WRITERS = 10_000;
+
+  public static final LedgerRoom NONE = new LedgerRoom(0, 0, 0, 0);
   public static final LedgerRoom MOST =
-      new LedgerRoom(Writers.FAULT_BYTES, Sources.CAP, SetAside.MAX_BYTES);
+      new LedgerRoom(Writers.FAULT_BYTES, Sources.CAP, SetAside.MAX_BYTES, Integer.MAX_VALUE);
 
   /** For all tables together. */
-  public static final LedgerRoom ALL = new LedgerRoom(64 << 20, 100_000, 64 << 20);
+  public static final LedgerRoom ALL = new LedgerRoom(64 << 20, 100_000, 64 << 20, 100_000);
 
   /** What a table has whatever the others have taken. */
-  public static final LedgerRoom OWN = new LedgerRoom(512 << 10, 1000, 256 << 10);
+  public static final LedgerRoom OWN = new LedgerRoom(512 << 10, 1000, 256 << 10, 1000);
 
   /** Each table's room, while the tables take this much. */
   public static LedgerRoom beside(List<LedgerRoom> taken) {
     return new LedgerRoom(
         limit(taken, LedgerRoom::faultBytes),
         limit(taken, LedgerRoom::sources),
-        limit(taken, LedgerRoom::setAsideBytes));
+        limit(taken, LedgerRoom::setAsideBytes), limit(taken, LedgerRoom::namedWriters));
   }
 
   private static long limit(List<LedgerRoom> taken, ToLongFunction<LedgerRoom> kind) {
@@ -35,10 +38,10 @@ public record LedgerRoom(long faultBytes, long sources, long setAsideBytes) {
   }
 
   void write(FieldWriter out) {
-    out.uint(1, faultBytes).uint(2, sources).uint(3, setAsideBytes);
+    out.uint(1, faultBytes).uint(2, sources).uint(3, setAsideBytes).uint(4, namedWriters);
   }
 
   static LedgerRoom read(FieldReader in) {
-    return new LedgerRoom(in.uint(1), in.uint(2), in.uint(3));
+    return new LedgerRoom(in.uint(1), in.uint(2), in.uint(3), in.uint(4) == 0 ? MOST.namedWriters : in.uint(4));
   }
 }

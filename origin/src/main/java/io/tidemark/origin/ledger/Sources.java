@@ -81,6 +81,11 @@ final class Sources {
     return true;
   }
 
+  /** How many it may have, beside the other tables'. */
+  long most() {
+    return mostSources;
+  }
+
   void limitTo(LedgerRoom room) {
     mostSources = room.sources();
     setAside.limitTo(room);

@@ -55,6 +55,7 @@ final class Writers {
   private ExpiredIds expired = new ExpiredIds();
   private long opened;
   private long faultBytes;
+  private long mostNames = Integer.MAX_VALUE;
   private long mostFaultBytes = FAULT_BYTES;
 
   /** That of the entry that is being applied. */
@@ -86,7 +87,12 @@ final class Writers {
     return faultBytes;
   }
 
+  int countedNames() {
+    return Math.min(named.size(), LedgerRoom.COUNTED_WRITERS);
+  }
+
   void limitTo(LedgerRoom room) {
+    mostNames = room.namedWriters();
     mostFaultBytes = room.faultBytes();
   }
 
@@ -147,6 +153,11 @@ final class Writers {
           "the cap of "
               + namedCap
               + " named writers is reached; reuse a name or raise --max-writers");
+    }
+    if (named.size() >= mostNames) {
+      return new Outcome.Refused(
+          Reason.TOO_MANY_WRITERS,
+          "the cap of " + LedgerRoom.ALL.namedWriters() + " named writers in all tables together is reached; reuse a name");
     }
     if (uncounted && claim.seq() > 1) {
       return new Outcome.Refused(

@@ -1,5 +1,8 @@
 package io.tidemark.origin.ledger;
 
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Receipt;
@@ -37,8 +40,9 @@ class LedgerRoomTest {
       List<Proposal> writes =
           List.of(
               new Proposal.Save(writer, List.of(), true, faults),
+              new Proposal.Save(new IdempotencyKey.Numbered("n" + i, 1, 1), List.of(), false, List.of()),
               new Proposal.Save(source, List.of(), false, List.of()));
-      member.apply(new Entry(TestLedger.LOG, 1, 5, writes, FeatureLevel.CURRENT, 0, room));
+      member.apply(new Entry(TestLedger.LOG, 1, 10_000, writes, FeatureLevel.CURRENT, 0, room));
     }
     return member.ledger.taken();
   }
@@ -47,13 +51,28 @@ class LedgerRoomTest {
   void besideFullTablesOneKeepsToItsOwnRoom() {
     LedgerRoom taken = flood(CROWDED, Features.STRICT_RULES);
     assertThat(taken.faultBytes()).isBetween(1L, LedgerRoom.OWN.faultBytes());
+    assertThat(taken.namedWriters()).isEqualTo(LedgerRoom.OWN.namedWriters());
     assertThat(taken.sources()).isEqualTo(LedgerRoom.OWN.sources());
     assertThat(taken.setAsideBytes()).isBetween(1L, 2 * LedgerRoom.OWN.setAsideBytes());
   }
 
   @Test
+  void aStampBringsNoSourcesBeyondThatRoom() {
+    var sources = new Sources();
+    Map<String, Long> offsets =
+        IntStream.range(0, 1500).boxed().collect(Collectors.toMap(i -> "s" + i, _ -> 1L));
+    var premises = new Premises(0, 0, Set.of(), false, Set.of(), false, null);
+    var build = new Gate.Build(1, "", 0, offsets, premises, false);
+    var gate = new LedgerGate(sources, null, 0, 0, true, _ -> {});
+    assertThat(gate.judge(build)).isNull();
+    sources.limitTo(CROWDED);
+    assertThat(gate.judge(build).code()).isEqualTo("too_many_sources");
+  }
+
+  @Test
   void itIsNotLimitedBesideOneFullTableOrBeforeTheStrictRules() {
     LedgerRoom taken = flood(LedgerRoom.beside(List.of(LedgerRoom.MOST)), Features.STRICT_RULES);
+    assertThat(taken.namedWriters()).isEqualTo(1501);
     assertThat(taken.sources()).isEqualTo(1500);
     assertThat(taken.faultBytes()).isGreaterThan(LedgerRoom.OWN.faultBytes());
     assertThat(taken.setAsideBytes()).isGreaterThan(1_500_000);

@@ -28,10 +28,11 @@ final class DiskBudget implements AutoCloseable {
   DiskBudget(BuildSite site, boolean stores) {
     this.stores = stores;
     sharedBytes = site.versions().spareBytes();
-    File scratch = site.scratch().toFile(); // Only the first spill creates it.
-    ownBytes =
-        (scratch.exists() ? scratch : scratch.getAbsoluteFile().getParentFile()).getUsableSpace()
-            - LAST_BYTES;
+    File folder = site.scratch().toAbsolutePath().toFile();
+    while (!folder.exists()) { // A table's folders are made at their first use.
+      folder = folder.getParentFile();
+    }
+    ownBytes = folder.getUsableSpace() - LAST_BYTES;
     claim = site.room().open(sharedBytes);
   }
 

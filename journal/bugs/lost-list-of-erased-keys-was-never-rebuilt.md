@@ -6,3 +6,4 @@
 - **Fix:** Every backup has the list. `restore --only-erasures` gives it to the origins, which check that it is of their history, and carry it on by their log. They refuse it if an erasure may lie between its end and the log's start.
 - **Test:** `LostErasureListTest`.
 - **Cost:** It takes an operator and a backup, and `check` says so. With no backup, `LostSnapshotTest.aLostListOfErasedKeysIsRebuilt` is still expected to fail.
+- **First attempt:** An independent test found that it refused a backup from before the first erasure. It also asked for one more write if the list stood at the head, which a restored table refuses. A repair may now take the lost list's position.

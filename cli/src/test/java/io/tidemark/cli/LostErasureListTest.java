@@ -30,6 +30,8 @@ class LostErasureListTest extends TableStory {
   void eraseAroundABackup() throws IOException {
     backup = dir.resolve("backup");
     done(publishAll());
+    put("default", "first");
+    run("backup", "--to", dir.resolve("early"));
     erase("ann");
     run("backup", "--to", backup);
     erase("bob");
@@ -49,13 +51,23 @@ class LostErasureListTest extends TableStory {
   }
 
   @Test
+  void soItIsFromABackupBeforeAnyErasureAndWithNoChangeAfterTheLast() throws IOException {
+    origin.awaitStrictRules();
+    erase("dan");
+    loseTheList();
+    assertThat(done(repair(dir.resolve("early"))).out()).contains("3 erased keys");
+    done(publishAll());
+    assertThat(String.join("", origin.rows())).contains("cat").doesNotContain("ann", "bob");
+  }
+
+  @Test
   void notIfAnErasureMayBeInNeither() throws IOException {
     origin.close();
     origin = new OneOrigin(dir, Duration.ofSeconds(1));
     await()
         .atMost(LIMIT.multipliedBy(2))
         .until(
-            () -> Catalog.fromBytes(origin.http().call(Call.get("/v1/catalog"))).logAfter() >= 2);
+            () -> Catalog.fromBytes(origin.http().call(Call.get("/v1/catalog"))).logAfter() >= 3);
     loseTheList();
     assertThat(repair(backup).err()).contains("use a later backup");
   }

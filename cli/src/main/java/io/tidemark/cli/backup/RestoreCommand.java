@@ -99,7 +99,11 @@ public final class RestoreCommand extends TablesAction {
     if (dryRun || forgetErasures || erasures != null || as != null) {
       throw usage("--only-erasures takes only --from and one --table");
     }
-    ErasureList list = BackupFolder.readErasures(dir, cluster.table().value());
+    String table = cluster.table().value();
+    ErasureList list =
+        BackupFolder.hadErasedNothing(dir, table, null)
+            ? ErasureTransfer.emptyAt(BackupFolder.check(dir).backup())
+            : BackupFolder.readErasures(dir, table);
     try (Origins origins = cluster.connect(cluster.table())) {
       JsonNode answer = ErasureTransfer.repair(origins, list);
       return result(

@@ -36,8 +36,7 @@ class SizedNodesNightsTest {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
   private static final List<String> TABLES =
       IntStream.range(0, TableName.MAX_TABLES).mapToObj(i -> i == 0 ? "default" : "t" + i).toList();
-  private static final List<String> LOADED =
-      TABLES.subList(0, Integer.getInteger("loaded", 16));
+  private static final List<String> LOADED = TABLES.subList(0, Integer.getInteger("loaded", 16));
 
   @TempDir Path dir;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -69,7 +68,8 @@ class SizedNodesNightsTest {
   }
 
   private NodeProcess start(NodeProcess node, int heapMegabytes) throws IOException {
-    node.jvmFlags.addAll(List.of("-Xmx" + heapMegabytes + "m", "-XX:TieredStopAtLevel=4", "-XX:CICompilerCount=2"));
+    node.jvmFlags.addAll(
+        List.of("-Xmx" + heapMegabytes + "m", "-XX:TieredStopAtLevel=4", "-XX:CICompilerCount=2"));
     nodes.add(node);
     return node.start();
   }

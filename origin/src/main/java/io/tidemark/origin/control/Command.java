@@ -103,7 +103,11 @@ public sealed interface Command {
   record Adopt(int fromStep, int toStep) implements Command {}
 
   /** Puts a replicated list of erased keys in force, unless a newer one is. */
-  record ListErasures(Transfer list, long keys) implements Command {}
+  record ListErasures(Transfer list, long keys, boolean replacesLost) implements Command {
+    public ListErasures(Transfer list, long keys) {
+      this(list, keys, false);
+    }
+  }
 
   /** See {@link Tickets}. It states its own time, so a late copy opens nothing. */
   record OpenTicket(String name, long openedMillis, long lifetimeMillis) implements Command {}
@@ -181,7 +185,9 @@ public sealed interface Command {
               to ->
                   to.values(1, c.formerLogs, (id, bytes) -> bytes.uuid(id))
                       .values(2, c.formerEpochs, (id, bytes) -> bytes.i64(id)));
-      case ListErasures c -> out.message(18, to -> to.message(1, c.list::write).uint(2, c.keys));
+      case ListErasures c ->
+          out.message(
+              18, to -> to.message(1, c.list::write).uint(2, c.keys).bool(3, c.replacesLost));
       case OpenTicket c ->
           out.message(
               19, to -> to.string(1, c.name).uint(2, c.openedMillis).uint(3, c.lifetimeMillis));
@@ -223,7 +229,7 @@ public sealed interface Command {
       case 15 -> new NoteAbsences(in.uint(1), in.message(2, Absences::read), in.string(3));
       case 16 -> new Sweep(in.uint(1), in.uint(2), in.uint(3));
       case 17 -> new Adopt(in.upTo(1, Wave.LAST_STEP), in.upTo(2, Wave.LAST_STEP));
-      case 18 -> new ListErasures(in.message(1, Transfer::read), in.uint(2));
+      case 18 -> new ListErasures(in.message(1, Transfer::read), in.uint(2), in.bool(3));
       case 19 -> new OpenTicket(in.string(1), in.uint(2), in.uint(3));
       case 20 -> new RenewTicket(in.string(1), in.uint(2));
       case 21 -> new EndTicket(in.string(1));

@@ -162,7 +162,8 @@ public record Control(
   private Control listing(Command.ListErasures command, Context context) {
     Predicate<Hold> carried = carrying(command.list());
     Holds rest = holds.without(carried);
-    if (!erasures.takes(command.list(), context.head())) {
+    boolean repairs = command.replacesLost() && command.list().position() == erasures.listedAt();
+    if (!repairs && !erasures.takes(command.list(), context.head())) {
       return with(rest);
     } else if (holds.all().stream().noneMatch(carried)) {
       throw new RefusedException("hold_expired", "the new list of erasures was let go: try again");

@@ -610,7 +610,8 @@ public final class Ledger {
   }
 
   public LedgerRoom taken() {
-    return new LedgerRoom(writers.faultBytes(), sources.count(), sources.setAsideBytes(), writers.countedNames());
+    return new LedgerRoom(
+        writers.faultBytes(), sources.count(), sources.setAsideBytes(), writers.namedCount());
   }
 
   /** Every source's past, which says whether a build has started it. */

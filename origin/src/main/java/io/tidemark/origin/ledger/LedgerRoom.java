@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
  */
 public record LedgerRoom(long faultBytes, long sources, long setAsideBytes, long namedWriters) {
   /** More count for nothing in the total, as it took an operator to allow them. */
-  static final int COUNTED_WRITERS = 10_000;
+  private static final int COUNTED_WRITERS = 10_000;
 
   public static final LedgerRoom NONE = new LedgerRoom(0, 0, 0, 0);
   public static final LedgerRoom MOST =
@@ -29,7 +29,11 @@ public record LedgerRoom(long faultBytes, long sources, long setAsideBytes, long
     return new LedgerRoom(
         limit(taken, LedgerRoom::faultBytes),
         limit(taken, LedgerRoom::sources),
-        limit(taken, LedgerRoom::setAsideBytes), limit(taken, LedgerRoom::namedWriters));
+        limit(taken, LedgerRoom::setAsideBytes),
+        taken.stream().mapToLong(room -> Math.min(room.namedWriters, COUNTED_WRITERS)).sum()
+                < ALL.namedWriters
+            ? MOST.namedWriters
+            : OWN.namedWriters);
   }
 
   private static long limit(List<LedgerRoom> taken, ToLongFunction<LedgerRoom> kind) {
@@ -42,6 +46,7 @@ public record LedgerRoom(long faultBytes, long sources, long setAsideBytes, long
   }
 
   static LedgerRoom read(FieldReader in) {
-    return new LedgerRoom(in.uint(1), in.uint(2), in.uint(3), in.uint(4) == 0 ? MOST.namedWriters : in.uint(4));
+    return new LedgerRoom(
+        in.uint(1), in.uint(2), in.uint(3), in.uint(4) == 0 ? MOST.namedWriters : in.uint(4));
   }
 }

@@ -87,8 +87,8 @@ final class Writers {
     return faultBytes;
   }
 
-  int countedNames() {
-    return Math.min(named.size(), LedgerRoom.COUNTED_WRITERS);
+  int namedCount() {
+    return named.size();
   }
 
   void limitTo(LedgerRoom room) {
@@ -157,7 +157,9 @@ final class Writers {
     if (named.size() >= mostNames) {
       return new Outcome.Refused(
           Reason.TOO_MANY_WRITERS,
-          "the cap of " + LedgerRoom.ALL.namedWriters() + " named writers in all tables together is reached; reuse a name");
+          "the cap of "
+              + LedgerRoom.ALL.namedWriters()
+              + " named writers in all tables together is reached; reuse a name");
     }
     if (uncounted && claim.seq() > 1) {
       return new Outcome.Refused(

@@ -1,8 +1,5 @@
 package io.tidemark.origin.ledger;
 
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Receipt;
@@ -11,6 +8,9 @@ import io.tidemark.core.RowEditor;
 import io.tidemark.core.Unusable;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +40,8 @@ class LedgerRoomTest {
       List<Proposal> writes =
           List.of(
               new Proposal.Save(writer, List.of(), true, faults),
-              new Proposal.Save(new IdempotencyKey.Numbered("n" + i, 1, 1), List.of(), false, List.of()),
+              new Proposal.Save(
+                  new IdempotencyKey.Numbered("n" + i, 1, 1), List.of(), false, List.of()),
               new Proposal.Save(source, List.of(), false, List.of()));
       member.apply(new Entry(TestLedger.LOG, 1, 10_000, writes, FeatureLevel.CURRENT, 0, room));
     }

@@ -11,4 +11,9 @@ public interface ErasureLedger {
 
   /** Puts a replicated list of so many keys in force, unless a newer one is. */
   CompletableFuture<?> list(Transfer list, long keys);
+
+  /** The same, but under the strict rules it may replace a lost one of the same position. */
+  default CompletableFuture<?> relist(Transfer list, long keys) {
+    return list(list, keys);
+  }
 }

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Reads and replaces the origins' list of erased keys, which lies in chunks under a manifest. */
@@ -155,6 +156,10 @@ public record StoredErasures(BuildSite site, Job job) {
 
   /** Makes a list durable on a majority, and puts it in force unless a newer one is. */
   public void replace(ErasureList list) throws IOException {
+    replace(list, false);
+  }
+
+  public void replace(ErasureList list, boolean repairs) throws IOException {
     try (Chunks.Writer writer = site.chunks().write()) {
       var cutter = new Cutter(writer);
       list.writeTo(cutter);
@@ -164,7 +169,11 @@ public record StoredErasures(BuildSite site, Job job) {
       job.await(
           site.versions()
               .replicate(Shipment.draw(new SecureRandom()), List.of(transfer.manifest())));
-      job.await(site.erasures().list(transfer, list.size()));
+      CompletableFuture<?> listed =
+          repairs
+              ? site.erasures().relist(transfer, list.size())
+              : site.erasures().list(transfer, list.size());
+      job.await(listed);
     }
   }
 

@@ -67,11 +67,15 @@ public final class ListKeeper {
   }
 
   private ErasureList fold(Erasures state, Job job) throws IOException {
-    return store(seek -> new StoredErasures(site, job).watched(state, state.last(), seek), job);
+    return store(
+        seek -> new StoredErasures(site, job).watched(state, state.last(), seek),
+        /* repairs= */ false,
+        job);
   }
 
   /** The copies go first, as the keys are known only until the list lets the log go. */
-  ErasureList store(Function<Consumer<byte[]>, ErasureList> maker, Job job) throws IOException {
+  ErasureList store(Function<Consumer<byte[]>, ErasureList> maker, boolean repairs, Job job)
+      throws IOException {
     var stored = new StoredErasures(site, job);
     List<SetAside.Kept> kept = setAside.get();
     var mentions = new Mentions(kept.stream().map(SetAside.Kept::record));
@@ -81,7 +85,7 @@ public final class ListKeeper {
     if (!ids.isEmpty()) {
       job.await(redact.apply(ids));
     }
-    stored.replace(list);
+    stored.replace(list, repairs);
     return list;
   }
 }

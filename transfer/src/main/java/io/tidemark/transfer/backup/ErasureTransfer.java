@@ -4,6 +4,7 @@ import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Screen;
+import io.tidemark.api.erasure.Withheld;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.write.Copy;
 import io.tidemark.client.http.Call;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -126,6 +128,16 @@ public final class ErasureTransfer {
   /** The seed's table loses the rows of the keys that were erased after the list's own position. */
   public static void startRestore(Origins origins, String id, ErasureList list) throws IOException {
     send(origins, Call.post("/v1/seed/erasures").query("id", id), list);
+  }
+
+  /** The list of a backup from before any erasure. */
+  public static ErasureList emptyAt(Backup backup) {
+    List<Epoch> epochs = before(backup.position(), backup.cursors().epochs());
+    return ErasureList.empty(backup.logId())
+        .with(List.of(), backup.position())
+        .with(
+            new ErasureHistory(
+                0, List.of(), List.of(), null, Map.of(), Withheld.NONE, epochs, List.of()));
   }
 
   /** Has the origins rebuild their own list from this earlier one, if they have lost theirs. */

@@ -11,7 +11,7 @@ from .model import TOTAL
 from .record import Event, Events
 
 REGION_S = 2
-START_S = 25  # From the process's start. One that has waited out its 30 s cannot pass.
+START_S = 15  # From the start of the process, so a cold JVM on shared cores counts too.
 
 
 def agreed_members(history: History) -> Iterator[str]:

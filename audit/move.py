@@ -256,11 +256,13 @@ class Move:
         old.run(f"publish /run/backup/rows.jsonl.zst --at {at} --at-offsets /run/offsets.json")
         self.step("try a build that lacks the Writer's writes")
         Path("/run/offsets.json").write_text(json.dumps({name: -1 for name in offsets if name.startswith("tags-")}))
-        if (
-            old.command("publish /run/first.jsonl --at-offsets /run/offsets.json --force=older,offsets,size").wait(120)
-            == 0
-        ):
-            raise RuntimeError("the old cluster took that build")
+        said = old.folder / "old-publish.log"
+        before = len(said.read_text())
+        code = old.command(
+            "publish /run/first.jsonl --at-offsets /run/offsets.json --force=older,offsets,size --json"
+        ).wait(120)
+        if code != 1 or '"error":"source_missing"' not in said.read_text()[before:]:
+            raise RuntimeError(f"the old cluster did not refuse that build rightly: {said.read_text()[before:]}")
         self.step("move the bidders back")
         for bidder in range(BIDDERS):
             self.move_bidder(bidder, old)

@@ -1,6 +1,7 @@
 """One run: four tables under load, through rounds of faults."""
 
 import itertools
+import os
 import threading
 import time
 import uuid
@@ -8,6 +9,7 @@ from pathlib import Path
 
 from ..check_time import ALONE_S
 from ..cluster import Node, sh
+from ..model import MARK
 from ..record import Event, now
 from ..regions import set_apart, start_delaying
 from ..scenarios import Run
@@ -18,6 +20,12 @@ from .writers import Client, Pipeline, Writer
 
 LASTING = [*BUILT, "spend"]
 WATCHED = ["default", "ids", "default", "ids", "temp", "default"]  # At each host in turn.
+
+
+def open_files(node: Node) -> list[str]:
+    """Deleted ones too."""
+    assert node.process
+    return [os.path.realpath(link) for link in Path(f"/proc/{node.process.pid}/fd").iterdir()]
 
 
 def lags(read: Event | None, head: Event, moment: str, since: float) -> bool:
@@ -76,6 +84,8 @@ class Tables(Run):
             client.ask("DELETE /v1/tables/temp", final=(200, 404))
         places = [f"{node.dir}/tables/temp*" for node in fleet.servers] + ["/run/shared/*/temp.table"]
         self.wait(lambda: sh(f"find {' '.join(places)} -type f -size +0 2>/dev/null || true"))
+        self.wait(lambda: sh(f"grep -lsF {MARK} /run/shared/*/temp.table.new || true"))
+        self.wait(lambda: [name for node in fleet.servers for name in open_files(node) if "/tables/temp" in name])
         readers = [each for each in self.viewers if "temp" in each.latest]
         self.wait(lambda: [(each.node.name, each.via) for each in readers if each.latest["temp"]["t0"] > now() - 3])
 

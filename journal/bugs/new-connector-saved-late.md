@@ -35,3 +35,7 @@ None of 14 saved one before it was killed.
 The three were timed only together.
 
 **Cost:** A connector with a backlog, or beside a frozen broker, joins up to 3 s later. One poll is read twice. A far broker gives 2 MiB a round trip.
+
+**Gain, and what is left:** The first records now come about 0.1 s after the partitions are located. Two copies of the test shared three busy cores, twice. The old connector failed its first night, and the new one beside it passed.
+Of two new ones, one failed at the end of its first night and one passed. Each that passed had the cores to itself once its neighbour had failed.
+So the test still fails at that load. Each of its connectors uses about 4 s of processor to start, without the caches of `bin/tidemark`, and then lives for 2 s on average.

@@ -12,4 +12,20 @@ Readers who did not write the changes compared each test with its form at c5a0d0
 | The simulator's `AttachedReader` | Stricter overall, but one flag excuses both "not ready" and "diverged" |
 | `LogGapStoriesTest` | Reversed on purpose. Its check that the disk is kept never looks at the disk |
 
-Nobody has read these a second time: the simulator's `TIME_NEVER_FALLS`, which now starts again at an adoption and so is looser; `TableBackupsTest`; and `NamedStandbyTest`.
+## Since then
+
+| Test | What was done |
+|---|---|
+| `HostCodeTest` | It has its 100 ms back |
+| `SharedTableTest` | A second case refuses reads, and wants the views cut after one second |
+| `AttachedReader` | Rot excuses only "diverged", and want of room only "not ready" |
+| `LogGapStoriesTest` | It looks for the version's chunks on the disk. Where the story deletes those, it looks for the checkpoint |
+| `tables/history.py` | Unchanged. The origin's time during the build decides, and no client is told it. Two outcomes pass only for a deadline within that span, and all reads must show the same one |
+
+Someone who did not write them has now read the rest.
+
+| Test | Verdict |
+|---|---|
+| The simulator's `TIME_NEVER_FALLS` | Looser, and rightly: the manual says that views go by the adopted log's time. It starts again only where the rows show another history, which must have been adopted |
+| `TableBackupsTest` | Stricter. A warning became a refusal, the limits must arrive, and a refused restore must leave them alone |
+| `NamedStandbyTest` | As strict in its outage of 13 s. It ends on another error, as an unused table can now be followed. `aTableWithWritesIsNotFollowed…` keeps the old refusal |

@@ -55,8 +55,9 @@ def main():
         if not until(lambda: not unready(fleet), 50):
             stuck += unready(fleet)
         fleet.say(fleet.look(), {h: fleet.serving(h) or fleet.last(h) for h in CAPS})
-    # A veto of what is still going out could withdraw the last build from the queue.
-    fleet.command("rollback", "--to", max(v for v, state in fleet.look().items() if state == "live"))
+    named = r.random() < 0.5
+    live = max(v for v, state in fleet.look().items() if state == "live")
+    fleet.command("rollback", *(["--to", live] if named else []))
     fleet.publish("--one-wave", all_rows=False)
     last = max(fleet.look())
     CAPS.update(h2=ROOMY, h3=ROOMY)
@@ -64,6 +65,11 @@ def main():
     fleet.heal()
 
     def finished():
+        nonlocal last, named
+        # Unless the rollback named its target, a veto of what is still going out can withdraw the last build.
+        if not named and fleet.look()[last] == "withdrawn":
+            fleet.publish("--one-wave", all_rows=False)
+            last, named = max(fleet.look()), True
         fleet.ask("/v1/rollout/resume", {})
         return all(fleet.serving(h) == last for h in CAPS)
 

@@ -304,6 +304,10 @@ final class Links {
         address = otherAddress;
         otherAddress = tried;
       }
+      if (members.removed().containsValue(address) && !address.equals(addresses.get(peer))) {
+        // The settings name a removed origin, which must not answer for the heir of its name.
+        address = otherAddress;
+      }
       answered = false;
       answerer = 0;
       if (equals(striped.get(peer))) {

@@ -91,6 +91,24 @@ class RaftDriverTest {
   }
 
   @Test
+  void aRemovedMemberNeverFillsTheSeatOfTheHeirOfItsName() {
+    Fleet three = new Fleet(1, 3).settle();
+    Fleet.Origin former = three.follower();
+    former.host.kill();
+    Fleet.Origin leader = three.leader();
+    leader.driver.change(leader.status().members().without(former.name));
+    three.sim.runFor(Duration.ofSeconds(1));
+    String elsewhere = three.sim.host("new").address();
+    assertThat(leader.driver.change(leader.status().members().with(former.name, elsewhere)))
+        .isTrue();
+    three.sim.runFor(Duration.ofSeconds(1));
+
+    former.start();
+    three.sim.runFor(Duration.ofSeconds(15));
+    assertThat(former.status().started()).isFalse();
+  }
+
+  @Test
   void anEntryThatRotsInTheLeadersMemoryStopsItAndReachesNoOther() {
     var fleet = new Fleet(seed, 3).settle();
     Origin leader = fleet.leader();

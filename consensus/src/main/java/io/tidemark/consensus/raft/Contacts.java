@@ -108,7 +108,7 @@ final class Contacts {
     Stream.of(asked, introduced, logged)
         .sorted(Comparator.comparingLong(Members::version))
         .forEach(members -> {
-          all.putAll(members.removed());
+          all.putAll(members.removedByName());
           all.putAll(members.addresses());
         });
     all.remove(self);

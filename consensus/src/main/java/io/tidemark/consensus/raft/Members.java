@@ -33,6 +33,9 @@ public record Members(
   /** Five, and room to replace two. */
   public static final int MAX = 7;
 
+  /** Marks a removed member whose name has passed to another address. */
+  private static final String REUSED = " before ";
+
   /** All that one knows who waits to be added. Nothing is a majority of them. */
   public static final Members NONE = founders(Map.of());
 
@@ -45,6 +48,13 @@ public record Members(
 
   public static Members founders(Map<String, String> addresses) {
     return new Members(0, addresses, addresses.keySet(), Set.of(), false, Map.of());
+  }
+
+  /** The removed ones that can still be called by their names. */
+  Map<String, String> removedByName() {
+    var named = new TreeMap<>(removed);
+    named.keySet().removeIf(name -> name.contains(REUSED));
+    return named;
   }
 
   /** Voters and learners, in order. */
@@ -97,6 +107,10 @@ public record Members(
     next.put(name, address);
     var gone = new LinkedHashMap<>(removed);
     gone.entrySet().removeIf(old -> old.getKey().equals(name) || old.getValue().equals(address));
+    String former = removed.get(name);
+    if (former != null && !former.equals(address)) {
+      gone.put(name + REUSED + version, former);
+    }
     return new Members(version + 1, next, voters, earlierVoters, false, gone);
   }
 

@@ -286,14 +286,15 @@ class Play:
         return Cut(stamp, cut["version"], table)
 
     def unseen(self, includes):
-        """stamps.md: the changed-only builds that a stamp with offsets and no cut keeps."""
+        """stamps.md: the changed-only builds that a stamp with offsets keeps."""
         whole, *since = self.versions[max(self.states())].lineage
         lacking = next((entry.position for entry in self.log if not includes(entry)), len(self.log) + 1)
         return [build for build in self.kept[whole.number] + since if lacking <= self.published_at[build.number] + 1]
 
     def contested(self, cut, position=None, unseen=()):
         """The manual does not say who wins if a job corrects a logged change that overwrote a later build's."""
-        builds = self.versions[max(self.states())].lineage[len(self.versions[cut.base].lineage) :] if cut else unseen
+        builds = self.versions[max(self.states())].lineage[len(self.versions[cut.base].lineage) :] if cut else []
+        builds = [*unseen, *builds]
         changes = [(build, entry.change) for build in builds for entry in self.log[build.position : position]]
         return {c["key"] for build, c in changes if any(overwrites(c, name) for name in build.tags.get(c["key"], ()))}
 
@@ -371,7 +372,7 @@ class Play:
         if cut:
             number = max(self.states())
             base, newest = self.versions[cut.base].lineage, self.versions[number]
-            self.kept[self.builds] = newest.lineage[len(base) :]
+            self.kept[self.builds] = unseen + newest.lineage[len(base) :]
             table = keeping(self.table(version), rows, newest.lineage[len(base) :], self.table(newest))
             version, since = version._replace(position=len(self.log), table=table), range(cut.base + 1, number + 1)
             verdict = newest.lineage[: len(base)] == base and (None if self.rollbacks.intersection(since) else True)
@@ -395,7 +396,7 @@ class Play:
             return entry.offset < ends[entry.source] if entry.source else entry.position <= stamp["position"]
 
         read = replay(self.first, filter(includes, self.log))
-        unseen = [] if cut else self.unseen(includes)
+        unseen = self.unseen(includes)
         # A dropped row that expires for the job before its publish is the same known issue as a reset `cap`.
         fleeting = {key for key, row in read.items() if unexpired(row, FAR - 1) is None}
         rows = replay(read | self.job(read, self.contested(cut, unseen=unseen) | fleeting) | extra, [])

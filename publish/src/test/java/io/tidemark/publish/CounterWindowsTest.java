@@ -149,6 +149,18 @@ class CounterWindowsTest extends ExpiringStory {
     assertThat(behindAnotherJob(last, last)).isEqualTo(last);
   }
 
+  @Test
+  void aLogThatContradictsTheLiveDeadlineDecidesNothing() throws IOException {
+    publish(Map.of("u", cap(1).withDeadline(now + 1)), Stamp.at(0));
+    loseThePast();
+    feed("fast", Change.increment("u", "cap", 2));
+    now += 3;
+    feed("slow", count(1, 1000));
+    feed("fast", count(2, 2));
+    origin.nowMillis = 1000 * (now + 5);
+    assertThatThrownBy(() -> lagging(Tags.EMPTY)).hasMessageContaining("the row \"u\"");
+  }
+
   private record Window(long sum, long deadline, boolean seenByJob) {
     static final Window NONE = new Window(0, 0, false);
 

@@ -150,7 +150,8 @@ final class Counter {
   /** Takes that count as the log alone gives it, which cannot show a build's deadline. */
   void mayStartFrom(@Nullable Count earlier) {
     if (takenLive) {
-      if (!looksPlain() || Count.expires(earlier)) {
+      if ((!looksPlain() || Count.expires(earlier))
+          && readings().fitsLiveDeadline(deadlineOf(earlier))) {
         readings().prefer(deadlineOf(earlier));
       }
     } else if (built == null || readings().fitsLiveDeadline(deadlineOf(earlier))) {

@@ -105,8 +105,32 @@ Waiting for that would keep the bad build served on every host, to spare one tha
 | An only voter | Holds as worded | A `Writer` that knows later members now refuses it. A subscriber could tell it of them, but only once it has connected |
 | A killed `publish` | Holds only for about a round trip | The first ticket now lasts 3 s. List a pending commit in `versions` |
 | A `ttl` at an outage | Holds if all origins die | A leader that survives now tells its followers. Those that elect another without hearing it are in the first case |
-| A lone origin's clock | Holds only across a reboot | Within one boot, the boot clock measures the downtime |
+| A lone origin's clock | Holds only across a reboot | Nothing. Within one boot, the boot clock now measures the downtime |
 | A taken address | Holds | |
-| A typed position | Holds if it is slightly off. Not shown for a lost history | After `adopt`, the origins know that a history was lost |
+| A typed position | Holds if it is slightly off, or if nobody has run `adopt` since a history was lost | After `adopt`, a position now needs its cut. Ask the same while a subscriber reports another history |
 | No leader epochs | Holds only for changes that nobody watched | The connector can see whether the new leader was in sync. Refuse a stamp only across another kind of change |
-| A lost part | Holds for a first build and a small file | Carry the number of parts through backups and standbys. Demand a count once a table's builds have given one |
+| A lost part | Holds for a first build and a small file | Nothing. An unknown number of parts now counts as one more, and a job that gave a count must give one to drop rows |
+| No ticket | Holds only while callers of 0.4.0 must work unchanged | A setting that refuses orders with no ticket |
+| A shared certificate | Holds for a host that lost its disk, and for new names. Not shown while the name's holder is running | Bind a name to a key in its folder. Refuse another key's reports and departure while the first still reports |
+| Two disks of three | **Rejected.** To refuse both costs only time, and to go on sets acknowledged writes aside. A disk can also record an `adopt` | Wait for an operator whenever a voter has another history with confirmed writes, as is done when neither has a majority |
+| `?table=` on 0.3.0 | Holds | |
+| A restored table that is dropped | Holds, and it takes the safe side | Let the operator name the old log in the drop |
+| A forgotten named load | **Rejected.** At its limit it can refuse a new name instead of forgetting an old one, as it does for named writers. A million hashes take 16 MB | Keep a hash of each name, on disk if need be. When full, refuse until an operator forgets some |
+| A disk that took no write | Holds | |
+| Killed at a switch back | **No proof,** as it says. No answer is wrong | Keep the version before where the disk has room for a third table |
+| [A paused machine](bugs/paused-machine-understated-staleness.md) | Holds if no clock outlasts the pause | Try the fix for the other machines on a real hypervisor |
+| [A slow path](bugs/slow-path-showed-expired-tags.md) | **Rejected.** The runs look alike, but only a read of a tag whose deadline lies between the two bounds need be refused | Refuse or delay those reads, at least for a caller that asks for it |
+| [A compacted epoch](bugs/compacted-epoch-looks-truncated.md) | Holds. It refuses both, which costs only time | |
+| [Sources that interleave anew](bugs/restore-interleaves-sources-anew.md) | Holds only for changes that no surviving node has. In the finder's run the fleet still had them | Repeat that run with the furthest subscriber's backup. Take the order from a log that a relay or host has kept |
+| [A backup of 0.2.0](bugs/what-old-releases-did-not-record.md) that lacks first records | Holds. Two real backups were alike | |
+| A corrected file that 0.2.0 saved | The runs look alike, but a refusal need not last for good | Ask while the table has bookmarks of 0.2.0, until an operator says that those files are done with |
+| A rollback on 0.3.0 | **No proof.** It holds only until the three publishes are done, and nothing sees to it that they are | One command for the way back, which succeeds only once the old table is out of reach |
+| [A left-out row](bugs/left-out-row-returned-behind-a-lagging-delete.md) | Holds only because no stamp says when its job judged expiry. It takes no fault | A field of the stamp for that time, which `export` can fill in |
+| [A row that a second run leaves out](bugs/kept-edits-reached-too-far.md) | **No proof.** It gives no two runs | Refuse that build, or store the row's earlier state |
+| [Old increments after a restore](bugs/restore-counts-old-increments-in-the-next-window.md) | Holds for a source that gives only deadlines, and not for Kafka | The third design there |
+| [One of three dead](bugs/restart-with-one-origin-dead-stops-writes.md) | Holds. It refuses both | |
+| [A lost list of erased keys](bugs/list-of-erased-keys-had-one-copy.md) | Holds with no recent backup and no log. It refuses both | A backup now rebuilds it. So could a log that reaches back to the first erasure |
+| [Wrong stamps and short builds](bugs/wrong-stamps-and-short-builds-pass.md) | As for a typed position and a lost part | |
+| [A late connector of 0.1](bugs/lag-behind-the-first-release.md) | **Rejected.** Unknown staleness refuses both, for the length of an upgrade. Kafka also knows where it ends | Leave staleness unknown until a connector of this release has proved the feed |
+| [A table's age in a backup of 0.2.0](bugs/copied-table-looked-new.md) | Holds | Show the age as a lower bound |
+| [An edited file](bugs/lightly-edited-file-counted-again.md), and [a followed file in a pipe](bugs/write-doubled-a-copy-of-a-followed-file.md) | The runs look alike, but both could be refused: increments now need `--name` | Ask the same of standard input that fits in one write |

@@ -103,7 +103,15 @@ class NamedTablesRecoveryTest extends SharedTableStory {
     create("users");
     assertThat(
             origin
-                .run("restore", "--from", backup, "--erasures", backup("other"), "--dry-run")
+                .run(
+                    "restore",
+                    "--from",
+                    backup,
+                    "--erasures",
+                    backup("other"),
+                    "--dry-run",
+                    "--table",
+                    "users")
                 .err())
         .contains("users/erasures.bin is missing");
   }

@@ -14,6 +14,8 @@ class FastClockTest {
     try (var cluster = new ProcessCluster(dir, 1).start()) {
       NodeProcess origin = cluster.origins.getFirst();
       origin.stop();
+      // As after a reboot, only the wall clock knows the downtime.
+      Files.deleteIfExists(origin.dir.resolve("member/boot-clock"));
       Path skew = Files.createFile(dir.resolve("skewed"));
       origin.main = SkewedMain.class;
       origin.jvmFlags.add("-D" + SkewedMain.FILE_PROPERTY + "=" + skew);

@@ -695,7 +695,7 @@ public final class Ledger {
   private void write(FieldWriter out) {
     out.uint(1, index).uuid(2, logId).uint(3, head).fixed(4, chain).uint(5, wallMillis);
     out.uints(6, marks).message(7, writers::write).message(8, sources::write);
-    out.message(9, seed, RestorePoint::write)
+    out.message(9, seed, (own, to) -> own.write(to, isStrict()))
         .message(10, cursorDeltas::write)
         .message(11, feeds::write);
     out.message(12, bookmarks::write).messages(13, erasings, Erasing::write);

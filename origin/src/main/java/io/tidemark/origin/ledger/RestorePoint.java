@@ -164,10 +164,10 @@ public record RestorePoint(
         hasOwnChanges);
   }
 
-  void write(FieldWriter out) {
+  void write(FieldWriter out, boolean strict) {
     out.string(1, id).uuid(2, formerLog).uint(3, formerPosition).uint(4, formerVersion);
     out.bool(5, finished).uint(6, lastDirectWrite).uint(7, lastDirectErasure);
-    out.messages(8, formerEpochs, Epoch::write).bool(9, hasOwnChanges);
+    out.messages(8, formerEpochs, Epoch::write).bool(9, strict && hasOwnChanges);
   }
 
   static RestorePoint read(FieldReader in) {

@@ -28,4 +28,4 @@ Someone who did not write them has now read the rest.
 |---|---|
 | The simulator's `TIME_NEVER_FALLS` | Looser, and rightly: the manual says that views go by the adopted log's time. It starts again only where the rows show another history, which must have been adopted |
 | `TableBackupsTest` | Stricter. A warning became a refusal, the limits must arrive, and a refused restore must leave them alone |
-| `NamedStandbyTest` | As strict in its outage of 13 s. It ends on another error, as an unused table can now be followed. `aTableWithWritesIsNotFollowed…` keeps the old refusal |
+| `NamedStandbyTest` | Was less strict: it passed before its outage of 13 s had ended, on an error about the standby's own table. It again needs the primary's answer, and must outlast the outage |

@@ -3,32 +3,28 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class NamedStandbyTest extends SharedTableStory {
-  /** Once the primary answers, the follower ends, as the table here is in use. */
+  /** Once the primary answers, the follower ends, as it finds writes but no version. */
   @Test
   @Timeout(120)
   void itWaitsForAPrimaryThatIsDownAtItsStart() throws IOException {
     run("table", "create", "users");
+    put("users", "before its first build");
     try (var standby = new OneOrigin(dir.resolve("standby"));
-        var proxy = new HttpProxy(origin.url())) {
-      done(standby.run("table", "create", "users", "--no-builds"));
-      done(standby.run("write", lines("{'op': 'delete', 'key': 'k'}"), "--table", "users"));
+        var gate = new Gate()) {
+      done(standby.run("table", "create", "users", "--await-restore"));
       // Longer than one call is retried.
       long backNanos = System.nanoTime() + 13_000_000_000L;
-      for (int call = 0; call < 10_000; call++) {
-        proxy.before(
-            "/v1/tables",
-            () -> {
-              if (System.nanoTime() - backNanos < 0) {
-                throw new IllegalStateException("down");
-              }
-            });
-      }
-      assertThat(standby.run("follow", "--from", proxy.url(), "--table", "users").err())
-          .contains("is not empty");
+      CompletableFuture.delayedExecutor(13, TimeUnit.SECONDS).execute(gate::open);
+      assertThat(
+              standby.run("follow", "--from", gate.before(origin.url()), "--table", "users").err())
+          .contains("publish one there first");
+      assertThat(System.nanoTime() - backNanos).isPositive();
     }
   }
 

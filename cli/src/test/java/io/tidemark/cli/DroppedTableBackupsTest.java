@@ -16,6 +16,34 @@ import org.junit.jupiter.api.Test;
 
 class DroppedTableBackupsTest extends TableStory {
   @Test
+  void aSubscribersBackupHasTheSettingsOfItsOwnLog() throws Exception {
+    create("spend");
+    run("table", "limit", "spend", "--max-rate", 500);
+    try (SidecarNode node = sidecar("spend")) {
+      await().atMost(LIMIT).until(() -> node.subscriber().status().policy().maxRate() == 500);
+      origin.close();
+      origin = origin.replacedBy(dir.resolve("empty"));
+      run("table", "create", "spend", "--no-builds", "--await-restore");
+      assertKeepsItsLimitBesideAnotherLog(node);
+    }
+    Path backup = dir.resolve("backup");
+    try (SidecarNode node = startSidecar("spend")) {
+      node.subscriber().awaitReady(LIMIT);
+      assertKeepsItsLimitBesideAnotherLog(node);
+      run("backup", "--subscriber", node.node().http(), "--table", "spend", "--to", backup);
+    }
+    run("restore", "--from", backup);
+    assertThat(run("table", "list").out()).containsPattern("spend +no .*500/s");
+  }
+
+  private static void assertKeepsItsLimitBesideAnotherLog(SidecarNode node) {
+    await()
+        .atMost(LIMIT)
+        .until(() -> node.subscriber().status().health().reason().contains("adopt"));
+    assertThat(node.subscriber().status().policy().maxRate()).isEqualTo(500);
+  }
+
+  @Test
   void aSubscribersDroppedAndUnpublishedTablesDoNotStopItsBackup() throws Exception {
     create("spend", "ids");
     run("table", "drop", "ids", "--yes");

@@ -10,7 +10,7 @@ A reading of the changes from 0.3.0 to 0.4.0 found 26 cases. This page answers a
 | Fixtures and the calendar | CI runs `bin/test --ahead`, ten years on. `ReleasedNightsTest.theirRowsOutliveTheDefaultRetention` is new | It found a tag of 3,000 days in 0.4.0's backup. That restore now runs on the clock of its day, with the same assertions |
 | The simulator's `NO_CASCADE` | With `--erasure`, a host may reload once for each time that the dropped log overtook it | 24 seeds pass |
 | The simulator's `ERASED` | It spares only a secret that a history which went back has put and never erased | Those seeds and `SimulatorNightsTest` pass |
-| `StormTest` | No five minutes: a seed fails after 30 s with no settled leader and no commit. A flat 30 s is wrong, as in seed 1840 the leader's slow disk is still working through a backlog | 3,000 seeds pass, after the change below |
+| `StormTest` | Beside the five minutes, a seed fails after 30 s with no settled leader and no commit. A flat 30 s is wrong, as in seed 1840 the leader's slow disk is still working through a backlog | 3,000 seeds pass, after the change below |
 | `PlantedFaultsNightsTest` | The plant is back, and `MembersScriptsTest.anOldDiskWaitsForAVoterThatItNeverKnew` must catch it. CI runs Spin | Both pass |
 | `BesideReleaseThreeNightsTest` | CI builds 0.3.0 and runs it | It had rotted. It gave 0.3.0 a newer flag, and did not know that going back now refuses over named loads. It now requires that refusal, and then overrides it |
 | The audit's `way-back` | It requires the error `source_missing` | One run gave that error. The steps after it were not run |
@@ -25,7 +25,7 @@ A reading of the changes from 0.3.0 to 0.4.0 found 26 cases. This page answers a
 
 **A stall in the storm.** Seed 2074 failed under the old limit too. A member that was removed and added again heard of its removal from a lagging peer, and stopped.
 The storm started it again in no time, without end, and neither caught up. We take the cause to be that each start makes the leader begin a new round.
-No process starts in no time, so every twentieth such start now takes a second. Nobody has read this change a second time.
+No process starts in no time, so every twentieth such start now takes a second. A second reader [judged that less strict](second-reading-of-builds-and-erasure.md).
 
 ## Restored in part, or not
 

@@ -15,6 +15,8 @@ A reader who did not write the changes compared each test with its form at af338
 | `random_rollouts.py` | Half the seeds now roll back with no target, which is more cover. Those excuse one withdrawal of the last build, without checking that a veto caused it | Require the veto |
 | `ReleaseFourNightsTest`'s restore | The assertions are the same, and a tag would have expired in time. But it no longer restores an old backup at today's date, and is skipped without libfaketime, which CI has | Also restore it today, less the expired tags |
 
+Since then, `StormTest` has its five minutes again, and counts no start as progress. Its delayed starts stay, and their stall is untraced. `TablesTest` changes its cap, the script is back, and `ErasedBacklogTest` has a case for the wait.
+
 ## As strict, or stricter
 
 | Test | Verdict |

@@ -189,6 +189,24 @@ class ErasedBacklogTest {
   }
 
   @Test
+  void writeLetsAFeedCatchUpFirst() throws IOException {
+    Path input = Files.writeString(dir.resolve("input"), json("{'op': 'erase', 'key': 'ann'}\n"));
+    try (var proxy = new HttpProxy(origin.url())) {
+      proxy.before(
+          "/v1/feeds",
+          () -> {
+            send(put("ann"));
+            prove(token());
+          });
+      assertThat(Outcome.at(proxy.url(), "write", input.toString(), "--name", "n").code()).isZero();
+    }
+    assertThat(origin.log())
+        .map(change -> change.path("op").asString())
+        .startsWith("put")
+        .endsWith("erase");
+  }
+
+  @Test
   void writeErasesThoughAFeedIsDown() throws IOException {
     Path input = Files.writeString(dir.resolve("input"), json("{'op': 'erase', 'key': 'ann'}\n"));
     assertThat(origin.run("write", input).code()).isZero();

@@ -135,7 +135,7 @@ class Cluster {
     long from = proposed;
     long deadline = sim.nanos() + PATIENCE.toNanos();
     EntryId latest = null;
-    long reached = -1;
+    var reached = new HashMap<Site, Long>();
     long term = 0;
     while (sim.nanos() < deadline) {
       Site leader = leader();
@@ -150,17 +150,17 @@ class Cluster {
         index = Math.min(index, invariants.newestOn(site.synced).index());
       }
       leader = leader();
-      long work =
-          where.stream()
-              .filter(Site::isUp)
-              .mapToLong(site -> site.raft.self().storage.synced())
-              .sum();
-      if (work > reached && leader != null && leader.raft.term() == term) {
+      long gained = 0;
+      for (Site site : where.stream().filter(Site::isUp).toList()) {
+        long synced = site.raft.self().storage.synced();
+        gained += synced - reached.getOrDefault(site, synced);
+        reached.put(site, synced);
+      }
+      if (gained > 0 && leader != null && leader.raft.term() == term) {
         // A long backlog can take minutes with the smallest window. Elections alone are no
         // progress.
         deadline = sim.nanos() + PATIENCE.toNanos();
       }
-      reached = work;
       term = leader == null ? term : leader.raft.term();
       if (proposals.getOrDefault(invariants.committed(index), -1L) >= from) {
         return invariants.committed(index);

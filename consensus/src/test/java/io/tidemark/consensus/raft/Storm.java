@@ -401,7 +401,11 @@ public final class Storm implements LongFunction<Map<String, Long>> {
       for (Members before = null; !invariants.members().equals(before); ) {
         before = invariants.members();
         // A change can lie behind a long backlog, which must keep moving.
+        long deadline = sim.nanos() + Duration.ofMinutes(5).toNanos();
         while (!hasSettledLeader()) {
+          if (sim.nanos() > deadline) {
+            throw new AssertionError("the members never settled, %s".formatted(sim));
+          }
           long commit = invariants.commit();
           await(
               "a leader whose members are settled",

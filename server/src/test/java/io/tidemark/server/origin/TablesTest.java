@@ -232,6 +232,8 @@ class TablesTest {
     for (int retry = 0; retry < 4; retry++) {
       assertThat(count(retry % 3, "spend", 1, 1000).body.path("last").asLong(0)).isEqualTo(1000);
     }
+    call(0, "POST", "/v1/tables/spend/limits?max_writer_rate=0", "");
+    call(0, "POST", "/v1/tables/spend/limits?max_writer_rate=1", "");
     Stream.of(origins).forEach(OriginNode::close);
     FileTrees.delete(dir.resolve("o2"));
     for (int i = 0; i < 3; i++) {

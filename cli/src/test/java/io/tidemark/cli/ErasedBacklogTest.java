@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -191,15 +192,20 @@ class ErasedBacklogTest {
   @Test
   void writeLetsAFeedCatchUpFirst() throws IOException {
     Path input = Files.writeString(dir.resolve("input"), json("{'op': 'erase', 'key': 'ann'}\n"));
-    try (var proxy = new HttpProxy(origin.url())) {
-      proxy.before(
-          "/v1/feeds",
-          () -> {
-            send(put("ann"));
-            prove(token());
-          });
-      assertThat(Outcome.at(proxy.url(), "write", input.toString(), "--name", "n").code()).isZero();
-    }
+    var write =
+        CompletableFuture.supplyAsync(() -> origin.run("write", input), Thread::startVirtualThread);
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> origin.head() == 0);
+    send(put("ann"));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          prove(token());
+          return write.isDone();
+        });
+    TableStory.done(write.join());
     assertThat(origin.log())
         .map(change -> change.path("op").asString())
         .startsWith("put")

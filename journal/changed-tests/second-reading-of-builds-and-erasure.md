@@ -34,3 +34,17 @@ Since then, `StormTest` has its five minutes again, and counts no start as progr
 | The audit's `check_cluster.py`, `move.py`, `tables/run.py` and `tables/writers.py` | Stricter. The last one's author did not run it |
 | The simulator's `NO_CASCADE` and `ERASED` | Stricter: each excuses less |
 | `LeaderClockTest`, `TableDirectoryTest`, `RolloutTest`, `LostSnapshotTest`, `RelayWithoutOriginsTest`, `StandbyTakeoverTest`, `StandbyRulesTest`, `CallerWatchTest`, and the other helper classes | No expectation changed |
+
+## Later changes
+
+These were read up to 05f643a4.
+
+| Test | Verdict |
+|---|---|
+| `FastClockTest` | As strict across a reboot, which deleting the note stands for. Within one boot the origin now rightly starts, and only `DowntimeTest` shows that, with no real process |
+| `NamedTablesRecoveryTest` | As strict. It wants the same refusal, with the table named. A whole restore now leaves that dropped table out, which `DroppedTableBackupsTest` requires |
+| `NamedStandbyTest` | Stricter on the wait: the follower must outlast the outage, and give the primary's answer. It no longer passes through the refusal of a table that is in use |
+| `Storm.heal`, `Cluster.awaitProgress`, the counter's script, the wait of `write` | Mended |
+| `TablesTest` | **Still less strict.** The cap goes from 1 to 0 and back to 1, so the test passes if both changes are lost. It should end on another cap than it was created with, and check which |
+| `builds-match-their-model.py` | It follows the manual's new rule for offsets beside a cut. Its jobs spare a few more rows, where the manual names no winner |
+| `SizedNodesNightsTest`, which is new | Now an expected failure, for an open bug. Any exception satisfies it, so it checks nothing else meanwhile |

@@ -4,4 +4,4 @@
 - **How it showed:** It was still waiting for them after 60 s.
 - **Cause:** Only a peer could tell it of its removal.
 - **Fix:** It notes that in the file `removed` in its folder.
-- **Test:** It was run on real processes only.
+- **Test:** The script `leads/removed-origin-forgets-its-removal`.

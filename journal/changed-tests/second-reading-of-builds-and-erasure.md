@@ -45,6 +45,6 @@ These were read up to 05f643a4.
 | `NamedTablesRecoveryTest` | As strict. It wants the same refusal, with the table named. A whole restore now leaves that dropped table out, which `DroppedTableBackupsTest` requires |
 | `NamedStandbyTest` | Stricter on the wait: the follower must outlast the outage, and give the primary's answer. It no longer passes through the refusal of a table that is in use |
 | `Storm.heal`, `Cluster.awaitProgress`, the counter's script, the wait of `write` | Mended |
-| `TablesTest` | **Still less strict.** The cap goes from 1 to 0 and back to 1, so the test passes if both changes are lost. It should end on another cap than it was created with, and check which |
+| `TablesTest` | **Still less strict.** The cap goes from 1 to 0 and back to 1, so the test passes if both changes are lost. It should end on another cap than it was created with, and check which. It has since been changed to end on a cap of the other kind |
 | `builds-match-their-model.py` | It follows the manual's new rule for offsets beside a cut. Its jobs spare a few more rows, where the manual names no winner |
 | `SizedNodesNightsTest`, which is new | Now an expected failure, for an open bug. Any exception satisfies it, so it checks nothing else meanwhile |

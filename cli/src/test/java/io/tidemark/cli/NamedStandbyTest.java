@@ -46,6 +46,7 @@ class NamedStandbyTest extends SharedTableStory {
       standby.awaitStrictRules();
       done(standby.run("table", "create", "users", "--await-restore"));
       done(standby.run("follow", "--from", origin.url(), "--table", "users", "--until-end"));
+      standby.awaitStrictRules("users");
       done(standby.run("sources", "retire", "tidemark.followed", "--table", "users"));
       done(standby.run("publish", build("users"), "--at", 0, "--table", "users"));
     }

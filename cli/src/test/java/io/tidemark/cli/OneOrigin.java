@@ -95,10 +95,15 @@ public final class OneOrigin implements AutoCloseable {
   }
 
   void awaitStrictRules() {
+    awaitStrictRules("default");
+  }
+
+  /** Each table enables it for itself. */
+  void awaitStrictRules(String table) {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() ->
-            call(Call.get("/v1/fleet"))
+            call(Call.get("/v1/fleet").query("table", table))
                 .path("features")
                 .valueStream()
                 .anyMatch(each ->

@@ -107,7 +107,7 @@ class TrustNightsTest {
   void anErasedRowAndADroppedTableLeaveEveryPlaceInAnyState() throws Exception {
     assertThat(Traces.of(share, HERS)).hasSize(2);
     for (NodeProcess node : nodes()) {
-      soon().until(() -> !Traces.of(node.dir, HERS).isEmpty());
+      soon().alias("the row in " + node.dir).until(() -> !Traces.of(node.dir, HERS).isEmpty());
     }
     List<State> states = Stream.of(State.values()).filter(_ -> random.nextBoolean()).toList();
     var ends = new ArrayList<AutoCloseable>();

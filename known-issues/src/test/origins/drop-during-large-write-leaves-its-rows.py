@@ -44,7 +44,7 @@ def scenario(c):
 
     def holders():
         found = {}
-        for f in c.dir.glob("o?/**/*"):
+        for f in (c.dir / at / name for o in c.dir.glob("o?") for at, _, names in os.walk(o) for name in names):
             try:
                 found[str(f.relative_to(c.dir))] = f.read_bytes().count(MARK.encode())
             except OSError:

@@ -14,8 +14,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /** A scan of a table of this process, for which the writer holds the rows. */
 final class LocalScan extends Scan {
@@ -238,10 +240,31 @@ final class LocalScan extends Scan {
   }
 
   /**
-   * Visits a shard's rows, within {@link #guard}. They are checked by their seals and their number,
-   * and are given even if the shard is distrusted.
+   * Reads a shard's rows, even if it is distrusted, and lets go of it. Throws unless its memory was
+   * sound throughout, and still the scan's.
    */
-  void forEachImage(int shard, LongConsumer visitor) {
+  <T> T readImages(int shard, Function<LongStream, T> read) {
+    requireOpen();
+    Table.require(progress.get(shard) != PASSED, "a shard is scanned twice");
+    T result;
+    try {
+      LongStream.Builder images = LongStream.builder();
+      forEachSoundImage(shard, images);
+      result = read.apply(images.build());
+      forEachSoundImage(shard, _ -> {}); // A row may have rotted between its check and its reading.
+    } catch (DivergedException | MalformedException e) {
+      requireOpen();
+      engine.suspects.add(shard);
+      throw Block.damaged(shard);
+    } finally {
+      requireOpen();
+    }
+    leave(shard);
+    return result;
+  }
+
+  /** Checks the rows by their seals and their number. */
+  private void forEachSoundImage(int shard, LongConsumer visitor) {
     var count = new int[1];
     contents[shard].forEach(slot -> {
       if (Slot.live(slot)) {
@@ -251,21 +274,6 @@ final class LocalScan extends Scan {
     });
     if (count[0] != rowCounts[shard]) {
       throw Block.damaged(shard);
-    }
-  }
-
-  /** Runs a read of a shard's memory. Throws unless that was sound, and still the scan's. */
-  void guard(int shard, Runnable read) {
-    requireOpen();
-    Table.require(progress.get(shard) != PASSED, "a shard is scanned twice");
-    try {
-      read.run();
-    } catch (DivergedException | MalformedException e) {
-      requireOpen();
-      engine.suspects.add(shard);
-      throw Block.damaged(shard);
-    } finally {
-      requireOpen();
     }
   }
 

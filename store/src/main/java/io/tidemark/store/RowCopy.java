@@ -42,6 +42,7 @@ public final class RowCopy {
       for (int number = 0; number < parts.length; number++) {
         long page = Pages.page(list, number);
         parts[number] = copy(Pages.tags(page), Block.end(page));
+        Decoder.require(Seal.holds(page, Slot.ROW), "a page rotted while it was copied");
       }
     } else {
       parts = new byte[][] {copy(tags, end)};

@@ -33,23 +33,31 @@ public final class TapScan implements AutoCloseable {
   }
 
   public List<RowCopy> rows(int shard) {
-    return copy(shard, images(shard, _ -> true));
+    return scan.readImages(shard, images -> copy(wanted(images)));
   }
 
   /** Only the rows with a deadline that is after one time, and no later than another. */
   public List<RowCopy> rowsExpiring(int shard, long after, long through) {
     var finder = new TagFinder();
-    return copy(
-        shard,
-        images(shard, image -> finder.any(Block.tags(image), Block.end(image), after, through)));
+    LongPredicate expires =
+        image -> finder.any(Block.tags(image), Block.end(image), after, through);
+    return scan.readImages(shard, images -> copy(wanted(images).filter(expires)));
   }
 
   /** Reads a shard of this scan and of an earlier one, without the images that they share. */
   public Sides rowsSince(TapScan earlier, int shard) {
-    long[] before = earlier.images(shard, _ -> true).sorted().toArray();
-    long[] after = images(shard, _ -> true).sorted().toArray();
-    return new Sides(
-        earlier.copy(shard, without(before, after)), copy(shard, without(after, before)));
+    return earlier.scan.readImages(
+        shard,
+        former -> {
+          long[] before = earlier.wanted(former).sorted().toArray();
+          return scan.readImages(
+              shard,
+              images -> {
+                long[] after = wanted(images).sorted().toArray();
+                return new Sides(
+                    earlier.copy(without(before, after)), copy(without(after, before)));
+              });
+        });
   }
 
   private static LongStream without(long[] sorted, long[] others) {
@@ -61,19 +69,8 @@ public final class TapScan implements AutoCloseable {
     scan.leave(shard);
   }
 
-  private LongStream images(int shard, LongPredicate wanted) {
-    LongStream.Builder found = LongStream.builder();
-    scan.guard(
-        shard,
-        () ->
-            scan.forEachImage(
-                shard,
-                image -> {
-                  if (hasPrefix(image) && wanted.test(image)) {
-                    found.add(image);
-                  }
-                }));
-    return found.build();
+  private LongStream wanted(LongStream images) {
+    return images.filter(this::hasPrefix);
   }
 
   private boolean hasPrefix(long image) {
@@ -82,16 +79,12 @@ public final class TapScan implements AutoCloseable {
         && Block.equal(Block.tags(image) - keyLength, prefix, 0, prefix.length);
   }
 
-  private List<RowCopy> copy(int shard, LongStream images) {
+  private List<RowCopy> copy(LongStream images) {
     var rows = new ArrayList<RowCopy>();
-    scan.guard(
-        shard,
-        () ->
-            images.forEach(image -> {
-              scan.requireOpen();
-              rows.add(new RowCopy(image, engine.dictionary.names()));
-            }));
-    scan.leave(shard);
+    images.forEach(image -> {
+      scan.requireOpen();
+      rows.add(new RowCopy(image, engine.dictionary.names()));
+    });
     return rows;
   }
 

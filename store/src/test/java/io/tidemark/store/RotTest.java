@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RotTest {
@@ -77,6 +78,27 @@ class RotTest {
           .isInstanceOf(DivergedException.class);
       table.work(1);
       assertThat(table.damagedShards().stream()).containsExactly(Shards.of(key));
+    }
+  }
+
+  @Test
+  void rotBetweenTheCheckOfAShardAndItsReadingIsNotHandedToAWatch() {
+    try (Table table = table()) {
+      byte[] key = bytes(KEYS.getFirst());
+      int shard = Shards.of(key);
+      long sound = table.localScan().readImages(shard, LongStream::count);
+      assertThat(sound).isEqualTo(KEYS.stream().filter(k -> Model.shard(k) == shard).count());
+
+      assertThatThrownBy(() ->
+              table
+                  .localScan()
+                  .readImages(
+                      shard,
+                      images -> {
+                        table.flipByte(key);
+                        return images.count();
+                      }))
+          .isInstanceOf(DivergedException.class);
     }
   }
 

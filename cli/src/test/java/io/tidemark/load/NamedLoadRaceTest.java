@@ -59,7 +59,10 @@ class NamedLoadRaceTest {
           return CompletableFuture.completedFuture(origin.http().call(call));
         };
     return new Bookmarks(
-        name, each -> new BookmarkClient(carrier, Duration.ofMinutes(1), each), List::of);
+        name,
+        each -> new BookmarkClient(carrier, Duration.ofMinutes(1), each),
+        List::of,
+        /* forgetsOldest= */ false);
   }
 
   /** Returns false if it asks. */

@@ -153,6 +153,9 @@ final class Copier {
         () -> {});
     place = end;
     sent = due;
+    if (runs.areLeft()) {
+      save(look, later, List.of());
+    }
   }
 
   /** Before their changes are copied, so that a list of erased keys here names their history. */

@@ -1,6 +1,7 @@
 package io.tidemark.follow;
 
 import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.EvictedNames;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Cursors;
 import java.util.List;
@@ -13,8 +14,9 @@ public record LoadsBack(Upstream upstream, Origins origins) {
   /** Returns how many it could not be told of, as release 0.3.0 knows a load only by its bytes. */
   public long send() {
     var own = new Upstream(origins);
+    List<Cursors.Bookmark> all = own.cursors().cursors().bookmarks();
     List<Cursors.Bookmark> loads =
-        own.cursors().cursors().bookmarks().stream()
+        all.stream()
             .filter(each -> Bookmark.isOfNamedLoad(each.name(), each.note()))
             .filter(each -> !FarBookmark.read(origins, each.name()).restored())
             .toList();
@@ -29,6 +31,18 @@ public record LoadsBack(Upstream upstream, Origins origins) {
         there.move(load.note(), List.of());
       }
     }
+    sendEvicted(all.stream().filter(each -> EvictedNames.isBucket(each.name())).toList());
     return 0;
+  }
+
+  private void sendEvicted(List<Cursors.Bookmark> buckets) {
+    for (Cursors.Bookmark bucket : buckets) {
+      var there = new FarBookmark(upstream, bucket.name());
+      String both =
+          EvictedNames.parse(there.note()).plus(EvictedNames.parse(bucket.note())).toNote();
+      if (!both.equals(there.note())) {
+        there.move(both, List.of());
+      }
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.follow;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
+import io.tidemark.api.write.EvictedNames;
 import io.tidemark.core.Cursors;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
@@ -28,6 +29,7 @@ final class RunBookmarks {
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
   private final Upstream upstream;
+  private final EvictedBuckets evicted = new EvictedBuckets();
 
   /** The unfinished ones, as this cluster has them or was last told. */
   private final Map<String, Cursors.Bookmark> open = new HashMap<>();
@@ -41,9 +43,13 @@ final class RunBookmarks {
 
   RunBookmarks(Upstream upstream, Upstream own) {
     this.upstream = upstream;
-    list(own, false).cursors().bookmarks().stream()
-        .filter(each -> !Copy.isOfFile(each))
-        .forEach(each -> open.put(each.name(), each));
+    for (Cursors.Bookmark each : list(own, false).cursors().bookmarks()) {
+      if (EvictedNames.isBucket(each.name())) {
+        evicted.have(each);
+      } else if (!Copy.isOfFile(each)) {
+        open.put(each.name(), each);
+      }
+    }
   }
 
   private static LogCursors list(Upstream cluster, boolean finishedToo) {
@@ -108,6 +114,11 @@ final class RunBookmarks {
     return listed != null && listed.position() <= through;
   }
 
+  /** Whether the last copy had no room for some. */
+  boolean areLeft() {
+    return evicted.areDue();
+  }
+
   /** Those that the copy of a piece moves, which ends at this position. */
   List<Cursors.Bookmark> take(List<LoggedChange> piece, long through) {
     var moved = new TreeMap<String, Cursors.Bookmark>();
@@ -124,6 +135,7 @@ final class RunBookmarks {
       }
       takeList(change.position(), moved);
     }
+    evicted.take().forEach(bucket -> moved.put(bucket.name(), bucket));
     return List.copyOf(moved.values());
   }
 
@@ -149,7 +161,10 @@ final class RunBookmarks {
   /** Returns whether it is news. One that was forgotten there has the number 0, and is none. */
   private boolean take(Cursors.Bookmark next, Map<String, Cursors.Bookmark> moved) {
     Cursors.Bookmark last = open.get(next.name());
-    if (Copy.isOfFile(next) || next.seq() <= (last == null ? 0 : last.seq())) {
+    if (EvictedNames.isBucket(next.name())) {
+      evicted.offer(next);
+      return false;
+    } else if (Copy.isOfFile(next) || next.seq() <= (last == null ? 0 : last.seq())) {
       return false;
     }
     open.compute(next.name(), (_, _) -> next.note().equals(Bookmark.FINISHED) ? null : next);

@@ -17,17 +17,19 @@ import java.util.function.Supplier;
  *
  * @param name empty if none was given
  * @param earlierFollowers asks for {@link Bookmark#EARLIER_FOLLOWERS_PATH}
+ * @param forgetsOldest whether a name is new though a full {@link EvictedNames} may have dropped it
  */
 public record Bookmarks(
     String name,
     Function<String, BookmarkClient> clients,
-    Supplier<List<Cursors.Bookmark>> earlierFollowers) {
+    Supplier<List<Cursors.Bookmark>> earlierFollowers,
+    boolean forgetsOldest) {
   BookmarkClient open(String bookmark) {
     return clients.apply(bookmark);
   }
 
   Bookmarks unnamed() {
-    return new Bookmarks("", clients, earlierFollowers);
+    return new Bookmarks("", clients, earlierFollowers, forgetsOldest);
   }
 
   List<Bookmarks> andUnnamed() {

@@ -1,6 +1,7 @@
 package io.tidemark.load;
 
 import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.EvictedNames;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
@@ -100,6 +101,7 @@ public final class NamedLoad {
       }
       progress.accept("the origins have lost what was saved of this load: saving it again");
     }
+    requireNotEvicted(bookmarks, choice);
     // Those releases took a short pipe for a command, which was meant each time.
     boolean wasLoad = input.hasIncrements() && (file != null || !input.fitsOneWrite());
     var legacy = new LegacyRuns(bookmarks, wasLoad, input.first(), file);
@@ -115,6 +117,24 @@ public final class NamedLoad {
       LoadedFile.requireNoFollowersName(bookmarks);
     }
     return new LoadNote(1, input.id(), Prefix.EMPTY, false);
+  }
+
+  /** For a name that has just been seen to have no bookmark. */
+  static void requireNotEvicted(Bookmarks bookmarks, Choice choice) {
+    if (choice == Choice.AGAIN) {
+      return;
+    }
+    String load = bookmarks.ofLoad().name();
+    var evicted = EvictedNames.parse(bookmarks.open(EvictedNames.bucketOf(load)).read().note());
+    if (evicted.contains(load)) {
+      throw new Failure(
+          "nothing was saved: a load named '%s' ran so many loads ago that the origins no longer know which lines it saved. If this is new work, give it another --name. To save all of it under this name, use --again"
+              .formatted(bookmarks.name()));
+    } else if (evicted.isFull() && !bookmarks.forgetsOldest()) {
+      throw new Failure(
+          "nothing was saved: this table has had about two million named loads or more, and the origins cannot tell whether '%s' was among the oldest. If no job can retry a load that old, add --forget-oldest, which may stay in the command line"
+              .formatted(bookmarks.name()));
+    }
   }
 
   static Failure nothingToResume(Bookmarks bookmarks) {

@@ -68,6 +68,9 @@ public final class PipeFollower {
   }
 
   private static LoadNote start(@Nullable LoadNote note, Bookmarks bookmarks, Choice choice) {
+    if (note == null) {
+      NamedLoad.requireNotEvicted(bookmarks, choice);
+    }
     if (note == null && choice == Choice.RESUME) {
       throw NamedLoad.nothingToResume(bookmarks);
     } else if (note == null && choice == Choice.ASK) {

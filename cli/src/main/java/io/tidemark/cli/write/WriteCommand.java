@@ -95,6 +95,12 @@ public final class WriteCommand extends TablesAction {
   boolean resume;
 
   @Option(
+      names = "--forget-oldest",
+      description =
+          "After millions of named loads, take the name as new though it may have been one of the oldest.")
+  boolean forgetOldest;
+
+  @Option(
       names = "--erased",
       paramLabel = "ask|skip|save",
       defaultValue = "ask",
@@ -302,9 +308,8 @@ public final class WriteCommand extends TablesAction {
         under,
         each -> new BookmarkClient(sender, timeout(), each, erased),
         () ->
-            Replies.as(LogCursors.class, Replies.tree(origins.call(earlier)))
-                .cursors()
-                .bookmarks());
+            Replies.as(LogCursors.class, Replies.tree(origins.call(earlier))).cursors().bookmarks(),
+        forgetOldest);
   }
 
   private Writer writer(TableName table) {

@@ -4,6 +4,7 @@ import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Erased;
+import io.tidemark.api.write.EvictedNames;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far clients have come with their inputs. No clock expires a bookmark; only the idlest of too
  * many is forgotten. A name that is unknown starts above every number that was forgotten, so a late
- * retry is never taken for a first write.
+ * retry is never taken for a first write. Under the strict rules, a named load that is forgotten
+ * joins the {@link EvictedNames}.
  */
 final class Bookmarks {
   static final int UNFINISHED_CAP = 20_000;
@@ -36,6 +38,8 @@ final class Bookmarks {
   /** The fingerprint of a bookmark that no write in this log has moved. */
   private static final long SEEDED = 0;
 
+  private static final Receipt NO_CHANGES = new Receipt(0, 0, List.of());
+
   /**
    * @param copied the note that another log last had for it; null once the file is handed over to
    *     that log, and if release 0.2.0 kept the bookmark
@@ -48,6 +52,10 @@ final class Bookmarks {
 
     boolean isLoaded() {
       return Bookmark.isLoaded(last.name(), last.note());
+    }
+
+    boolean isBucket() {
+      return EvictedNames.isBucket(last.name());
     }
 
     void write(FieldWriter out) {
@@ -69,6 +77,9 @@ final class Bookmarks {
 
   /** How many of the unfinished count against {@link #LOADED_CAP}. */
   private long loaded;
+
+  /** How many of the unfinished hold {@link EvictedNames}, and count against no cap. */
+  private long buckets;
 
   private long highestSeq;
   private long highestForgotten;
@@ -101,29 +112,31 @@ final class Bookmarks {
     return new Outcome.Answered(index, out.toBytes());
   }
 
-  /** Records a write that {@link #settle} let through. Returns a name forgotten for it. */
-  Optional<String> move(IdempotencyKey.Marked claim, Receipt receipt) {
+  /** Records a write that {@link #settle} let through. Returns the others that changed for it. */
+  List<String> move(IdempotencyKey.Marked claim, Receipt receipt, boolean strict) {
     Kept kept = unfinished.get(claim.name());
     Follows copied = kept == null ? Follows.of(null) : kept.copied;
-    return move(claim, receipt, handsOver(claim) ? null : copied);
+    return move(claim, receipt, handsOver(claim) ? null : copied, strict);
   }
 
   /** The same for an entry of release 0.2.0, whose snapshots say nothing of copies. */
-  Optional<String> moveEarlier(IdempotencyKey.Marked claim, Receipt receipt) {
-    return move(claim, receipt, null);
+  List<String> moveEarlier(IdempotencyKey.Marked claim, Receipt receipt) {
+    return move(claim, receipt, null, /* strict= */ false);
   }
 
   private static boolean handsOver(IdempotencyKey.Marked claim) {
     return Follows.HANDOVER.equals(claim.follows());
   }
 
-  private Optional<String> move(
-      IdempotencyKey.Marked claim, Receipt receipt, @Nullable Follows copied) {
+  private List<String> move(
+      IdempotencyKey.Marked claim, Receipt receipt, @Nullable Follows copied, boolean strict) {
     Kept before = unfinished.remove(claim.name());
     loaded -= before != null && before.isLoaded() ? 1 : 0;
     loaded += Bookmark.isLoaded(claim.name(), claim.note()) ? 1 : 0;
     finished.remove(claim.name());
     boolean ends = claim.note().equals(Bookmark.FINISHED);
+    buckets -= before != null && before.isBucket() ? 1 : 0;
+    buckets += !ends && EvictedNames.isBucket(claim.name()) ? 1 : 0;
     var own = ends ? finished : unfinished;
     own.put(claim.name(), new Kept(claim.following(null), receipt, copied));
     highestSeq = Math.max(highestSeq, claim.seq());
@@ -141,14 +154,37 @@ final class Bookmarks {
                           && next.last.seq() < first.last.seq()
                       ? next
                       : first);
-    } else if (ends ? own.size() > finishedCap : own.size() - loaded > UNFINISHED_CAP) {
-      idlest = own.values().stream().filter(kept -> !kept.isLoaded()).findFirst();
+    } else if (ends
+        ? own.size() > finishedCap
+        : own.size() - loaded - (strict ? buckets : 0) > UNFINISHED_CAP) {
+      idlest =
+          own.values().stream()
+              .filter(kept -> !kept.isLoaded() && !(strict && kept.isBucket()))
+              .findFirst();
     }
-    idlest.ifPresent(kept -> {
-      own.remove(kept.last.name());
-      highestForgotten = Math.max(highestForgotten, kept.last.seq());
-    });
-    return idlest.map(kept -> kept.last.name());
+    return idlest.map(kept -> evict(kept.last, strict)).orElse(List.of());
+  }
+
+  private List<String> evict(IdempotencyKey.Marked last, boolean strict) {
+    unfinished.remove(last.name());
+    finished.remove(last.name());
+    highestForgotten = Math.max(highestForgotten, last.seq());
+    if (!strict || !Bookmark.isOfNamedLoad(last.name(), last.note())) {
+      return List.of(last.name());
+    }
+    String bucket = EvictedNames.bucketOf(last.name());
+    addTo(bucket, EvictedNames.of(last.name()));
+    return List.of(last.name(), bucket);
+  }
+
+  private void addTo(String bucket, EvictedNames more) {
+    Cursors.Bookmark own = cursor(bucket);
+    String note = EvictedNames.parse(own.note()).plus(more).toNote();
+    if (!note.equals(own.note())) {
+      var last = new IdempotencyKey.Marked(bucket, own.seq() + 1, note, SEEDED, null);
+      finished.remove(bucket);
+      buckets += unfinished.put(bucket, new Kept(last, NO_CHANGES, null)) == null ? 1 : 0;
+    }
   }
 
   /** An unknown one counts as finished, with the number 0. */
@@ -206,10 +242,13 @@ final class Bookmarks {
         && !kept.copied.equals(Follows.of(cursor.note().replace(Bookmark.LOADED, "")));
   }
 
-  /** Takes another log's. Returns a name forgotten for it. */
-  Optional<String> copy(Cursors.Bookmark cursor, boolean strict) {
+  /** Takes another log's. Returns the others that changed for it. */
+  List<String> copy(Cursors.Bookmark cursor, boolean strict) {
     if (Copy.isOfFile(cursor)) {
-      return copyPlace(cursor);
+      return copyPlace(cursor, strict);
+    } else if (strict && EvictedNames.isBucket(cursor.name())) {
+      addTo(cursor.name(), EvictedNames.parse(cursor.note()));
+      return List.of();
     }
     // A run here keeps its own bookmark.
     Kept kept = unfinished.getOrDefault(cursor.name(), finished.get(cursor.name()));
@@ -223,21 +262,22 @@ final class Bookmarks {
                   && Bookmark.isFurther(cursor.note(), kept.last.note())))) {
         return seed(
             new Cursors.Bookmark(
-                cursor.name(), Math.max(cursor.seq(), kept.last.seq() + 1), cursor.note()));
+                cursor.name(), Math.max(cursor.seq(), kept.last.seq() + 1), cursor.note()),
+            strict);
       }
       unfinished.computeIfPresent(
           cursor.name(), (_, own) -> new Kept(own.last, own.receipt, Follows.of(cursor.note())));
     }
     return kept == null || (kept.last.fingerprint() == SEEDED && cursor.seq() > kept.last.seq())
-        ? seed(cursor)
-        : Optional.empty();
+        ? seed(cursor, strict)
+        : List.of();
   }
 
   /**
    * Takes a file's place, unless writes in this log have moved it further. After the way back from
    * an upgrade the other log's numbers are the lower ones.
    */
-  private Optional<String> copyPlace(Cursors.Bookmark cursor) {
+  private List<String> copyPlace(Cursors.Bookmark cursor, boolean strict) {
     String name = cursor.name();
     Cursors.Bookmark own = cursor(name);
     Kept kept = unfinished.get(name);
@@ -251,21 +291,23 @@ final class Bookmarks {
       if (!kept.isHandedOver()) {
         unfinished.put(name, new Kept(kept.last, kept.receipt, Follows.of(theirs)));
       }
-      return Optional.empty();
+      return List.of();
     } else if (kept != null && kept.last.fingerprint() == SEEDED && same && !newer) {
-      return Optional.empty();
+      return List.of();
     } else if (theirs.equals(cursor.note())) {
-      return seed(new Cursors.Bookmark(name, Math.max(cursor.seq(), own.seq() + 1), theirs));
+      return seed(
+          new Cursors.Bookmark(name, Math.max(cursor.seq(), own.seq() + 1), theirs), strict);
     }
     String unsure = Bookmark.UNSURE + Bookmark.lastSure(own.note());
-    return seed(new Cursors.Bookmark(name, own.seq() + 1, unsure));
+    return seed(new Cursors.Bookmark(name, own.seq() + 1, unsure), strict);
   }
 
-  Optional<String> seed(Cursors.Bookmark cursor) {
+  List<String> seed(Cursors.Bookmark cursor, boolean strict) {
     return move(
         new IdempotencyKey.Marked(cursor.name(), cursor.seq(), cursor.note(), SEEDED, null),
-        new Receipt(0, 0, List.of()),
-        Follows.of(Bookmark.lastSure(cursor.note())));
+        NO_CHANGES,
+        Follows.of(Bookmark.lastSure(cursor.note())),
+        strict);
   }
 
   void write(FieldWriter out) {
@@ -280,6 +322,7 @@ final class Bookmarks {
     in.messages(3, Kept::read).forEach(kept -> bookmarks.unfinished.put(kept.last.name(), kept));
     in.messages(4, Kept::read).forEach(kept -> bookmarks.finished.put(kept.last.name(), kept));
     bookmarks.loaded = bookmarks.unfinished.values().stream().filter(Kept::isLoaded).count();
+    bookmarks.buckets = bookmarks.unfinished.values().stream().filter(Kept::isBucket).count();
     return bookmarks;
   }
 

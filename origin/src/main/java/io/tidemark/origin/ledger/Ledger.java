@@ -324,13 +324,13 @@ public final class Ledger {
       case IdempotencyKey.Marked marked ->
           (!sources.level().has(SENDER_HISTORY)
                   ? bookmarks.moveEarlier(marked, receipt)
-                  : bookmarks.move(marked, receipt))
-              .ifPresent(cursorDeltas::forgot);
+                  : bookmarks.move(marked, receipt, isStrict()))
+              .forEach(cursorDeltas::forgot);
       case IdempotencyKey.Copied copied -> {
         new Copies(sources).advance(copied, save.parts(), head, wallMillis);
         copied
             .bookmarks()
-            .forEach(each -> bookmarks.copy(each, isStrict()).ifPresent(cursorDeltas::forgot));
+            .forEach(each -> bookmarks.copy(each, isStrict()).forEach(cursorDeltas::forgot));
         copied.writers().forEach(each -> writers.copy(each, wallMillis));
         List<Standing> standings = copied.standings();
         if (standings != null) {
@@ -493,7 +493,7 @@ public final class Ledger {
             cursors.withSources(
                 cursors.sources().stream().filter(each -> !sources.has(each.name())).toList());
       }
-      senders().seed(cursors, startRestore.version(), wallMillis);
+      senders().seed(cursors, startRestore.version(), wallMillis, isStrict());
     }
     return new Outcome.Answered(index, new byte[0]);
   }

@@ -39,12 +39,12 @@ record Senders(
     return sources.cursor(name, feeds.feedOf(name), whole, liveBuild);
   }
 
-  void seed(Cursors cursors, long version, long nowMillis) {
+  void seed(Cursors cursors, long version, long nowMillis, boolean strict) {
     sources.seed(cursors, nowMillis);
     cursors.feeds().forEach(feeds::seed);
     cursors.sources().forEach(feeds::seed);
     handover.seed(cursors.standings(), version, sources);
-    cursors.bookmarks().forEach(bookmarks::seed);
+    cursors.bookmarks().forEach(bookmark -> bookmarks.seed(bookmark, strict));
     cursors.writers().forEach(writer -> writers.seed(writer, nowMillis));
   }
 }

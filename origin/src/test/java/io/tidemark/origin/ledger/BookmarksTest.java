@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Erased;
+import io.tidemark.api.write.EvictedNames;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
@@ -14,10 +15,10 @@ import io.tidemark.core.FieldWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BookmarksTest {
   private static final Receipt RECEIPT = new Receipt(7, 2, List.of());
+  private static final String LOAD = "1 1 input 5 7";
 
   private Bookmarks bookmarks = new Bookmarks();
 
@@ -30,7 +31,7 @@ class BookmarksTest {
   private IdempotencyKey.Marked move(String name, String note) {
     var claim = next(name, note);
     assertThat(bookmarks.settle(claim, 0)).isNull();
-    bookmarks.move(claim, RECEIPT);
+    bookmarks.move(claim, RECEIPT, true);
     return claim;
   }
 
@@ -46,7 +47,8 @@ class BookmarksTest {
     move("follow/f", "5");
     bookmarks.move(
         new IdempotencyKey.Marked("follow/f", read("feed").seq() + 1, "5", 2, Follows.HANDOVER),
-        new Receipt(9, 0, List.of()));
+        new Receipt(9, 0, List.of()),
+        true);
     bookmarks.copy(old, true);
 
     var handed = new Cursors.Bookmark("follow/f", 2, "5");
@@ -68,7 +70,7 @@ class BookmarksTest {
     IdempotencyKey.Marked early = next("load", "10");
     move("other", "1");
     IdempotencyKey.Marked late = next("load", "10");
-    bookmarks.move(early, RECEIPT);
+    bookmarks.move(early, RECEIPT, true);
 
     assertThat(late.seq()).isEqualTo(read("load").seq() + 1);
     assertThat(bookmarks.settle(late, 0)).isInstanceOf(Outcome.Answered.class);
@@ -133,7 +135,7 @@ class BookmarksTest {
     move("b", Bookmark.FINISHED);
     List<Cursors.Bookmark> cursors = bookmarks.cursors();
     bookmarks = new Bookmarks();
-    cursors.forEach(bookmarks::seed);
+    cursors.forEach(each -> bookmarks.seed(each, true));
 
     assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, true, false));
     assertThat(read("b").note()).isNull();
@@ -154,7 +156,7 @@ class BookmarksTest {
 
     List<Cursors.Bookmark> backup = bookmarks.cursors();
     bookmarks = new Bookmarks();
-    backup.forEach(bookmarks::seed);
+    backup.forEach(each -> bookmarks.seed(each, true));
     move("load/newest", "5" + Bookmark.LOADED);
     assertThat(bookmarks.cursors())
         .extracting(Cursors.Bookmark::name)
@@ -164,11 +166,53 @@ class BookmarksTest {
   }
 
   @Test
-  @ExpectedToFail("nothing is kept of a forgotten name")
   void aLoadThatWasForgottenIsToldFromANewOne() {
-    for (int load = 0; load <= Bookmarks.LOADED_CAP; load++) {
-      move("load/" + load, "5" + Bookmark.LOADED);
+    for (int load = 0; load < Bookmarks.LOADED_CAP + 1000; load++) {
+      move("load/" + load, LOAD + Bookmark.LOADED);
     }
-    assertThat(read("load/0")).isNotEqualTo(read("load/new"));
+    restart();
+    for (int load = 0; load < 1000; load++) {
+      assertThat(read("load/" + load).note()).isNull();
+      assertThat(isEvicted("load/" + load)).isTrue();
+      assertThat(isEvicted("load/new-" + load)).isFalse();
+    }
+  }
+
+  @Test
+  void soIsAnUnfinishedOneAndItsHashPushesNothingOut() {
+    move("load/first", LOAD);
+    for (int file = 0; file < Bookmarks.UNFINISHED_CAP; file++) {
+      move("follow/" + file, "10");
+    }
+    restart();
+    move("follow/1", "11");
+    assertThat(read("follow/0").note()).isEqualTo("10");
+
+    for (int file = 0; file <= Bookmarks.UNFINISHED_CAP; file++) {
+      move("follow/later-" + file, "10");
+    }
+    assertThat(isEvicted("load/first")).isTrue();
+  }
+
+  @Test
+  void aCopyAddsToTheNamesThatWereEvictedHere() {
+    String bucket = EvictedNames.bucketOf("load/a");
+    bookmarks.seed(new Cursors.Bookmark(bucket, 9, "others"), true);
+    bookmarks.copy(new Cursors.Bookmark(bucket, 1, EvictedNames.of("load/a").toNote()), true);
+
+    assertThat(isEvicted("load/a")).isTrue();
+    assertThat(read(bucket).note()).startsWith("others");
+  }
+
+  @Test
+  void besideTheFormerReleaseNoHashIsAdded() {
+    for (int load = 0; load <= Bookmarks.LOADED_CAP; load++) {
+      bookmarks.move(next("load/" + load, LOAD + Bookmark.LOADED), RECEIPT, false);
+    }
+    assertThat(bookmarks.all()).hasSize(Bookmarks.LOADED_CAP);
+  }
+
+  private boolean isEvicted(String load) {
+    return EvictedNames.parse(read(EvictedNames.bucketOf(load)).note()).contains(load);
   }
 }

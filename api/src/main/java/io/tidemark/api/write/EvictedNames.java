@@ -1,0 +1,72 @@
+package io.tidemark.api.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Encoder;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One bucket of a hash set of the named loads whose bookmarks were evicted. Each bucket is the note
+ * of a bookmark, so snapshots, backups and standbys carry it. The hashes are stored, and must not
+ * change.
+ *
+ * @param hashes oldest first
+ */
+public record EvictedNames(List<String> hashes) {
+  /** It sorts first, so a batch states a new hash no later than the eviction. */
+  private static final String PREFIX = "evicted/";
+
+  /** Fewer than the unfinished bookmarks that an origin keeps without the strict rules. */
+  private static final int BUCKETS = 16_384;
+
+  private static final int HASH_CHARACTERS = 6;
+  private static final int CAPACITY = Bookmark.NOTE_BYTES / HASH_CHARACTERS;
+
+  /** The name of the bookmark that holds the bucket of a load's bookmark. */
+  public static String bucketOf(String load) {
+    return PREFIX + Math.floorMod(ChunkId.of(load.getBytes(UTF_8)).a(), BUCKETS);
+  }
+
+  public static boolean isBucket(String bookmark) {
+    return bookmark.startsWith(PREFIX);
+  }
+
+  /** A bucket with that load alone. */
+  public static EvictedNames of(String load) {
+    byte[] hash = new Encoder().i64(ChunkId.of(load.getBytes(UTF_8)).b()).toBytes();
+    return parse(Base64.getEncoder().encodeToString(hash).substring(0, HASH_CHARACTERS));
+  }
+
+  public static EvictedNames parse(@Nullable String note) {
+    return new EvictedNames(
+        note == null
+            ? List.of()
+            : IntStream.range(0, note.length() / HASH_CHARACTERS)
+                .mapToObj(i -> note.substring(i * HASH_CHARACTERS, (i + 1) * HASH_CHARACTERS))
+                .toList());
+  }
+
+  public String toNote() {
+    return String.join("", hashes);
+  }
+
+  /** The union, without the oldest that do not fit. */
+  public EvictedNames plus(EvictedNames later) {
+    List<String> all = Stream.concat(hashes.stream(), later.hashes.stream()).distinct().toList();
+    return new EvictedNames(all.subList(Math.max(0, all.size() - CAPACITY), all.size()));
+  }
+
+  public boolean contains(String load) {
+    return hashes.containsAll(of(load).hashes);
+  }
+
+  /** Whether it may have dropped a hash, and so cannot show that any name is new. */
+  public boolean isFull() {
+    return hashes.size() >= CAPACITY;
+  }
+}

@@ -1,0 +1,127 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.EvictedNames;
+import io.tidemark.client.http.Call;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Encoder;
+import io.tidemark.formats.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A table that has had more named loads than the origins keep bookmarks for. */
+class EvictedLoadsTest {
+  private static final String ADD =
+      "{\"op\":\"increment\",\"key\":\"k\",\"name\":\"n\",\"by\":1}\n";
+  private static final String LOADED = "1 1 input 1 1" + Bookmark.LOADED;
+
+  private final List<OneOrigin> clusters = new ArrayList<>();
+  @TempDir Path dir;
+
+  @AfterEach
+  void stop() {
+    clusters.forEach(OneOrigin::close);
+  }
+
+  @Test
+  void aLateRetryAsksAlsoAfterARestoreOrAFailover() throws IOException {
+    OneOrigin primary =
+        seeded(
+            IntStream.rangeClosed(1, 20_000)
+                .mapToObj(load -> new Cursors.Bookmark(bookmarkOf("job-" + load), load, LOADED)));
+    OneOrigin early = started(new OneOrigin(dir.resolve("early")));
+    ok(early.run("follow", "--from", primary.url(), "--until-end"));
+    ok(load(primary, "newer"));
+    OneOrigin late = started(new OneOrigin(dir.resolve("late")));
+
+    for (OneOrigin cluster :
+        List.of(restored(primary), heir(early, primary), heir(late, primary), primary)) {
+      long head = cluster.head();
+      assertThat(load(cluster, "job-1").err()).contains("so many loads ago", "--again");
+      assertThat(load(cluster, "job-1", "--resume", "--forget-oldest").code()).isOne();
+      assertThat(cluster.head()).isEqualTo(head);
+
+      ok(load(cluster, "newest"));
+      ok(load(cluster, "job-1", "--again"));
+      ok(load(cluster, "job-1"));
+      assertThat(cluster.head()).isEqualTo(head + 2);
+    }
+  }
+
+  @Test
+  void aFullSetOfNamesReachesAStandbyAndAsksUntilItMayForget() throws IOException {
+    String full = IntStream.range(0, 170).mapToObj("%06d"::formatted).collect(Collectors.joining());
+    OneOrigin primary =
+        seeded(
+            IntStream.range(0, 1000)
+                .mapToObj(load -> EvictedNames.bucketOf(bookmarkOf("job-" + load)))
+                .distinct()
+                .map(bucket -> new Cursors.Bookmark(bucket, 1, full)));
+    OneOrigin standby = heir(started(new OneOrigin(dir.resolve("standby"))), primary);
+    assertThat(standby.call(Call.get("/v1/runs")).findValues("note"))
+        .hasSameSizeAs(primary.call(Call.get("/v1/runs")).findValues("note"));
+
+    assertThat(load(standby, "job-1").err()).contains("nothing was saved", "--forget-oldest");
+    ok(load(standby, "job-1", "--forget-oldest"));
+    ok(load(standby, "job-1", "--forget-oldest"));
+    assertThat(standby.head()).isOne();
+  }
+
+  private static String bookmarkOf(String name) {
+    return Bookmark.OF_LOAD + ChunkId.of(new Encoder().bytes(new byte[0]).string(name).toBytes());
+  }
+
+  /** A seed stands for the loads, which would take minutes. */
+  private OneOrigin seeded(Stream<Cursors.Bookmark> bookmarks) throws IOException {
+    OneOrigin cluster = started(new OneOrigin(dir.resolve("primary")));
+    cluster.awaitStrictRules();
+    var cursors = new Cursors(0, List.of(), List.of(), bookmarks.toList());
+    byte[] seed = Json.bytes(Json.object("log_id", UUID.randomUUID(), "cursors", cursors));
+    cluster.call(Call.post("/v1/seed").query("id", "seed").json(seed));
+    Path rows = Files.writeString(dir.resolve("rows.jsonl"), "{\"key\":\"k\",\"tags\":{}}\n");
+    ok(cluster.run("publish", rows, "--at", 0, "--id", "seed"));
+    cluster.call(Call.post("/v1/seed/finish").query("id", "seed"));
+    return cluster;
+  }
+
+  private OneOrigin restored(OneOrigin former) throws IOException {
+    ok(former.run("backup", "--to", dir.resolve("backup")));
+    OneOrigin cluster = started(OneOrigin.awaitingRestore(dir.resolve("restored")));
+    ok(cluster.run("restore", "--from", dir.resolve("backup")));
+    return cluster;
+  }
+
+  private static OneOrigin heir(OneOrigin standby, OneOrigin primary) {
+    ok(standby.run("follow", "--from", primary.url(), "--until-end"));
+    ok(standby.run("sources", "retire", "tidemark.followed"));
+    return standby;
+  }
+
+  private OneOrigin started(OneOrigin cluster) {
+    clusters.add(cluster);
+    return cluster;
+  }
+
+  private Outcome load(OneOrigin cluster, String name, String... flags) throws IOException {
+    Path file = Files.writeString(dir.resolve("changes.jsonl"), ADD);
+    return cluster.run(
+        Stream.concat(Stream.of("write", file, "--name", name), Stream.of(flags)).toArray());
+  }
+
+  private static void ok(Outcome outcome) {
+    assertThat(outcome.code()).as(outcome.err()).isZero();
+  }
+}

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One file meets both forms of {@code write}, or one form in several pods. */
 @Timeout(120)
@@ -260,14 +259,35 @@ class WriteAndFollowTest extends WriteStory {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "nothing names the old folder")
   void andAboutOneElsewhere() throws Exception {
-    feed = Files.writeString(release("old/first"), line + "bad\n");
+    Path old = moveAnUnrecordedLink();
+    Files.writeString(old, line + line + "bad\n");
+    origin.run("write", "--follow", old);
     origin.run("write", "--follow", feed);
-    forget("start/" + feed.toRealPath());
+    assertThat(saved()).isEqualTo(3);
+  }
+
+  @Test
+  void whoseRestCanBeGivenUp() throws Exception {
+    Path old = moveAnUnrecordedLink();
+    origin.run("write", "--follow", feed, "--resume");
+    origin.run("write", "--follow", old); // Or other stories would be asked about its feed.
+    assertThat(saved()).isEqualTo(2);
+  }
+
+  /** Returns the old file, once the follower has asked about it. */
+  private Path moveAnUnrecordedLink() throws IOException {
+    feed = Files.writeString(release("old/first"), line + "bad\n");
+    Path old = feed.toRealPath();
+    String said = origin.run("write", "--follow", feed).err();
+    String oldFeed = said.replaceAll("(?s).*sources retire (\\S+)`.*", "$1");
+    forget("start/" + old);
     forget("target/" + feed);
-    Files.writeString(release("new/second"), "bad\n");
-    assertThat(origin.run("write", "--follow", feed).err()).contains("has more");
+    forget("feed/" + oldFeed);
+    Files.writeString(release("new/second"), line.replace("\"n\"", "\"m\"") + "bad\n");
+    assertThat(origin.run("write", "--follow", feed).err()).contains("has more", oldFeed);
+    assertThat(saved()).isOne();
+    return old;
   }
 
   /** Empties a record that release 0.4.0 did not keep. */

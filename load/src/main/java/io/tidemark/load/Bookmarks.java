@@ -66,6 +66,11 @@ public record Bookmarks(
     return open(Bookmark.OF_LOAD + id(("target/" + given).getBytes(UTF_8)));
   }
 
+  /** Exists if the follower of this feed has recorded its {@link LastTarget}, or needed none. */
+  BookmarkClient ofRecordedFeed(String feed) {
+    return open(Bookmark.OF_LOAD + unnamed().id(("feed/" + feed).getBytes(UTF_8)));
+  }
+
   /** See {@link LastTarget}. */
   BookmarkClient ofLastQuestion(Path given) {
     return open(Bookmark.OF_LOAD + id(("question/" + given).getBytes(UTF_8)));

@@ -1,5 +1,7 @@
 package io.tidemark.load;
 
+import java.time.Duration;
+import java.util.List;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class FeedProof implements AutoCloseable {
   /** Leaves room for the rest of a feed's name, in any script. */
   private static final int NAME_CHARACTERS = 50;
+
+  private static final Duration RETRY = Duration.ofSeconds(30);
 
   private final Origins origins;
   private final String name;
@@ -59,6 +63,17 @@ public final class FeedProof implements AutoCloseable {
               return Map.of(name, -1L);
             });
     return true;
+  }
+
+  /** The other feeds that are not retired, and whose files have the same name as this one. */
+  List<String> namesakes() {
+    String start = name.substring(0, name.lastIndexOf('@') + 1);
+    return Json.mapper().readTree(origins.call(Call.get("/v1/feeds").retryFor(RETRY)))
+        .path("feeds")
+        .valueStream()
+        .map(feed -> feed.path("name").asString())
+        .filter(other -> other.startsWith(start) && !other.equals(name))
+        .toList();
   }
 
   String name() {

@@ -58,7 +58,7 @@ public final class FileFollower {
     this.bookmark = bookmarks.ofFollower(path);
     this.followers = new Followers(given, folder, bookmarks);
     this.answers = new Answers(given.normalize(), path, bookmarks, log);
-    this.lastTarget = new LastTarget(given.normalize(), path, bookmarks);
+    this.lastTarget = new LastTarget(given.normalize(), path, bookmarks, proof);
     this.proof = proof;
     this.progress = progress;
   }

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path where the given path leads now
  */
-record LastTarget(Path given, Path path, Bookmarks bookmarks) {
+record LastTarget(Path given, Path path, Bookmarks bookmarks, FeedProof feed) {
   void record() {
     BookmarkClient last = bookmarks.ofLastTarget(given);
     String note = path.toUri().toASCIIString() + Bookmark.LOADED;
@@ -28,6 +27,7 @@ record LastTarget(Path given, Path path, Bookmarks bookmarks) {
         && (!given.equals(path) || last.target().isPresent())) {
       last.set(note);
     }
+    bookmarks.ofRecordedFeed(feed.name()).set(Bookmark.LOADED);
   }
 
   /**
@@ -38,19 +38,10 @@ record LastTarget(Path given, Path path, Bookmarks bookmarks) {
    */
   void requireSaved(List<Path> former, @Nullable Overlap overlap, Choice choice)
       throws IOException {
-    var unsaved = new ArrayList<String>();
-    for (Path old : former) {
-      TailState state = stateOf(old);
-      if (state != null && !Tail.preview(old, state).saved()) {
-        unsaved.add("%s, which is saved up to line %d".formatted(old, state.current().line()));
-      }
-    }
-    if (unsaved.isEmpty()) {
+    String ofOld = former.isEmpty() ? askOfUnknown() : askOf(former);
+    if (ofOld == null) {
       return;
     }
-    String ofOld =
-        "nothing was saved: %s now leads to %s. It led to %s and has more, or is no longer there to show that it has not. Unless the new file has any of its lines, first follow the old one by that path, with the same --name if any, and retire its source. To go on without the rest, "
-            .formatted(given, path, String.join(", or to ", unsaved));
     String ofNew =
         overlap == null
             ? "follow once with --resume"
@@ -64,18 +55,44 @@ record LastTarget(Path given, Path path, Bookmarks bookmarks) {
     }
   }
 
+  private @Nullable String askOf(List<Path> former) throws IOException {
+    var unsaved = new ArrayList<String>();
+    for (Path old : former) {
+      TailState state = stateOf(old);
+      if (state != null && !Tail.preview(old, state).saved()) {
+        unsaved.add("%s, which is saved up to line %d".formatted(old, state.current().line()));
+      }
+    }
+    if (unsaved.isEmpty()) {
+      return null;
+    }
+    return
+        "nothing was saved: %s now leads to %s. It led to %s and has more, or is no longer there to show that it has not. Unless the new file has any of its lines, first follow the old one by that path, with the same --name if any, and retire its source. To go on without the rest, "
+            .formatted(given, path, String.join(", or to ", unsaved));
+  }
+
+  /** Only a feed's name is left of a file that release 0.4.0 followed in some other folder. */
+  private @Nullable String askOfUnknown() {
+    List<String> feeds =
+        !isUnrecorded() ? List.of() : feed.namesakes().stream().filter(other -> bookmarks.ofRecordedFeed(other).target().isEmpty()).toList();
+    return feeds.isEmpty()
+        ? null
+        : "nothing was saved: %s leads to %s, and nothing records where it led before. That may be the file of the feed %s. If so, and it has more, first follow it by its real path, with the same --name if any, and retire its source. Otherwise, or to go on without the rest, "
+            .formatted(given, path, String.join(", or of ", feeds));
+  }
+
+  /** Whether a link leads to a new file, and its last target is not on record. */
+  private boolean isUnrecorded() {
+    return !given.equals(path) && bookmarks.ofLastTarget(given).target().isEmpty() && stateOf(path) == null;
+  }
+
   private String id(String question) {
     return String.valueOf(bookmarks.id(question.getBytes(UTF_8)));
   }
 
   /** The other files that the path led to last. */
   List<Path> former() throws IOException {
-    Optional<Path> last =
-        bookmarks.ofLastTarget(given).target().map(uri -> Path.of(URI.create(uri)));
-    if (last.isEmpty() && !given.equals(path) && stateOf(path) == null) {
-      return unrecorded();
-    }
-    return last.filter(old -> !old.equals(path)).stream().toList();
+    return isUnrecorded() ? unrecorded() : bookmarks.ofLastTarget(given).target().map(uri -> Path.of(URI.create(uri))).filter(old -> !old.equals(path)).stream().toList();
   }
 
   /**

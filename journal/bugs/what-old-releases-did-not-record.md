@@ -14,6 +14,9 @@
 - **One run:** one line of a saved file is corrected. Its other lines must not be saved again.
 - **The other:** the saved file was an unrelated one.
 - **Why not refuse both:** that release kept only a hash of the whole file, which matches in neither. Every new file would be refused for good.
+- **Fixed in part:** A second reader noted that a refusal need not last for good. While a table has runs of 0.2.0 and no new named load, `write` now asks about any other bytes with increments, until `--again` answers. The origins say so in an optional last field of their answer.
+- **Still open:** A file that is corrected after that answer, or after any new named load. A backup or a standby does not show which release kept a run, so nothing is asked there. To ask while any such run is kept would stop jobs that have worked since 0.4.0, as 20,000 later runs must come before it is evicted.
+- **Test:** `ReleaseTwoLoadsTest`, on a folder that the real 0.2.0 wrote. Its first case fails without the fix, and its second is expected to fail.
 
 ## A rollback on 0.3.0 after the way back
 

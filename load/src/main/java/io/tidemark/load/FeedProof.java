@@ -1,7 +1,5 @@
 package io.tidemark.load;
 
-import java.time.Duration;
-import java.util.List;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
@@ -10,6 +8,8 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.formats.Json;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,8 @@ public final class FeedProof implements AutoCloseable {
   /** The other feeds that are not retired, and whose files have the same name as this one. */
   List<String> namesakes() {
     String start = name.substring(0, name.lastIndexOf('@') + 1);
-    return Json.mapper().readTree(origins.call(Call.get("/v1/feeds").retryFor(RETRY)))
+    return Json.mapper()
+        .readTree(origins.call(Call.get("/v1/feeds").retryFor(RETRY)))
         .path("feeds")
         .valueStream()
         .map(feed -> feed.path("name").asString())

@@ -66,15 +66,18 @@ record LastTarget(Path given, Path path, Bookmarks bookmarks, FeedProof feed) {
     if (unsaved.isEmpty()) {
       return null;
     }
-    return
-        "nothing was saved: %s now leads to %s. It led to %s and has more, or is no longer there to show that it has not. Unless the new file has any of its lines, first follow the old one by that path, with the same --name if any, and retire its source. To go on without the rest, "
-            .formatted(given, path, String.join(", or to ", unsaved));
+    return "nothing was saved: %s now leads to %s. It led to %s and has more, or is no longer there to show that it has not. Unless the new file has any of its lines, first follow the old one by that path, with the same --name if any, and retire its source. To go on without the rest, "
+        .formatted(given, path, String.join(", or to ", unsaved));
   }
 
   /** Only a feed's name is left of a file that release 0.4.0 followed in some other folder. */
   private @Nullable String askOfUnknown() {
     List<String> feeds =
-        !isUnrecorded() ? List.of() : feed.namesakes().stream().filter(other -> bookmarks.ofRecordedFeed(other).target().isEmpty()).toList();
+        !isUnrecorded()
+            ? List.of()
+            : feed.namesakes().stream()
+                .filter(other -> bookmarks.ofRecordedFeed(other).target().isEmpty())
+                .toList();
     return feeds.isEmpty()
         ? null
         : "nothing was saved: %s leads to %s, and nothing records where it led before. That may be the file of the feed %s. If so, and it has more, first follow it by its real path, with the same --name if any, and retire its source. Otherwise, or to go on without the rest, "
@@ -83,7 +86,9 @@ record LastTarget(Path given, Path path, Bookmarks bookmarks, FeedProof feed) {
 
   /** Whether a link leads to a new file, and its last target is not on record. */
   private boolean isUnrecorded() {
-    return !given.equals(path) && bookmarks.ofLastTarget(given).target().isEmpty() && stateOf(path) == null;
+    return !given.equals(path)
+        && bookmarks.ofLastTarget(given).target().isEmpty()
+        && stateOf(path) == null;
   }
 
   private String id(String question) {
@@ -92,7 +97,15 @@ record LastTarget(Path given, Path path, Bookmarks bookmarks, FeedProof feed) {
 
   /** The other files that the path led to last. */
   List<Path> former() throws IOException {
-    return isUnrecorded() ? unrecorded() : bookmarks.ofLastTarget(given).target().map(uri -> Path.of(URI.create(uri))).filter(old -> !old.equals(path)).stream().toList();
+    return isUnrecorded()
+        ? unrecorded()
+        : bookmarks
+            .ofLastTarget(given)
+            .target()
+            .map(uri -> Path.of(URI.create(uri)))
+            .filter(old -> !old.equals(path))
+            .stream()
+            .toList();
   }
 
   /**

@@ -17,9 +17,16 @@ import org.jspecify.annotations.Nullable;
  *     name that once had a higher one was lost together with the changes that it stood for
  * @param restored whether it came from a backup, and has not moved since
  * @param vouched whether its last write was in this log, and said {@link Erased#SAVE}
+ * @param afterReleaseTwo whether it is an unknown load's, release 0.2.0 saved whole inputs here,
+ *     and no new load has begun since
  */
 public record Bookmark(
-    long seq, @Nullable String note, long forgotten, boolean restored, boolean vouched) {
+    long seq,
+    @Nullable String note,
+    long forgotten,
+    boolean restored,
+    boolean vouched,
+    boolean afterReleaseTwo) {
   public static final String FINISHED = "";
   public static final int NOTE_BYTES = 1024;
 
@@ -97,10 +104,18 @@ public record Bookmark(
   public void encode(Encoder out) {
     out.varint(seq).optional(note, (text, to) -> to.string(text)).varint(forgotten).bool(restored);
     out.bool(vouched);
+    if (afterReleaseTwo) {
+      out.bool(true);
+    }
   }
 
   public static Bookmark decode(Decoder in) {
     return new Bookmark(
-        in.varint(), in.optional(Decoder::string), in.varint(), in.bool(), in.bool());
+        in.varint(),
+        in.optional(Decoder::string),
+        in.varint(),
+        in.bool(),
+        in.bool(),
+        in.hasMore() && in.bool());
   }
 }

@@ -46,19 +46,10 @@ class ReleasedOriginTest {
     }
   }
 
-  private void unpack(String name) throws Exception {
-    Path archive = Path.of(getClass().getResource("/released/" + name + ".tgz").toURI());
-    assertThat(
-            new ProcessBuilder("tar", "xzf", archive.toString(), "-C", dir.toString())
-                .start()
-                .waitFor())
-        .isZero();
-  }
-
   /** Release 0.2.0 wrote no high-water mark. It was killed with the same row, and its log open. */
   @Test
   void aFolderWithNoMarkIsKnownByItsTables() throws Exception {
-    unpack("one-origin-killed-9d193e5a");
+    ReleasedSite.unpack("one-origin-killed-9d193e5a", dir);
     try (var cluster = ReleasedSite.origins(dir, 1)) {
       NodeProcess origin = cluster.origins.getFirst();
       List<String> lost = List.of("journal", "log");
@@ -85,7 +76,7 @@ class ReleasedOriginTest {
 
   @Test
   void aFolderThatRatisWroteKeepsItsLog() throws Exception {
-    unpack("one-origin-a24d765");
+    ReleasedSite.unpack("one-origin-a24d765", dir);
     try (var cluster = ReleasedSite.origins(dir, 1).start()) {
       NodeProcess origin = cluster.origins.getFirst();
       assertThat(origin.dir.resolve("journal")).isNotEmptyDirectory();

@@ -37,10 +37,14 @@ abstract class ReleasedSite {
 
   @BeforeEach
   void unpack() throws Exception {
-    Path archive = Path.of(getClass().getResource("/released/site-" + commit + ".tgz").toURI());
+    unpack("site-" + commit, dir);
+    facts = JSON.readTree(dir.resolve("facts.json"));
+  }
+
+  static void unpack(String name, Path dir) throws Exception {
+    Path archive = Path.of(ReleasedSite.class.getResource("/released/" + name + ".tgz").toURI());
     var tar = new ProcessBuilder("tar", "xzf", archive.toString(), "-C", dir.toString());
     assertThat(tar.start().waitFor()).isZero();
-    facts = JSON.readTree(dir.resolve("facts.json"));
   }
 
   /** The files only grow older, and their log must still be there. */

@@ -54,6 +54,10 @@ final class Bookmarks {
       return Bookmark.isLoaded(last.name(), last.note());
     }
 
+    boolean isOfRun() {
+      return last.name().startsWith(Bookmark.OF_RUN);
+    }
+
     boolean isBucket() {
       return EvictedNames.isBucket(last.name());
     }
@@ -107,9 +111,25 @@ final class Bookmarks {
             note,
             highestForgotten,
             kept != null && kept.last.fingerprint() == SEEDED,
-            kept != null && kept.last.erased() == Erased.SAVE)
+            kept != null && kept.last.erased() == Erased.SAVE,
+            kept == null && claim.name().startsWith(Bookmark.OF_LOAD) && isAfterReleaseTwo())
         .encode(out);
     return new Outcome.Answered(index, out.toBytes());
+  }
+
+  /** See {@link Bookmark#afterReleaseTwo}. A named load that took a run over is no new one. */
+  private boolean isAfterReleaseTwo() {
+    if (Stream.of(unfinished, finished)
+        .flatMap(each -> each.values().stream().takeWhile(kept -> kept.copied == null))
+        .noneMatch(Kept::isOfRun)) {
+      return false;
+    }
+    long takenOver =
+        unfinished.values().stream().filter(kept -> kept.isOfRun() && kept.copied != null).count();
+    return takenOver
+        >= unfinished.values().stream()
+            .filter(kept -> Bookmark.isOfNamedLoad(kept.last.name(), kept.last.note()))
+            .count();
   }
 
   /** Records a write that {@link #settle} let through. Returns the others that changed for it. */

@@ -110,7 +110,7 @@ class BookmarksTest {
             bookmarks.settle(
                 new IdempotencyKey.Marked("a", claim.seq(), "10", 2, claim.follows()), 0))
         .isInstanceOf(Outcome.Answered.class);
-    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, false, false));
+    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, false, false, false));
   }
 
   @Test
@@ -137,7 +137,7 @@ class BookmarksTest {
     bookmarks = new Bookmarks();
     cursors.forEach(each -> bookmarks.seed(each, true));
 
-    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, true, false));
+    assertThat(read("a")).isEqualTo(new Bookmark(claim.seq(), "10", 0, true, false, false));
     assertThat(read("b").note()).isNull();
   }
 

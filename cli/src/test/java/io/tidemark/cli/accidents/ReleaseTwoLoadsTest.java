@@ -1,0 +1,60 @@
+package io.tidemark.cli.accidents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The origin has the folder that release 0.2.0 left in released/make-loads-9d193e5a.py. */
+class ReleaseTwoLoadsTest {
+  @TempDir Path dir;
+  private ProcessCluster cluster;
+
+  @BeforeEach
+  void start() throws Exception {
+    ReleasedSite.unpack("loads-9d193e5a", dir);
+    cluster = ReleasedSite.origins(dir, 1).start();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void otherBytesAreAQuestionUntilOneIsSaidToBeNewWork() throws Exception {
+    Path monday = corrected("monday");
+    assertThat(cluster.attempt("write", monday, "--name", "a").err()).contains("0.2.0", "--again");
+    cluster.run("write", dir.resolve("tuesday"), "--name", "b", "--resume");
+    assertThat(cluster.attempt("write", monday, "--name", "a").err()).contains("0.2.0", "--again");
+    assertThat(head()).isEqualTo(6);
+
+    cluster.run("write", monday, "--name", "a", "--again");
+    cluster.run("write", monday, "--name", "c");
+    assertThat(head()).isEqualTo(12);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class, value = "one answer is for all its files")
+  void aFileThatIsCorrectedAfterThatAnswerIsAQuestionToo() throws Exception {
+    cluster.attempt("write", corrected("monday"), "--name", "a", "--again");
+    long head = head();
+    cluster.attempt("write", corrected("tuesday"), "--name", "b");
+    assertThat(head()).isEqualTo(head);
+  }
+
+  private Path corrected(String name) throws IOException {
+    Path file = dir.resolve(name);
+    return Files.writeString(file, Files.readString(file).replaceFirst("1}", "2}"));
+  }
+
+  private long head() throws Exception {
+    return cluster.run("log", "--after", 0).out().lines().count();
+  }
+}

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.formats.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -119,6 +120,27 @@ class TableGrantsTest {
         as(holder, Stream.concat(Stream.of(args), Stream.of("--json")).toArray(String[]::new));
     assertThat(outcome.code()).isOne();
     assertThat(outcome.err()).contains("credentials");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"one,users", "two,'spend,users'"})
+  void checkJudgesTheTablesThatAMonitorMaySee(String holder, String tables) {
+    issue(holder + "=monitor:" + tables);
+    await().atMost(LIMIT).untilAsserted(() -> {
+      Outcome check = as(holder, "check", "--json");
+      assertThat(check.code()).as(check.out()).isLessThan(3);
+      assertThat(Json.mapper().readTree(check.out()).path("tables").findValuesAsString("name"))
+          .containsExactly(tables.split(","));
+      assertThat(check.code()).isEqualTo(
+          Stream.of(tables.split(",")).mapToInt(each -> as("admin", "check", "--table", each).code()).max().orElseThrow());
+    });
+    assertThat(as(holder, "check", "--table", "default").out()).contains("UNKNOWN", "credentials");
+  }
+
+  @Test
+  void checkSaysSoIfNoneOfAMonitorsTablesExists() {
+    issue("lost=monitor:gone");
+    assertThat(as("lost", "check").out()).startsWith("UNKNOWN: none of the tables");
   }
 
   @Test

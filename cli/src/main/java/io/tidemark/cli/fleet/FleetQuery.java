@@ -1,5 +1,9 @@
 package io.tidemark.cli.fleet;
 
+import io.tidemark.api.status.TableList;
+import io.tidemark.transfer.Failure;
+import io.tidemark.client.RefusedException;
+import java.io.IOException;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
@@ -31,8 +35,9 @@ final class FleetQuery {
       description = "Warn when a source has not written for this long. Default: 5m.")
   @Nullable Duration maxSourceSilence;
 
-  /** Prefers an origin that is in touch with a majority, since one that is cut off sees little. */
-  JsonNode ask(ClusterOptions cluster, Origins origins, int worst) throws InterruptedException {
+  /** With no table named, it covers every table that the credentials allow. */
+  JsonNode ask(ClusterOptions cluster, Origins origins, int worst)
+      throws IOException, InterruptedException {
     Call call =
         Call.get("/v1/fleet")
             // The origins judge every table unless one is named, which Origins omits for this one.
@@ -44,6 +49,34 @@ final class FleetQuery {
                 maxSourceSilence == null ? null : maxSourceSilence.toMillis())
             .patience(Duration.ofSeconds(2))
             .retryFor(Duration.ZERO);
+    try {
+      return ask(origins, call);
+    } catch (RefusedException e) {
+      if (!e.code().equals("forbidden") || !cluster.tables().isEmpty()) {
+        throw e;
+      }
+      List<String> allowed = cluster.listTables().stream().map(TableList.Table::name).toList();
+      return askAbout(allowed, cluster, call);
+    }
+  }
+
+  /** For credentials that leave out the default table, which otherwise speaks for all. */
+  private static JsonNode askAbout(List<String> tables, ClusterOptions cluster, Call call)
+      throws IOException, InterruptedException {
+    if (tables.isEmpty()) {
+      throw new Failure("none of the tables that these credentials allow exists");
+    }
+    try (Origins origins = cluster.connect(new TableName(tables.getFirst()))) {
+      JsonNode fleet = ask(origins, call.query("others", true));
+      if (!fleet.path("tables").findValuesAsString("name").containsAll(tables)) {
+        throw new Failure("the origin did not judge all of %s: name one with --table".formatted(String.join(", ", tables)));
+      }
+      return fleet;
+    }
+  }
+
+  /** Prefers an origin that is in touch with a majority, since one that is cut off sees little. */
+  private static JsonNode ask(Origins origins, Call call) throws InterruptedException {
     try {
       return Replies.tree(origins.call(call.query("current", true)));
     } catch (UnavailableException e) {

@@ -71,7 +71,7 @@ public final class StatusCommand extends Action {
     }
   }
 
-  private int show(Origins origins, String before) throws InterruptedException {
+  private int show(Origins origins, String before) throws IOException, InterruptedException {
     int listed = Objects.requireNonNullElse(worst, json() ? Integer.MAX_VALUE : 5);
     JsonNode fleet = query.ask(cluster, origins, listed);
     return result(

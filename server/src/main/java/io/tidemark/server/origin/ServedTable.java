@@ -185,8 +185,7 @@ final class ServedTable {
         "/v1/read",
         Permission.READ,
         new Lookups(versions, origin.tables(), consensus, SystemClock.INSTANCE)::read);
-    Supplier<List<StatusAssembler>> others = () -> table == null ? namedObservers(all) : List.of();
-    new StatusRoutes(observer, timeline, proposer, others).register(http);
+    new StatusRoutes(observer, timeline, proposer, () -> namedObservers(all)).register(http);
 
     new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed).register(http);
 

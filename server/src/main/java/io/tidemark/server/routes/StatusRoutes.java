@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 /**
  * The routes that show the fleet and its versions.
  *
- * @param others the other tables, which the verdict covers unless the request names this one
+ * @param others the named tables, which the verdict covers unless the request asks for one alone
  */
 public record StatusRoutes(
     StatusAssembler observer,
@@ -54,6 +54,7 @@ public record StatusRoutes(
   /** Answers without a majority too, unless asked not to: that is when it is needed most. */
   private Response fleet(Request request) {
     StatusAssembler.Query defaults = StatusAssembler.Query.TOTALS;
+    boolean all = request.query("table") == null || request.queryFlag("others");
     var query =
         new StatusAssembler.Query(
             Math.clamp(request.queryLong("worst", Integer.MAX_VALUE), 0, Integer.MAX_VALUE),
@@ -61,11 +62,12 @@ public record StatusRoutes(
                 request.queryLong("max_version_age_ms", defaults.maxVersionAge().toMillis())),
             Duration.ofMillis(
                 request.queryLong("max_source_silence_ms", defaults.maxSourceSilence().toMillis())),
-            table -> request.query("table") == null && request.mayUse(table));
+            table -> all && request.mayUse(table));
     List<StatusAssembler> covered =
-        request.query("table") != null
+        !all
             ? List.of()
             : others.get().stream()
+                .filter(other -> !other.table().name().equals(observer.table().name()))
                 .filter(other -> request.mayUse(other.table().name()))
                 .sorted(Comparator.comparing(other -> other.table().name()))
                 .toList();

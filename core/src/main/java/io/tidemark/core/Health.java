@@ -165,6 +165,12 @@ public record Health(
         memory);
   }
 
+  /** The same, as if it had rejected no version. */
+  public Health withoutRejection() {
+    return succeededBy(
+        new Health(state, logId, version, position, NONE, NONE, false, downloaded, NONE, "", loadingAt), state);
+  }
+
   /** The same with the earlier one's epochs, if that listed more of them on the way to one head. */
   public Health recalling(Health earlier) {
     boolean longer =

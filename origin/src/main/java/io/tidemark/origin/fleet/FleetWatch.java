@@ -35,6 +35,7 @@ public final class FleetWatch {
   private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
   private final Map<String, Namesakes> byName = new HashMap<>();
   private final Map<String, Sighting> outranked = new ConcurrentHashMap<>();
+  private final Set<String> departing = ConcurrentHashMap.newKeySet();
   private final HeadTimes headTimes = new HeadTimes();
   private volatile @Nullable Contact contact;
 
@@ -88,11 +89,26 @@ public final class FleetWatch {
     Namesakes processes = byName.computeIfAbsent(node.name(), Namesakes::new);
     processes.hear(report, now);
     processes.show(sightings, now);
+    if (processes.hasDeparting()) {
+      departing.add(node.name());
+    }
     if (Survey.answers(report)) {
       answeredIn.put(node.name(), rolling.getAsLong());
     }
     outranked.computeIfPresent(
         node.name(), (_, other) -> other.report().node().role() == node.role() ? null : other);
+  }
+
+  private synchronized void settleDepartures(String name) {
+    Namesakes processes = byName.get(name);
+    if (processes != null) {
+      long now = clock.nanos();
+      processes.settleDepartures(now);
+      processes.show(sightings, now);
+    }
+    if (processes == null || !processes.hasDeparting()) {
+      departing.remove(name);
+    }
   }
 
   private void passOver(Report report, long now) {
@@ -125,6 +141,7 @@ public final class FleetWatch {
 
   /** Takes this origin's newest applied tick. For one thread. */
   public void tick(Tick tick) {
+    departing.forEach(this::settleDepartures);
     Contact was = contact;
     if (was == null || tick.atNanos() > was.lastNanos()) {
       headTimes.add(tick);

@@ -1,5 +1,6 @@
 package io.tidemark.origin.fleet;
 
+import java.util.stream.Stream;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
 import io.tidemark.stream.Report;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Twins are counted as {@code NAME}, {@code NAME~twin2} and so on, the silent ones last. So all
  * that the roster has to remember is how many there are.
+ *
+ * <p>A certificate may be shared, so a name belongs to the process that was heard first, for as
+ * long as that reports. No other can reject a version for it, or take its place by leaving.
  */
 public final class Namesakes {
   private static final String TWIN = "~twin";
@@ -32,6 +36,9 @@ public final class Namesakes {
   /** Less than lies between two reports, and more than a backlog takes to arrive. */
   private static final long GOES_ON_NANOS = Duration.ofMillis(700).toNanos();
 
+  /** Time for a process that still runs to send the two reports that show it. */
+  private static final long CLAIM_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final String name;
   private final List<Sighting> counted = new ArrayList<>();
 
@@ -39,7 +46,10 @@ public final class Namesakes {
   private final LinkedHashMap<Long, Replaced> replaced = new LinkedHashMap<>(2);
 
   /** {@code echo} is its first report since it was replaced, unless that is long ago. */
-  private record Replaced(long sequence, @Nullable Sighting echo) {}
+  private record Replaced(Sighting last, @Nullable Sighting echo) {}
+
+  /** Departures that wait until it is known whether an earlier process runs, by incarnation. */
+  private final Map<Long, Sighting> departing = new LinkedHashMap<>(2);
 
   private int shown;
 
@@ -61,6 +71,51 @@ public final class Namesakes {
   }
 
   void hear(Report report, long now) {
+    List<Sighting> earlier = runningBefore(report, now - CLAIM_NANOS).toList();
+    Report allowed = earlier.isEmpty() ? report : report.with(report.health().withoutRejection());
+    if (!report.leaving() || earlier.stream().noneMatch(each -> each.report().place() == report.place())) {
+      take(allowed, now);
+    } else if (departing.size() < MAX) {
+      departing.putIfAbsent(report.incarnation(), new Sighting(allowed, now));
+    }
+  }
+
+  boolean hasDeparting() {
+    return !departing.isEmpty();
+  }
+
+  /** Takes the departures that have waited. One that was never counted replaces none that runs. */
+  void settleDepartures(long now) {
+    for (Sighting word : List.copyOf(departing.values())) {
+      Report report = word.report();
+      if (now - word.heardNanos() >= CLAIM_NANOS) {
+        departing.remove(report.incarnation());
+        if (known().anyMatch(each -> isOf(each, report))
+            || counted.stream().noneMatch(each -> each.heardNanos() > word.heardNanos())) {
+          take(report, now);
+        }
+      }
+    }
+  }
+
+  /** The processes that were here before this one, and have reported since a time. */
+  private Stream<Sighting> runningBefore(Report report, long sinceNanos) {
+    long first =
+        known().filter(each -> isOf(each, report)).mapToLong(Sighting::firstHeardNanos).findAny().orElse(Long.MAX_VALUE);
+    return known()
+        .filter(each -> each.firstHeardNanos() < first && each.heardNanos() > sinceNanos)
+        .filter(each -> !each.report().leaving() && !departing.containsKey(each.report().incarnation()));
+  }
+
+  private Stream<Sighting> known() {
+    return Stream.concat(counted.stream(), replaced.values().stream().map(Replaced::last));
+  }
+
+  private static boolean isOf(Sighting sighting, Report report) {
+    return sighting.report().incarnation() == report.incarnation();
+  }
+
+  private void take(Report report, long now) {
     for (int i = 0; i < counted.size(); i++) {
       Report known = counted.get(i).report();
       if (known.incarnation() == report.incarnation()) {
@@ -81,8 +136,8 @@ public final class Namesakes {
       Optional<Sighting> ended = predecessor(report, now);
       ended.ifPresent(this::replace);
       add(new Sighting(report, now, now, ended.map(old -> Restarts.after(old, now)).orElse(null)));
-    } else if (report.sequence() > former.sequence() && !report.leaving()) {
-      hearAgain(former.echo(), new Sighting(report, now));
+    } else if (report.sequence() > former.last().report().sequence() && !report.leaving()) {
+      hearAgain(former.echo(), new Sighting(report, now, former.last().firstHeardNanos(), null));
     }
   }
 
@@ -99,7 +154,7 @@ public final class Namesakes {
 
   private void replace(Sighting old) {
     counted.remove(old);
-    replaced.put(old.report().incarnation(), new Replaced(old.report().sequence(), null));
+    replaced.put(old.report().incarnation(), new Replaced(old, null));
     if (replaced.size() > MAX) {
       replaced.pollFirstEntry();
     }
@@ -109,7 +164,7 @@ public final class Namesakes {
     Report report = next.report();
     long now = next.heardNanos();
     if (echo == null || echo.silent(now)) {
-      replaced.put(report.incarnation(), new Replaced(report.sequence(), next));
+      replaced.put(report.incarnation(), new Replaced(next, next));
     } else if (now - echo.heardNanos() >= GOES_ON_NANOS) {
       replaced.remove(report.incarnation());
       // What replaced it may itself have been a late report, of a process that is long gone.

@@ -13,7 +13,9 @@ The origins state no digest for that version, so none is required of the result.
 **Test:** `AdmissionStoriesTest.aHostThatIsLeftOnARetiredVersionRepairsRotFromItsCheckpoint`.
 
 **Later:** The origins do keep a retired version's snapshot, for rollbacks, though no catalog offers it. A host now remembers the last that was offered of its version, and repairs from that if it has no checkpoint. `AdmissionStoriesTest.aHostOnARetiredVersionRepairsRotThough…` shows it with a broken disk.
-Once that snapshot has aged out too, or if the host has restarted since, it knows no copy of those rows, and refuses them.
+The file `served` notes the snapshot that was offered at the switch, in an optional field, so a restart keeps that knowledge: `AdmissionStoriesTest.rotThatComesAfterSuchARestartIsRepairedToo`.
+
+**Still open:** Once that snapshot has aged out too, a host whose disk took no checkpoint knows no copy of those rows, and refuses them. `soIsRotOnAVersionWhoseSnapshotTheOriginsHaveDropped` is expected to fail.
 
 **Tried and dropped:** Between a delta and its checkpoint, repairing from the older checkpoint, with each delta replayed as changes at its position. It took about 160 lines.
 That is a second way to apply a delta, so its result had to match the digest that the table has kept. In the simulator, under writes, it repaired seven rotted rows, and was refused for good at the eighth.

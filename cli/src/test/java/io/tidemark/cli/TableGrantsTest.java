@@ -1,6 +1,5 @@
 package io.tidemark.cli;
 
-import io.tidemark.formats.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.formats.Json;
 import io.tidemark.net.Address;
 import io.tidemark.net.Transport;
 import io.tidemark.net.tls.Credentials;
@@ -126,14 +126,20 @@ class TableGrantsTest {
   @CsvSource({"one,users", "two,'spend,users'"})
   void checkJudgesTheTablesThatAMonitorMaySee(String holder, String tables) {
     issue(holder + "=monitor:" + tables);
-    await().atMost(LIMIT).untilAsserted(() -> {
-      Outcome check = as(holder, "check", "--json");
-      assertThat(check.code()).as(check.out()).isLessThan(3);
-      assertThat(Json.mapper().readTree(check.out()).path("tables").findValuesAsString("name"))
-          .containsExactly(tables.split(","));
-      assertThat(check.code()).isEqualTo(
-          Stream.of(tables.split(",")).mapToInt(each -> as("admin", "check", "--table", each).code()).max().orElseThrow());
-    });
+    await()
+        .atMost(LIMIT)
+        .untilAsserted(() -> {
+          Outcome check = as(holder, "check", "--json");
+          assertThat(check.code()).as(check.out()).isLessThan(3);
+          assertThat(Json.mapper().readTree(check.out()).path("tables").findValuesAsString("name"))
+              .containsExactly(tables.split(","));
+          assertThat(check.code())
+              .isEqualTo(
+                  Stream.of(tables.split(","))
+                      .mapToInt(each -> as("admin", "check", "--table", each).code())
+                      .max()
+                      .orElseThrow());
+        });
     assertThat(as(holder, "check", "--table", "default").out()).contains("UNKNOWN", "credentials");
   }
 

@@ -168,7 +168,9 @@ public record Health(
   /** The same, as if it had rejected no version. */
   public Health withoutRejection() {
     return succeededBy(
-        new Health(state, logId, version, position, NONE, NONE, false, downloaded, NONE, "", loadingAt), state);
+        new Health(
+            state, logId, version, position, NONE, NONE, false, downloaded, NONE, "", loadingAt),
+        state);
   }
 
   /** The same with the earlier one's epochs, if that listed more of them on the way to one head. */

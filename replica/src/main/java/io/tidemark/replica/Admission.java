@@ -72,6 +72,11 @@ final class Admission {
     return serving;
   }
 
+  /** Whether it has yet to be let in, or was let in only because no origin was heard. */
+  boolean isStarting() {
+    return !serving || (!tookOver && !confirmed());
+  }
+
   /** Whether any process may be reading the table, as attached ones do before it is let in. */
   boolean hasReaders() {
     return serving || tookOver;

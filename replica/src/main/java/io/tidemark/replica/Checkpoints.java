@@ -378,7 +378,8 @@ final class Checkpoints implements Keeper {
         && !parts.served().foreign()
         && replaced.leadsTo() == parts.previous().version()
         && replaced.mayStay(catalog, table.version())
-        && parts.feed().heldThrough(replaced.logAfter()) >= table.position()
+        && parts.feed().heldThrough(replaced.logAfter()) >= position
+        && !gap.exists()
         && parts.served().appliedBytes() - replaced.appliedBytes()
             <= worthwhileBytes() * MAX_STAGGER;
   }

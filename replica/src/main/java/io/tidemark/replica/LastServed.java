@@ -35,6 +35,11 @@ interface LastServed {
     return List.of();
   }
 
+  /** The snapshot of the last version, as it was offered at the switch; null if none was. */
+  default @Nullable Step offered() {
+    return null;
+  }
+
   /** The next step from the table towards the last version, if the disk should have one. */
   default @Nullable Step nextStep() {
     return null;

@@ -178,9 +178,9 @@ final class Needs {
         : null;
   }
 
-  /** Whether the host is not ready, and this is a delta that no earlier process has checked. */
+  /** Whether the host is starting, and this is a delta that no earlier process has checked. */
   private boolean delaysStart(@Nullable Step step) {
-    return !admission.serving() && step != null && step.derived() && !lastServed.took(step);
+    return admission.isStarting() && step != null && step.derived() && !lastServed.took(step);
   }
 
   /** The log leads through a table that does not fit, so only a later snapshot can help. */
@@ -215,7 +215,7 @@ final class Needs {
     VersionChain kept =
         Stream.concat(
                 Stream.ofNullable(keeper.checkpointOf(table.version())),
-                Stream.ofNullable(lastOwn)
+                Stream.concat(Stream.ofNullable(lastOwn), Stream.ofNullable(lastServed.offered()))
                     .filter(own ->
                         own.version() == table.version()
                             && own.commit().equals(parts.served().commit()))

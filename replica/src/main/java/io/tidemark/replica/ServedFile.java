@@ -200,6 +200,11 @@ final class ServedFile implements LastServed {
     return note == null ? List.of() : note.steps();
   }
 
+  @Override
+  public @Nullable Step offered() {
+    return note != null && note.logId().equals(parts.served().logId()) ? note.offered() : null;
+  }
+
   /** A checkpoint is durable, so the steps that led to it are needed no more. */
   void checkpointed(UUID logId, long version) {
     if (note != null && note.logId().equals(logId)) {

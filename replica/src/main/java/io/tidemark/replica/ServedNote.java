@@ -15,6 +15,7 @@ import io.tidemark.core.VersionState;
 import io.tidemark.core.VersionStates;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param vetoes the versions that the host has refused and could yet be offered. Its reasons may
  *     quote rows, and so stay off the disk
  * @param reviewed the groups that the host held, and so its review saw, at every one of the steps
+ * @param offered the snapshot of the version, as the origins offered it at the switch
  */
 record ServedNote(
     UUID logId,
@@ -36,7 +38,8 @@ record ServedNote(
     VersionStates states,
     List<Step> steps,
     List<VersionId> vetoes,
-    Groups reviewed) {
+    Groups reviewed,
+    @Nullable Step offered) {
   private static final int FORMAT = 4;
 
   /** Each step keeps its chunks on a disk that has evidently failed to take a checkpoint. */
@@ -58,7 +61,7 @@ record ServedNote(
   /** That of a host with the whole table. */
   ServedNote(
       UUID logId, long version, VersionStates states, List<Step> steps, List<VersionId> vetoes) {
-    this(logId, version, states, steps, vetoes, Groups.ALL);
+    this(logId, version, states, steps, vetoes, Groups.ALL, null);
   }
 
   /** A restart can go around a halted version, and the step to that is then a dead end. */
@@ -103,26 +106,32 @@ record ServedNote(
         known,
         List.copyOf(taken),
         vetoes,
-        step.whole() ? Groups.ALL : reviewed);
+        step.whole() ? Groups.ALL : reviewed,
+        Optional.ofNullable(catalog)
+            .filter(own -> own.logId().equals(logId) && !step.isLostIn(own))
+            .flatMap(own -> own.version(to.version()))
+            .map(Catalog.Version::chain)
+            .map(chain -> Step.chain(to.version(), chain).committedIn(step.commit()))
+            .orElse(null));
   }
 
   /** With a step that was taken by a host that held only these groups. */
   ServedNote narrowedTo(Groups held) {
-    return new ServedNote(logId, version, states, steps, vetoes, reviewed.and(held));
+    return new ServedNote(logId, version, states, steps, vetoes, reviewed.and(held), offered);
   }
 
   ServedNote serving(long served) {
-    return new ServedNote(logId, served, states, steps, vetoes, reviewed)
+    return new ServedNote(logId, served, states, steps, vetoes, reviewed, offered)
         .keeping(step -> step.version() <= served);
   }
 
   ServedNote knowing(VersionStates newer) {
-    return new ServedNote(logId, version, newer, steps, vetoes, reviewed);
+    return new ServedNote(logId, version, newer, steps, vetoes, reviewed, offered);
   }
 
   ServedNote keeping(Predicate<Step> needed) {
     return new ServedNote(
-        logId, version, states, steps.stream().filter(needed).toList(), vetoes, reviewed);
+        logId, version, states, steps.stream().filter(needed).toList(), vetoes, reviewed, offered);
   }
 
   /** With these steps before its own. */
@@ -133,19 +142,21 @@ record ServedNote(
         states,
         Stream.concat(earlier.stream(), steps.stream()).toList(),
         vetoes,
-        reviewed);
+        reviewed,
+        offered);
   }
 
   ServedNote vetoing(VersionId refused) {
     var all =
         new ArrayList<>(vetoes.size() < MAX_VETOES ? vetoes : vetoes.subList(1, vetoes.size()));
     all.add(refused);
-    return new ServedNote(logId, version, states, steps, all, reviewed);
+    return new ServedNote(logId, version, states, steps, all, reviewed, offered);
   }
 
   /** Whether the two agree on what was served, and on whether that has been undone. */
   boolean servesAs(ServedNote other) {
-    return other.equals(new ServedNote(logId, version, other.states, steps, other.vetoes, reviewed))
+    return other.equals(
+            new ServedNote(logId, version, other.states, steps, other.vetoes, reviewed, offered))
         && states.get(version).undone() == other.states.get(version).undone();
   }
 
@@ -166,6 +177,7 @@ record ServedNote(
     out.uuid(1, logId).uint(2, version).message(3, states::write);
     out.messages(4, steps, ServedNote::writeStep).messages(5, vetoes, VersionId::write);
     reviewed.write(out, 6);
+    out.message(7, offered, ServedNote::writeStep);
   }
 
   private static ServedNote read(FieldReader in) {
@@ -175,7 +187,8 @@ record ServedNote(
         in.message(3, VersionStates::read),
         in.messages(4, ServedNote::readStep),
         in.messages(5, VersionId::read),
-        Groups.read(in, 6));
+        Groups.read(in, 6),
+        in.optionalMessage(7, ServedNote::readStep));
   }
 
   private static void writeStep(Step step, FieldWriter out) {

@@ -506,7 +506,7 @@ final class Staging implements StageBuilder.Owner {
         && (staged.position() == to.position()
             || integrity.diverged()
             || !parts.served().moving()
-            || (!admission.serving() && parts.feed().nothingFresherInReach()))) {
+            || (admission.isStarting() && parts.feed().nothingFresherInReach()))) {
       return true;
     }
     if (step.kind() == Step.Kind.REPAIR

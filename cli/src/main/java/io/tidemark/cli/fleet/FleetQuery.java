@@ -1,15 +1,15 @@
 package io.tidemark.cli.fleet;
 
 import io.tidemark.api.status.TableList;
-import io.tidemark.transfer.Failure;
-import io.tidemark.client.RefusedException;
-import java.io.IOException;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
+import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -69,7 +69,9 @@ final class FleetQuery {
     try (Origins origins = cluster.connect(new TableName(tables.getFirst()))) {
       JsonNode fleet = ask(origins, call.query("others", true));
       if (!fleet.path("tables").findValuesAsString("name").containsAll(tables)) {
-        throw new Failure("the origin did not judge all of %s: name one with --table".formatted(String.join(", ", tables)));
+        throw new Failure(
+            "the origin did not judge all of %s: name one with --table"
+                .formatted(String.join(", ", tables)));
       }
       return fleet;
     }

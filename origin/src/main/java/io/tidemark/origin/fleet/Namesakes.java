@@ -1,6 +1,5 @@
 package io.tidemark.origin.fleet;
 
-import java.util.stream.Stream;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
 import io.tidemark.stream.Report;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,8 @@ public final class Namesakes {
   void hear(Report report, long now) {
     List<Sighting> earlier = runningBefore(report, now - CLAIM_NANOS).toList();
     Report allowed = earlier.isEmpty() ? report : report.with(report.health().withoutRejection());
-    if (!report.leaving() || earlier.stream().noneMatch(each -> each.report().place() == report.place())) {
+    if (!report.leaving()
+        || earlier.stream().noneMatch(each -> each.report().place() == report.place())) {
       take(allowed, now);
     } else if (departing.size() < MAX) {
       departing.putIfAbsent(report.incarnation(), new Sighting(allowed, now));
@@ -101,10 +102,15 @@ public final class Namesakes {
   /** The processes that were here before this one, and have reported since a time. */
   private Stream<Sighting> runningBefore(Report report, long sinceNanos) {
     long first =
-        known().filter(each -> isOf(each, report)).mapToLong(Sighting::firstHeardNanos).findAny().orElse(Long.MAX_VALUE);
+        known()
+            .filter(each -> isOf(each, report))
+            .mapToLong(Sighting::firstHeardNanos)
+            .findAny()
+            .orElse(Long.MAX_VALUE);
     return known()
         .filter(each -> each.firstHeardNanos() < first && each.heardNanos() > sinceNanos)
-        .filter(each -> !each.report().leaving() && !departing.containsKey(each.report().incarnation()));
+        .filter(each ->
+            !each.report().leaving() && !departing.containsKey(each.report().incarnation()));
   }
 
   private Stream<Sighting> known() {

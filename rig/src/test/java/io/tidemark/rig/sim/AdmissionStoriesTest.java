@@ -140,6 +140,50 @@ class AdmissionStoriesTest {
 
   @Test
   void onARetiredVersionARestartMendsRotFromAnOlderCheckpointAndTheDeltaSince() {
+    stayOnARetiredVersionWithAFullDisk();
+    rotARowOfVersionTwo();
+
+    host().host.disk().full(false);
+    host().start();
+    until(() -> ready() && host().health().state() == LIVE);
+    assertThat(host().health().version()).isEqualTo(2);
+  }
+
+  @Test
+  void rotThatComesAfterSuchARestartIsRepairedToo() {
+    stayOnARetiredVersionWithAFullDisk();
+    host().host.disk().full(false);
+    host().start();
+    until(() -> ready() && host().health().state() == LIVE);
+    host().host.disk().full(true);
+    assertRepairsRot();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no snapshot of that version is left, and an older checkpoint is not used",
+      withExceptions = AssertionError.class)
+  void soIsRotOnAVersionWhoseSnapshotTheOriginsHaveDropped() {
+    stayOnARetiredVersionWithAFullDisk();
+    for (long version = 4; version <= 7; version++) {
+      fleet.isolate(List.of(host()));
+      bad.add(version);
+      refresh();
+      fleet.healNetwork();
+      sim.runFor(ofSeconds(10));
+    }
+    assertRepairsRot();
+  }
+
+  private void assertRepairsRot() {
+    rotARowOfVersionTwo();
+    sim.runFor(ofSeconds(60));
+    assertThat(host().health().state()).isNotEqualTo(DIVERGED);
+    assertThat(host().health().version()).isEqualTo(2);
+    host().reader().requireExact();
+  }
+
+  private void stayOnARetiredVersionWithAFullDisk() {
     start();
     fleet.refresh(0.3, true);
     until(fleet::isSettled);
@@ -150,15 +194,13 @@ class AdmissionStoriesTest {
     fleet.healNetwork();
     until(() -> host().health().reason().contains("vetoed"));
     until(() -> host().health().reason().contains("could not write a checkpoint"));
+  }
+
+  private void rotARowOfVersionTwo() {
     var rows = fleet.truth().rows(2);
     var keys = rows.keySet().stream().filter(key -> rows.get(key).size() > 1).toList();
     host().reader().rot(keys.getLast());
     until(() -> host().health().state() == DIVERGED);
-
-    host().host.disk().full(false);
-    host().start();
-    until(() -> ready() && host().health().state() == LIVE);
-    assertThat(host().health().version()).isEqualTo(2);
   }
 
   /** With so little log between them that the deltas are the cheaper way. */

@@ -104,6 +104,19 @@ class RollbackSwitchStoriesTest {
     assertRebuildsWithNoSource(3);
   }
 
+  @Test
+  void theFormerCheckpointStaysThoughTheLogIsWrittenBehindTheTable() {
+    sim.runFor(ofSeconds(20));
+    fleet.pipeline().withoutDeltas = true;
+    fleet.refresh(1, true);
+    sim.runUntil(() -> host.health().version() == 3, ofSeconds(60));
+    List<String> files = List.copyOf(host.host.disk().copy().keySet());
+
+    sim.runFor(ofSeconds(1));
+
+    assertThat(files).isNotEmpty().isSubsetOf(host.host.disk().copy().keySet());
+  }
+
   private void assertRebuildsWithNoSource(long version) {
     fleet.isolate(List.of(host));
     host.start();

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -146,6 +147,59 @@ class StartWithoutOriginsTest {
       sim.runFor(ofSeconds(20));
       assertThat(host.subscription().replica().ready()).as("%s", host.health()).isTrue();
       assertThat(host.health().version()).isEqualTo(2);
+    } finally {
+      fleet.freeMemory();
+    }
+  }
+
+  @Test
+  void aHostThatStartedOnTheVersionBeforeTakesTheMissedOneFromARelay() {
+    var sim = new Simulation(1);
+    var fleet = new Fleet(sim, 2, 2, 2);
+    try {
+      SimSubscriber host = missAVersionAndFreezeTheOrigins(sim, fleet);
+      fleet.isolate(List.of(host));
+      host.start();
+      sim.runFor(ofSeconds(35));
+      assertThat(host.subscription().replica().ready()).isTrue();
+      assertThat(host.health().version()).isOne();
+
+      fleet.healNetwork();
+      sim.runFor(ofSeconds(30));
+      assertThat(host.health().version()).isEqualTo(2);
+      host.reader().check();
+    } finally {
+      fleet.freeMemory();
+    }
+  }
+
+  private static SimSubscriber missAVersionAndFreezeTheOrigins(Simulation sim, Fleet fleet) {
+    SimSubscriber host = fleet.subscribers().getFirst();
+    fleet.start();
+    sim.runUntil(() -> host.subscription().replica().ready(), ofSeconds(30));
+    sim.runFor(ofSeconds(3));
+    host.host.kill();
+    fleet.refresh(0.1, true);
+    sim.runUntil(() -> fleet.isSettled() && fleet.catalog().live() == 2, ofMinutes(2));
+    sim.runFor(ofMillis(5500));
+    fleet.origins().forEach(origin -> origin.host.pause());
+    sim.runFor(ofSeconds(3));
+    fleet.nameRelay(fleet.relays().getFirst());
+    return host;
+  }
+
+  /** Frozen sources can slow its download past the 30 s after which it starts on what it has. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soDoesOneThatFindsMostRelaysFrozenToo(int seed) {
+    var sim = new Simulation(seed);
+    var fleet = new Fleet(sim, 2, 5, 12, 2);
+    try {
+      SimSubscriber host = missAVersionAndFreezeTheOrigins(sim, fleet);
+      fleet.relays().stream().skip(1).forEach(relay -> relay.host.pause());
+      host.start();
+      sim.runFor(ofSeconds(1));
+      sim.runUntil(() -> host.health().version() == 2, ofMinutes(3));
     } finally {
       fleet.freeMemory();
     }

@@ -1,5 +1,8 @@
 package io.tidemark.s3;
 
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import java.time.DateTimeException;
+import java.util.HashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -100,7 +103,7 @@ final class Bucket {
         if (isWhole.test(answer)) {
           return answer;
         }
-      } catch (SdkException | UncheckedIOException e) {
+      } catch (SdkException | UncheckedIOException | IllegalArgumentException e) {
         if (attempt == ATTEMPTS || !deservesAnotherAttempt(e)) {
           throw failure(key, e);
         }
@@ -115,7 +118,16 @@ final class Bucket {
     }
     return failure instanceof ApiCallTimeoutException
         || Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-            .anyMatch(cause -> cause instanceof IOException || cause instanceof XMLStreamException);
+            .anyMatch(Bucket::showsBrokenAnswer);
+  }
+
+  /** An answer can break off in its status, in a number or a date, or in its body. */
+  private static boolean showsBrokenAnswer(Throwable cause) {
+    return switch (cause) {
+      case S3Exception refusal -> refusal.statusCode() < 100;
+      case IllegalArgumentException _, DateTimeException _, IOException _, XMLStreamException _ -> true;
+      default -> false;
+    };
   }
 
   private IOException failure(String key, RuntimeException e) {
@@ -132,6 +144,19 @@ final class Bucket {
     return failure;
   }
 
+  /**
+   * Asks until two answers agree. The library cannot tell where headers end, so one that broke off
+   * may give the start of a size, or lack a field.
+   */
+  HeadObjectResponse head(String key) throws IOException {
+    var answers = new HashSet<List<Object>>();
+    return call(
+        key,
+        s3 -> s3.headObject(ask -> ask.bucket(name).key(key)),
+        it -> it.contentLength() != null && it.lastModified() != null
+            && !answers.add(List.of(it.contentLength(), String.valueOf(it.eTag()), it.metadata())));
+  }
+
   Entry find(String key) throws IOException {
     Entry entry = key.isEmpty() ? Entry.folder(key) : seen.get(key);
     if (entry != null) {
@@ -139,11 +164,7 @@ final class Bucket {
     }
     IOException noObject = null;
     try {
-      var head =
-          call(
-              key,
-              s3 -> s3.headObject(ask -> ask.bucket(name).key(key)),
-              it -> it.contentLength() != null && it.lastModified() != null);
+      var head = head(key);
       entry = Entry.object(key, head.contentLength(), head.eTag(), head.lastModified());
     } catch (IOException e) {
       // A grant for a prefix does not cover the key of that name, and AWS then answers 403.

@@ -1,5 +1,7 @@
 package io.tidemark.s3;
 
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import java.net.HttpURLConnection;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -73,7 +75,7 @@ final class Download implements SeekableByteChannel {
             s3 ->
                 s3.getObject(ask ->
                     ask.bucket(bucket.name).key(object.key()).range(bytes).ifMatch(object.tag())),
-            it -> it.response().contentLength() != null);
+            this::isWhole);
     if (!Objects.equals(answer.response().contentLength(), rangeEnd - position)) {
       answer.abort();
       throw new FileSystemException(
@@ -81,6 +83,21 @@ final class Download implements SeekableByteChannel {
     }
     range = answer;
     return answer;
+  }
+
+  /** A range must be of the size asked for, and out of an object of the size that was stated. */
+  private boolean isWhole(ResponseInputStream<GetObjectResponse> answer) {
+    Long length = answer.response().contentLength();
+    String part = answer.response().contentRange();
+    boolean whole =
+        answer.response().sdkHttpResponse().statusCode() == HttpURLConnection.HTTP_PARTIAL
+            ? Objects.equals(length, rangeEnd - position)
+                && (part == null || part.endsWith("/" + object.size()) || part.endsWith("/*"))
+            : length != null;
+    if (!whole) {
+      answer.abort();
+    }
+    return whole;
   }
 
   private void abort() {

@@ -184,12 +184,7 @@ public final class Upload extends OutputStream {
 
   private boolean isStored() {
     try {
-      var head =
-          bucket.call(
-              key,
-              s3 -> s3.headObject(ask -> ask.bucket(bucket.name).key(key)),
-              it -> it.contentLength() != null);
-      return head.sdkHttpResponse().matchingHeaders("x-amz-meta-" + MARK).contains(mark);
+      return bucket.head(key).sdkHttpResponse().matchingHeaders("x-amz-meta-" + MARK).contains(mark);
     } catch (IOException unknown) {
       return false;
     }

@@ -11,10 +11,14 @@ final class FeedName {
   final Path folder;
   private final Pattern rotated;
 
+  /** Where logrotate's {@code create} moves a file that a producer made just before it. */
+  private final Pattern displaced;
+
   FeedName(Path path) {
     this.path = path;
     this.folder = path.resolveSibling("");
     String name = path.getFileName().toString();
+    displaced = Pattern.compile(Pattern.quote(name) + "-(\\d{10})\\.backup");
     int dot = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
     // feed.jsonl.1, feed.jsonl-20270105, feed.1.jsonl or feed-2027-01-05.jsonl; not feed-2.jsonl.
     // Any further ending counts as packing, so that no file is passed over for an unknown one.
@@ -34,6 +38,10 @@ final class FeedName {
 
   /** Empty unless the file has a rotated name. */
   Optional<Ending> ending(Path file) {
+    Matcher aside = displaced.matcher(file.getFileName().toString());
+    if (aside.matches()) {
+      return Optional.of(new Ending(aside.group(1), ""));
+    }
     Matcher name = rotated.matcher(file.getFileName().toString());
     return name.matches() && !LogFile.isBackup(file)
         ? Optional.of(

@@ -42,11 +42,14 @@ final class FolderScan {
       LogFolder.@Nullable Listing previous,
       OpenFiles files)
       throws IOException, Ambiguity {
-    this.listing = listing;
+    this.listing =
+        new LogFolder.Listing(
+            listing.rotated().stream().map(file -> plainIfRenamed(file, recorded)).toList(),
+            listing.live());
     this.previous = previous;
     this.files = files;
     this.horizonMillis = horizonMillis;
-    unknown = new ArrayList<>(listing.rotated());
+    unknown = new ArrayList<>(this.listing.rotated());
     for (TrackedFile each : recorded) {
       tracked.add(byInode(each));
     }
@@ -74,6 +77,19 @@ final class FolderScan {
                 Stream.ofNullable(holder),
                 (byNumber != null ? byNumber : RotationOrder.sorted(own)).stream())
             .toList();
+  }
+
+  /** A new name packs nothing, though it may end as logrotate's {@code addextension} has it. */
+  private static LogFile plainIfRenamed(LogFile file, List<TrackedFile> recorded) {
+    for (TrackedFile each : recorded) {
+      FileId id = each.saved().file();
+      // No other file gets the inode of one that is held open.
+      boolean same = each.content() != null ? file.id().mayBe(id) : file.id().isSurely(id);
+      if (same && !each.saved().copy() && !file.isCompressed()) {
+        return file.asPlain();
+      }
+    }
+    return file;
   }
 
   /** The one numbered file with the saved lines of a current file that is gone. */

@@ -65,6 +65,16 @@ record LogFile(Path path, FileId id, long modifiedMillis, long size, String rank
     return isBackup(path);
   }
 
+  /** Whether logrotate found it at the path just after a rotation, and moved it out of the way. */
+  boolean wasDisplaced() {
+    return !rank.isEmpty() && isBackup();
+  }
+
+  /** The same file, known to be plain whatever its ending. */
+  LogFile asPlain() {
+    return new LogFile(path, id, modifiedMillis, size, rank, "");
+  }
+
   static boolean isBackup(Path file) {
     return BACKUP_NAME.matcher(file.getFileName().toString()).matches();
   }

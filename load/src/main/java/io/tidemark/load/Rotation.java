@@ -418,7 +418,10 @@ final class Rotation {
 
   /** Adds the files that have had the path since the current one. */
   private void addSuccessors(Set<FileId> accepted) throws IOException, Ambiguity {
-    List<LogFile> between = withLines();
+    List<LogFile> filled = withLines();
+    var between = new ArrayList<>(fresh);
+    // The producer that made a displaced file may have yet to write its line.
+    between.removeIf(file -> !filled.contains(file) && !file.wasDisplaced());
     if (live != null
         && !between.isEmpty()
         && wasNeverLive(between.getLast())
@@ -451,7 +454,9 @@ final class Rotation {
     boolean rising = before != null && RotationOrder.isNext(before, current, true);
     var series = new ArrayList<>(List.of(current));
     for (LogFile file : fresh) {
-      if (file.size() == 0 && file.modifiedMillis() < current.modifiedMillis()) {
+      boolean later = scan.isWatched() || file.id().bornMicros() > current.id().bornMicros();
+      if ((file.size() == 0 && file.modifiedMillis() < current.modifiedMillis())
+          || (file.wasDisplaced() && later)) {
         continue;
       } else if (!RotationOrder.isNext(series.getLast(), file, rising)
           || (file.isPacked() && !series.getLast().isPacked())

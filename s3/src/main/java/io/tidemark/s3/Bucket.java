@@ -1,13 +1,12 @@
 package io.tidemark.s3;
 
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import java.time.DateTimeException;
-import java.util.HashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +29,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -125,7 +125,8 @@ final class Bucket {
   private static boolean showsBrokenAnswer(Throwable cause) {
     return switch (cause) {
       case S3Exception refusal -> refusal.statusCode() < 100;
-      case IllegalArgumentException _, DateTimeException _, IOException _, XMLStreamException _ -> true;
+      case IllegalArgumentException _, DateTimeException _, IOException _, XMLStreamException _ ->
+          true;
       default -> false;
     };
   }
@@ -153,8 +154,11 @@ final class Bucket {
     return call(
         key,
         s3 -> s3.headObject(ask -> ask.bucket(name).key(key)),
-        it -> it.contentLength() != null && it.lastModified() != null
-            && !answers.add(List.of(it.contentLength(), String.valueOf(it.eTag()), it.metadata())));
+        it ->
+            it.contentLength() != null
+                && it.lastModified() != null
+                && !answers.add(
+                    List.of(it.contentLength(), String.valueOf(it.eTag()), it.metadata())));
   }
 
   Entry find(String key) throws IOException {

@@ -1,10 +1,9 @@
 package io.tidemark.s3;
 
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import java.net.HttpURLConnection;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
 import java.nio.channels.NonWritableChannelException;
 import java.nio.channels.SeekableByteChannel;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
 /** Reads one version of an object. A broken connection is resumed where it broke. */
 final class Download implements SeekableByteChannel {

@@ -184,7 +184,11 @@ public final class Upload extends OutputStream {
 
   private boolean isStored() {
     try {
-      return bucket.head(key).sdkHttpResponse().matchingHeaders("x-amz-meta-" + MARK).contains(mark);
+      return bucket
+          .head(key)
+          .sdkHttpResponse()
+          .matchingHeaders("x-amz-meta-" + MARK)
+          .contains(mark);
     } catch (IOException unknown) {
       return false;
     }

@@ -60,7 +60,8 @@ class CutHeadersTest {
       try (Socket call = store.accept()) {
         var lines = new BufferedReader(new InputStreamReader(call.getInputStream(), UTF_8)).lines();
         String request = String.join("\n", lines.takeWhile(line -> !line.isEmpty()).toList());
-        String answer = request.startsWith("HEAD") ? HEAD : request.contains("list-type") ? LISTING : RANGE;
+        String answer =
+            request.startsWith("HEAD") ? HEAD : request.contains("list-type") ? LISTING : RANGE;
         boolean cut = answer.equals(cutAnswer) && cutsLeft.getAndDecrement() > 0;
         call.getOutputStream().write((cut ? answer.substring(0, cutAt) : answer).getBytes(UTF_8));
       } catch (IOException closed) {
@@ -86,6 +87,7 @@ class CutHeadersTest {
 
   @Test
   void aSizeThatIsAlwaysCutIsRefused() {
-    assertThatThrownBy(() -> read(HEAD, HEAD.indexOf("16") + 1, 100)).hasMessageContaining("incomplete");
+    assertThatThrownBy(() -> read(HEAD, HEAD.indexOf("16") + 1, 100))
+        .hasMessageContaining("incomplete");
   }
 }

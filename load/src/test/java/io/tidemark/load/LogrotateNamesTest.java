@@ -1,0 +1,64 @@
+package io.tidemark.load;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The names that logrotate gives besides a number or a date. */
+class LogrotateNamesTest extends FeedStory {
+  @ParameterizedTest
+  @ValueSource(strings = {"unseen", "seen", "still empty", "down"})
+  void aFileThatCreateMovedOutOfTheWayIsRead(String when) throws IOException {
+    append(feed, "a");
+    follow();
+    if (when.equals("down")) {
+      stop();
+    }
+    Files.move(feed, rotated(1));
+    stamp(Files.createFile(feed));
+    if (!when.equals("still empty")) {
+      append(feed, "b");
+    }
+    if (when.equals("seen")) {
+      follow();
+    }
+    Path displaced = Files.move(feed, dir.resolve("feed.jsonl-2027010917.backup"));
+    stamp(Files.createFile(feed));
+    if (when.equals("down")) {
+      append(feed, "c");
+      answer(Choice.RESUME); // It asks unless times of birth give the order.
+    } else {
+      follow();
+      append(feed, "c");
+    }
+    follow();
+    append(displaced, "late");
+    followFor(3);
+    shift(5);
+    Files.move(feed, rotated(1));
+    append(feed, "d");
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7})
+  void lateLinesOfAFileThatWasRenamedWithAnExtensionAreSaved(int days) throws IOException {
+    append(feed, "first");
+    follow();
+    for (int day = 1; day <= days; day++) {
+      for (int number = day - 1; number > 0; number--) {
+        Files.move(rotated(number + ".log"), rotated((number + 1) + ".log"));
+      }
+      Files.move(feed, rotated("1.log"));
+      stamp(Files.createFile(feed));
+      followFor(3);
+      append(rotated("1.log"), "late" + day);
+      followFor(3);
+      append(feed, "next" + day);
+      follow();
+    }
+    assertAllSavedOnce();
+  }
+}

@@ -117,6 +117,15 @@ public final class Encoder {
     return length;
   }
 
+  /** The heap that these buffers take between them. */
+  public static long capacity(Encoder... buffers) {
+    long bytes = 0;
+    for (Encoder buffer : buffers) {
+      bytes += buffer.array.length;
+    }
+    return bytes;
+  }
+
   /** The backing array, valid up to {@link #length()} until the next write. */
   public byte[] array() {
     return array;

@@ -92,6 +92,10 @@ public final class RowEditor {
     return written().length();
   }
 
+  public long bufferBytes() {
+    return Encoder.capacity(row, spare);
+  }
+
   public int tagsOffset() {
     return tagsOffset;
   }

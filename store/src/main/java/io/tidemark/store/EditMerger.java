@@ -14,6 +14,10 @@ final class EditMerger {
   private final TagCursor partial = new TagCursor();
   private final TagCursor served = new TagCursor();
 
+  long bufferBytes() {
+    return Encoder.capacity(partialRow, servedRow, merged);
+  }
+
   /** The names that an edit sets or removes, as tags with no values. */
   static byte[] names(byte[] entries, RowChunk.Cursor edit) {
     return union(

@@ -31,6 +31,9 @@ final class Engine {
   /** A scan that keeps under this share of the memory is in no stage's way. */
   private static final int SCANNED_SHARE = 64;
 
+  /** Larger buffers are not kept between steps, as each of a node's tables would have its own. */
+  private static final int KEPT_BUFFER_BYTES = 128 << 10;
+
   final TableSettings settings;
   final Allowance allowance;
   final Allocator allocator;
@@ -43,9 +46,11 @@ final class Engine {
   final Renewal renewal;
   final ShardWriter shards;
   final Drafting drafting;
-  final RowWriter rows;
   final Upkeep upkeep;
   final @Nullable Sharing sharing;
+
+  /** {@link #reclaim} may replace it. */
+  RowWriter rows;
 
   /** The served history's. Another history brings its own. */
   volatile ViewClock viewClock;
@@ -134,11 +139,15 @@ final class Engine {
     renewal = new Renewal(allocator, reclaimer, dictionary);
     drafting = new Drafting(allocator, reclaimer, sharing);
     shards = new ShardWriter(allocator, drafting, reclaimer, renewal);
-    rows = new RowWriter(shards, drafting, dictionary, time -> viewClock.atLeast(time));
+    rows = newRowWriter();
     upkeep = new Upkeep(this);
     unclosed.add(allocator);
     List<Allocator> memory = unclosed;
     MemorySegment.NULL.reinterpret(lifetime, _ -> memory.forEach(Allocator::close));
+  }
+
+  private RowWriter newRowWriter() {
+    return new RowWriter(shards, drafting, dictionary, time -> viewClock.atLeast(time));
   }
 
   void helpedBy(Executor workers) {
@@ -197,13 +206,15 @@ final class Engine {
     return spare != null
         ? spare
         : new Lookahead.Tools(
-            new RowWriter(shards, drafting, dictionary, time -> viewClock.atLeast(time)),
+            newRowWriter(),
             new Prefetch(allocator, dictionary),
             new EditMerger());
   }
 
   void giveBack(Lookahead.Tools borrowed) {
-    tools.push(borrowed);
+    if (borrowed.rows().bufferBytes() + borrowed.merger().bufferBytes() <= KEPT_BUFFER_BYTES) {
+      tools.push(borrowed);
+    }
   }
 
   /** What counts against the cap. */
@@ -221,6 +232,9 @@ final class Engine {
   }
 
   int reclaim(int budget) {
+    if (rows.bufferBytes() > KEPT_BUFFER_BYTES) {
+      rows = newRowWriter();
+    }
     if (sharing != null && sharing.file.bytes() > fileBytes) {
       fileBytes = sharing.file.bytes();
       if (hasMuchGarbage()) {

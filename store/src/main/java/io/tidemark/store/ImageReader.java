@@ -48,8 +48,8 @@ final class ImageReader {
   /** What an image's row amounts to, by what memory holds now. A packed one is not spelled out. */
   Totals totals(long image, NameTable names) {
     if (!isPacked(image)) {
-      readRow(image, spelled.length(0), null);
-      return Totals.ofRow(spelled.array(), 0, spelled.length());
+      Encoder whole = readRow(image, Pages.paged(image) ? new Encoder(0) : spelled.length(0), null);
+      return Totals.ofRow(whole.array(), 0, whole.length());
     }
     byte[] row = copyPacked(image, copy.length(0)).array();
     int length = copy.length();

@@ -59,8 +59,12 @@ final class PageEditor {
     anomalies = 0;
     row.changes.forEach(this::draft);
     // Written whole, a row that has thinned out gets full pages again.
-    return tagsBytes > RowLayout.MAX_BYTES
-        && Pages.count(list, end) <= 4 * tagsBytes / ImagePacker.PAGE_BYTES;
+    if (tagsBytes > RowLayout.MAX_BYTES
+        && Pages.count(list, end) <= 4 * tagsBytes / ImagePacker.PAGE_BYTES) {
+      return true;
+    }
+    touched.clear();
+    return false;
   }
 
   private void draft(Change change) {
@@ -175,6 +179,10 @@ final class PageEditor {
   /** What the last {@link #write} did to the table's totals. */
   Totals difference() {
     return new Totals(difference, 0, tagsBytes - Pages.canonicalBytes(list));
+  }
+
+  long bufferBytes() {
+    return Encoder.capacity(firstRead, tags, packed, entries);
   }
 
   int anomalies() {

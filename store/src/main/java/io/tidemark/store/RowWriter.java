@@ -35,6 +35,11 @@ final class RowWriter {
     pages = new PageEditor(shards, drafting, reader, packer);
   }
 
+  /** Its buffers grow to the largest row that it has met. */
+  long bufferBytes() {
+    return Encoder.capacity(loaded, packed) + editor.bufferBytes() + pages.bufferBytes();
+  }
+
   /**
    * Writes the image that a row's changes lead to, within {@link Drafting#allOrNone}. A row that
    * cannot be read marks its shard as damaged.

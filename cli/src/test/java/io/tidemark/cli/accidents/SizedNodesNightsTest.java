@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Nodes with the heaps that the manual's sizes give them carry as many tables as there can be. They
@@ -45,7 +44,6 @@ class SizedNodesNightsTest {
   private final List<NodeProcess> nodes = new ArrayList<>();
 
   @Test
-  @ExpectedToFail("rows of 400,000 tags in several tables run the sidecar out of heap")
   void theyOutliveTheLargestInputAndARestartAfterEachKind() throws Exception {
     try (var cluster = new ProcessCluster(dir, 1)) {
       start(cluster.origins.getFirst(), 4096 / 4).awaitReady();

@@ -66,6 +66,10 @@ public final class Ledger {
   /** The cap in the latest entry. It is no part of the state. */
   private int namedWriters;
 
+  /** That of the entry which is being applied, so no snapshot needs it. */
+  private LedgerRoom room = LedgerRoom.MOST;
+
+
   private Bookmarks bookmarks = new Bookmarks();
   private Writers writers = new Writers();
   private Refusals refusals = new Refusals();
@@ -122,7 +126,7 @@ public final class Ledger {
     if (entry.level().has(FeatureLevel.NUMBERED_FIELDS)) {
       unixMillis = Math.max(unixMillis, entry.wallMillis() + entry.downMillis());
     }
-    LedgerRoom room = isStrict() ? entry.room() : LedgerRoom.MOST;
+    room = isStrict() ? entry.room() : LedgerRoom.MOST;
     writers.limitTo(room);
     sources.limitTo(room);
     writers.beginEntry(wallMillis, entry.level());
@@ -283,6 +287,7 @@ public final class Ledger {
         var copies = new Copies(sources);
         Outcome settled = handover.isFenced() ? Handover.TAKEN_OVER : copies.settle(copied);
         settled = settled != null ? settled : bookmarks.settle(copied, isStrict());
+        settled = settled != null ? settled : senders().requireRoom(room, List.of(), copied.writers());
         yield settled != null
             ? settled
             : writers.settleCopy(copied, copies.lackWriters() && !isStrict());
@@ -492,6 +497,10 @@ public final class Ledger {
         cursors =
             cursors.withSources(
                 cursors.sources().stream().filter(each -> !sources.has(each.name())).toList());
+      }
+      Outcome refusal = senders().requireRoom(room, cursors.sources(), cursors.writers());
+      if (refusal != null) {
+        return refusal;
       }
       senders().seed(cursors, startRestore.version(), wallMillis, isStrict());
     }

@@ -5,6 +5,7 @@ import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 import io.tidemark.core.Cursors;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of the ledger that keep a cursor for someone, seen together.
@@ -37,6 +38,28 @@ record Senders(
 
   private Cursors.Source source(String name, boolean whole) {
     return sources.cursor(name, feeds.feedOf(name), whole, liveBuild);
+  }
+
+  /** Refuses the senders that a restore or a standby brings, if the new ones do not fit. */
+  @Nullable Outcome requireRoom(LedgerRoom room, List<Cursors.Source> theirSources, List<Cursors.Writer> theirWriters) {
+    if (!room.overfull()) {
+      return null;
+    }
+    long newSources = theirSources.stream().filter(each -> !sources.has(each.name())).count();
+    if (newSources > 0 && sources.count() + newSources > LedgerRoom.OWN.sources()) {
+      return noRoom(Outcome.Reason.TOO_MANY_SOURCES);
+    }
+    long newWriters = theirWriters.stream().filter(each -> !writers.hasNamed(each.name())).count();
+    return newWriters > 0 && writers.namedCount() + newWriters > LedgerRoom.OWN.namedWriters()
+        ? noRoom(Outcome.Reason.TOO_MANY_WRITERS)
+        : null;
+  }
+
+  private static Outcome noRoom(Outcome.Reason reason) {
+    return new Outcome.Refused(
+        reason,
+        "this cluster's tables together have %d sources or named writers; drop a table, or bring this one to another cluster"
+            .formatted(LedgerRoom.ALL_COPIED));
   }
 
   void seed(Cursors cursors, long version, long nowMillis, boolean strict) {

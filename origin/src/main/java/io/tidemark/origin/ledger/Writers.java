@@ -87,6 +87,10 @@ final class Writers {
     return faultBytes;
   }
 
+  boolean hasNamed(String name) {
+    return named.containsKey(name);
+  }
+
   int namedCount() {
     return named.size();
   }

@@ -7,11 +7,14 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.api.status.Drops;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.http.Call;
+import io.tidemark.core.Change;
 import io.tidemark.core.Features;
 import io.tidemark.core.TableName;
 import io.tidemark.sidecar.SidecarNode;
 import io.tidemark.transfer.backup.BackupSet;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DroppedTableBackupsTest extends TableStory {
@@ -124,6 +127,51 @@ class DroppedTableBackupsTest extends TableStory {
           heir.run("restore", "--from", dir.resolve("nightly"), "--erasures", dir.resolve("list")));
       assertThat(heir.run("table", "list").out()).contains("spend").doesNotContain("ids", "reused");
     }
+  }
+
+  @Test
+  void aTableThatWasDroppedAndRestoredSinceComesBackWithoutItsErasedKeys() throws Exception {
+    String[] all = {"spend", "ids", "users"};
+    create(all);
+    write("ids", List.of(Change.erase("early"), Change.put("late", Map.of("v", "private"))));
+    write("users", List.of(Change.put("late", Map.of("v", "private"))));
+    Path nightly = dropAndRestore("nightly", all);
+    write("ids", List.of(Change.erase("late")));
+    write("users", List.of(Change.erase("late")));
+    run("backup", "--all-tables", "--only-erasures", "--to", dir.resolve("list"));
+    run("backup", "--all-tables", "--to", dir.resolve("full"));
+    for (String newer : List.of("list", "full")) {
+      try (var heir = OneOrigin.awaitingRestore(dir.resolve("heir-" + newer))) {
+        done(heir.run("restore", "--from", nightly, "--erasures", dir.resolve(newer)));
+        for (String table : all) {
+          assertThat(value(heir, table)).isEqualTo(table);
+          assertThat(heir.run("get", "late", "--table", table).out()).doesNotContain("private");
+        }
+      }
+    }
+  }
+
+  @Test
+  void oneThatWasRestoredFromAnotherLogMustBeNamed() throws Exception {
+    create("spend");
+    Path nightly = dropAndRestore("nightly", "spend");
+    dropAndRestore("later", "spend");
+    Path list = dir.resolve("list");
+    run("backup", "--all-tables", "--only-erasures", "--to", list);
+    Outcome refused = origin.run("restore", "--dry-run", "--from", nightly, "--erasures", list);
+    assertThat(refused.code()).isOne();
+    assertThat(refused.err()).contains("name each table");
+    run("restore", "--dry-run", "--from", nightly, "--erasures", list, "--table", "spend");
+  }
+
+  private Path dropAndRestore(String folder, String... tables) {
+    Path backup = dir.resolve(folder);
+    run("backup", "--all-tables", "--to", backup);
+    for (String table : tables) {
+      run("table", "drop", table, "--yes");
+      run("restore", "--from", backup, "--table", table);
+    }
+    return backup;
   }
 
   @Test

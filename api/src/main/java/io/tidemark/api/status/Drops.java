@@ -1,6 +1,8 @@
 package io.tidemark.api.status;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -11,8 +13,9 @@ import java.util.UUID;
  * @param names not used again since, and for which no host waits
  * @param features those that the cluster had enabled, and that its heir may therefore enable to
  *     take these
+ * @param restoredFrom in a backup, the log that each restored table came from, by the table's name
  */
-public record Drops(List<UUID> logs, List<String> names, List<String> features) {
+public record Drops(List<UUID> logs, List<String> names, List<String> features, @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, UUID> restoredFrom) {
   public static final String PATH = "/v1/drops";
   public static final Drops NONE = new Drops(List.of(), List.of(), List.of());
 
@@ -20,5 +23,10 @@ public record Drops(List<UUID> logs, List<String> names, List<String> features) 
     logs = List.copyOf(logs);
     names = List.copyOf(names);
     features = List.copyOf(Objects.requireNonNullElse(features, List.of()));
+    restoredFrom = Map.copyOf(Objects.requireNonNullElse(restoredFrom, Map.of()));
+  }
+
+  public Drops(List<UUID> logs, List<String> names, List<String> features) {
+    this(logs, names, features, Map.of());
   }
 }

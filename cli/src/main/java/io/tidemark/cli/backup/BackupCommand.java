@@ -22,6 +22,7 @@ import io.tidemark.transfer.backup.BackupFolder;
 import io.tidemark.transfer.backup.BackupSet;
 import io.tidemark.transfer.backup.DropTransfer;
 import io.tidemark.transfer.backup.ErasureTransfer;
+import io.tidemark.transfer.backup.Seeding;
 import io.tidemark.transfer.backup.StateExport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -125,6 +127,19 @@ public final class BackupCommand extends TablesAction {
     }
   }
 
+  private Drops withRestores(Drops drops, List<TableName> tables) throws IOException {
+    if (drops.logs().isEmpty()) {
+      return drops;
+    }
+    var restoredFrom = new LinkedHashMap<String, UUID>();
+    for (TableName table : tables) {
+      try (Origins origins = connect(table)) {
+        Seeding.formerLog(origins).ifPresent(log -> restoredFrom.put(table.value(), log));
+      }
+    }
+    return new Drops(drops.logs(), drops.names(), drops.features(), restoredFrom);
+  }
+
   @Override
   protected List<TableName> everyTable() {
     return List.copyOf(specs.keySet());
@@ -145,7 +160,7 @@ public final class BackupCommand extends TablesAction {
       throw new Failure(
           "no table is listed for these credentials, so nothing was backed up. A node from before 0.4.0 lists none: use the command of its own release");
     }
-    Drops drops = drops();
+    Drops drops = withRestores(drops(), tables);
     var folder = new BackupFolder(to);
     var entries = new ArrayList<BackupSet.Entry>();
     return forEach(

@@ -163,9 +163,7 @@ public final class RestoreCommand extends TablesAction {
           !since.logs().isEmpty()
               && (set.get(table).unused()
                   ? since.names().contains(table.value())
-                  : since
-                      .logs()
-                      .contains(BackupFolder.check(from.resolve(table.value())).backup().logId()));
+                  : staysDropped(table, since));
       if (dropped) {
         progress(
             "leaving out the table %s, which was dropped after the backup: --table restores it"
@@ -175,6 +173,20 @@ public final class RestoreCommand extends TablesAction {
       }
     }
     return left;
+  }
+
+  /** A restore of a dropped log has undone the drop. */
+  private boolean staysDropped(TableName table, Drops since) throws IOException {
+    UUID log = BackupFolder.check(from.resolve(table.value())).backup().logId();
+    UUID restored = since.restoredFrom().get(table.value());
+    if (!since.logs().contains(log) || log.equals(restored)) {
+      return false;
+    } else if (restored == null) {
+      return true;
+    }
+    throw new Failure(
+        "the table %s was dropped after this backup, and then restored from one of another log, so it is not known whether these rows are wanted: name each table to restore with --table"
+            .formatted(table));
   }
 
   private void restoreDrops(Drops drops) throws IOException {
@@ -257,7 +269,8 @@ public final class RestoreCommand extends TablesAction {
     BackupSet set = BackupSet.in(other).orElse(null);
     Path dir = set == null ? other : other.resolve(table);
     boolean hasFolder = set == null || set.get(new TableName(table)).hasFolder();
-    if (hasFolder && !BackupFolder.hadErasedNothing(dir, table, logId)) {
+    boolean isHeir = logId != null && logId.equals(BackupSet.dropsIn(other).restoredFrom().get(table));
+    if (hasFolder && !BackupFolder.hadErasedNothing(dir, table, isHeir ? null : logId)) {
       return BackupFolder.readErasures(dir, table);
     } else if (hasOwn) {
       throw notNewer(table);

@@ -17,6 +17,7 @@ import io.tidemark.transfer.upload.Upload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -93,6 +94,14 @@ public final class Seeding {
     }
     CapturedState head = StateExport.head(origins);
     return (table.builds() && head.version() != CapturedState.NO_VERSION) || head.position() > 0;
+  }
+
+  /** The log that the table was seeded from, if it was. */
+  public static Optional<UUID> formerLog(Origins origins) {
+    return Replies.tree(origins.call(Call.get("/v1/seed").retryFor(RETRY)))
+        .at("/seed/former_log")
+        .stringValueOpt()
+        .map(UUID::fromString);
   }
 
   private static boolean isAwaited(Origins origins) {

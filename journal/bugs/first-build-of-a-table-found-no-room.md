@@ -4,4 +4,4 @@
 - **How it showed:** Every `table create --no-builds` warned that the disk had too little room, and took a second try.
 - **Cause:** Free room was measured at the folder for scratch files, which gives 0 until a spill has created it.
 - **Fix:** It is measured at the folder above until then.
-- **Test:** `SizedNodesNightsTest` looks for the warning.
+- **Test:** `FirstVersionTest` looks for the warning.

@@ -22,3 +22,14 @@
 
 The origins of 0.3.0 decide a rollback alone, and accept it for either of the two versions before the live one. No program of a later release is asked.
 So only further publishes can put the old table out of reach, and the manual asks for them. A command that made them would leave the same gap until it had finished.
+
+These were tried against the programs of 0.3.0:
+
+| Attempt | Result |
+|---|---|
+| Publish there with this release's code, as one command would | 0.3.0 rejects the request's newer fields, so that command would need a second publishing client |
+| Publish again at once | It took 2 s for 209 rows. A rollback after the second publish still dropped the write |
+| Hold rollbacks off with `rollout pause` | 0.3.0 pauses only a rollout in progress |
+
+The loss is reported and can be undone: `set-aside` named the moved source, and one more publish of the backup brought the write back.
+`BesideReleaseThreeNightsTest.aRollbackThatDropsTheMovedWritesIsRefusedAfterOnePublish` is expected to fail. So is that class's test of `?table=`.

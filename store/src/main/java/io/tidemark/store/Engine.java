@@ -206,9 +206,7 @@ final class Engine {
     return spare != null
         ? spare
         : new Lookahead.Tools(
-            newRowWriter(),
-            new Prefetch(allocator, dictionary),
-            new EditMerger());
+            newRowWriter(), new Prefetch(allocator, dictionary), new EditMerger());
   }
 
   void giveBack(Lookahead.Tools borrowed) {

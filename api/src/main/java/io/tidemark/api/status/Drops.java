@@ -15,7 +15,11 @@ import java.util.UUID;
  *     take these
  * @param restoredFrom in a backup, the log that each restored table came from, by the table's name
  */
-public record Drops(List<UUID> logs, List<String> names, List<String> features, @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, UUID> restoredFrom) {
+public record Drops(
+    List<UUID> logs,
+    List<String> names,
+    List<String> features,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, UUID> restoredFrom) {
   public static final String PATH = "/v1/drops";
   public static final Drops NONE = new Drops(List.of(), List.of(), List.of());
 

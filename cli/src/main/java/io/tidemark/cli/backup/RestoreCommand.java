@@ -269,7 +269,8 @@ public final class RestoreCommand extends TablesAction {
     BackupSet set = BackupSet.in(other).orElse(null);
     Path dir = set == null ? other : other.resolve(table);
     boolean hasFolder = set == null || set.get(new TableName(table)).hasFolder();
-    boolean isHeir = logId != null && logId.equals(BackupSet.dropsIn(other).restoredFrom().get(table));
+    boolean isHeir =
+        logId != null && logId.equals(BackupSet.dropsIn(other).restoredFrom().get(table));
     if (hasFolder && !BackupFolder.hadErasedNothing(dir, table, isHeir ? null : logId)) {
       return BackupFolder.readErasures(dir, table);
     } else if (hasOwn) {

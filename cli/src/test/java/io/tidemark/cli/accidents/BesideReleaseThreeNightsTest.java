@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidemark.cli.Main;
 import io.tidemark.cli.local.Jvm;
@@ -15,10 +16,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.assertj.core.error.AssertJMultipleFailuresError;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Moves from a running cluster of 0.3.0, and back. Needs {@code -Dreleased=DIR}, a checkout of it.
@@ -54,6 +58,41 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "it ignores the parameter",
+      withExceptions = AssertJMultipleFailuresError.class)
+  void norDoesARequestThatNamesItsTableOnlyInTheQuery() throws Exception {
+    startOld();
+    NodeProcess origin = old.origins.getFirst();
+    String keys = "{\"keys\": [\"user-9\"]}";
+    soon().until(() -> origin.post("/v1/read", keys).statusCode() == 200);
+    int status = origin.post("/v1/read?table=spend", keys).statusCode();
+    assertSoftly(bug -> bug.assertThat(status).isNotEqualTo(200));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it accepts any rollback to a table that it still has",
+      withExceptions = AssertJMultipleFailuresError.class)
+  void aRollbackThatDropsTheMovedWritesIsRefusedAfterOnePublish() throws Exception {
+    startOld();
+    letOldTakeBuilds();
+    try (var next = origins(dir.resolve("new"), 1).start()) {
+      String url = old.origins.getFirst().url();
+      next.run("follow", "--from", url, "--reload", "--until-end");
+      next.run("sources", "retire", "tidemark.followed");
+      assertThat(next.write("mover", 1, "moved", "confirmed")).isEqualTo(200);
+      next.run("follow", "--from", url, "--send-erasures-back");
+      Object[] publish = publishing(backUp(next));
+      assertThat(runOld(publish)).as(this::said).isZero();
+      soon().until(() -> read(old.origins.getFirst(), "moved").contains("confirmed"));
+      int code = runOld("rollback", "--wait");
+      soon().until(() -> code != 0 || read(old.origins.getFirst(), "moved").contains("[null]"));
+      assertSoftly(bug -> bug.assertThat(code).isOne());
+    }
+  }
+
+  @Test
   void allThatItKnowsMovesAndComesBack() throws Exception {
     startOld();
     try (var next = origins(dir.resolve("new"), 1).start()) {
@@ -62,12 +101,7 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
       };
       next.run(follow);
       assertThat(rows(next)).containsExactlyInAnyOrderElementsOf(fact("primary/rows"));
-      soon().until(() -> old.attempt("forget", "bidder-1", "bidder-2").code() == 0);
-      assertThat(runOld("rollback", "--to", 5, "--wait")).isZero();
-      String pastItsLostTail =
-          "{\"source\": \"rewound-0\", \"after\": 5, \"through\": 10, \"changes\": []}";
-      assertThat(old.origins.getFirst().post("/v1/changes", pastItsLostTail).statusCode())
-          .isEqualTo(200);
+      letOldTakeBuilds();
       addLine(OLD, old, 1);
       next.run(follow);
       requireSameRows(next);
@@ -95,6 +129,15 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
     }
   }
 
+  private void letOldTakeBuilds() throws Exception {
+    soon().until(() -> old.attempt("forget", "bidder-1", "bidder-2").code() == 0);
+    assertThat(runOld("rollback", "--to", 5, "--wait")).isZero();
+    String pastItsLostTail =
+        "{\"source\": \"rewound-0\", \"after\": 5, \"through\": 10, \"changes\": []}";
+    assertThat(old.origins.getFirst().post("/v1/changes", pastItsLostTail).statusCode())
+        .isEqualTo(200);
+  }
+
   private long restorable() throws Exception {
     return old.origins.getFirst().get("/v1/versions").findValues("snapshot_bytes").stream()
         .filter(bytes -> bytes.isNumber())
@@ -107,32 +150,36 @@ class BesideReleaseThreeNightsTest extends ReleaseThreeSite {
     assertThat(refused.code()).isOne();
     assertThat(refused.out()).contains("3 named loads have run here");
     next.run("follow", "--from", url, "--send-erasures-back", "--allow-doubled-lines");
-    Path backup = dir.resolve("back");
-    next.run("backup", "--to", backup);
-    var offsets = new HashMap<String, Long>();
-    JSON.readTree(backup.resolve("backup.json"))
-        .at("/cursors/sources")
-        .forEach(each -> offsets.put(each.path("name").asString(), each.path("offset").asLong()));
-    Path stamp = dir.resolve("offsets.json");
-    Object[] publish = {
-      "publish",
-      backup.resolve("rows.jsonl.zst"),
-      "--at",
-      offsets.remove("tidemark.followed"),
-      "--at-offsets",
-      stamp,
-      "--force=replayed",
-      "--wait"
-    };
-    JSON.writeValue(stamp, offsets);
+    Map<String, Long> offsets = backUp(next);
     for (int copy = 0; copy < 3; copy++) {
-      assertThat(runOld(publish)).as(this::said).isZero();
+      assertThat(runOld(publishing(offsets))).as(this::said).isZero();
     }
 
     offsets.keySet().removeIf(name -> name.startsWith("tidemark.moved-"));
-    JSON.writeValue(stamp, offsets);
-    assertThat(runOld(publish)).isOne();
+    assertThat(runOld(publishing(offsets))).isOne();
     assertThat(said()).contains("the offsets lack the source \"tidemark.moved-");
+  }
+
+  /** Returns the backup's offsets. */
+  private Map<String, Long> backUp(ProcessCluster next) {
+    next.run("backup", "--to", dir.resolve("back"));
+    var offsets = new HashMap<String, Long>();
+    JSON.readTree(dir.resolve("back/backup.json"))
+        .at("/cursors/sources")
+        .forEach(each -> offsets.put(each.path("name").asString(), each.path("offset").asLong()));
+    return offsets;
+  }
+
+  /** The command that publishes the backup with this stamp. */
+  private Object[] publishing(Map<String, Long> offsets) {
+    var others = new HashMap<>(offsets);
+    long at = others.remove("tidemark.followed");
+    Path stamp = dir.resolve("offsets.json");
+    JSON.writeValue(stamp, others);
+    Path rows = dir.resolve("back/rows.jsonl.zst");
+    return new Object[] {
+      "publish", rows, "--at", at, "--at-offsets", stamp, "--force=replayed", "--wait"
+    };
   }
 
   private void requireSameRows(ProcessCluster next) {

@@ -69,7 +69,6 @@ public final class Ledger {
   /** That of the entry which is being applied, so no snapshot needs it. */
   private LedgerRoom room = LedgerRoom.MOST;
 
-
   private Bookmarks bookmarks = new Bookmarks();
   private Writers writers = new Writers();
   private Refusals refusals = new Refusals();
@@ -287,7 +286,8 @@ public final class Ledger {
         var copies = new Copies(sources);
         Outcome settled = handover.isFenced() ? Handover.TAKEN_OVER : copies.settle(copied);
         settled = settled != null ? settled : bookmarks.settle(copied, isStrict());
-        settled = settled != null ? settled : senders().requireRoom(room, List.of(), copied.writers());
+        settled =
+            settled != null ? settled : senders().requireRoom(room, List.of(), copied.writers());
         yield settled != null
             ? settled
             : writers.settleCopy(copied, copies.lackWriters() && !isStrict());

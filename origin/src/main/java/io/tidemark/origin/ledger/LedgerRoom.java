@@ -12,7 +12,8 @@ import java.util.function.ToLongFunction;
  *
  * @param overfull whether restores and standbys, too, must keep to a table's {@link #OWN} room
  */
-public record LedgerRoom(long faultBytes, long sources, long setAsideBytes, long namedWriters, boolean overfull) {
+public record LedgerRoom(
+    long faultBytes, long sources, long setAsideBytes, long namedWriters, boolean overfull) {
   /** More count for nothing in the total, as it took an operator to allow them. */
   private static final int COUNTED_WRITERS = 10_000;
 
@@ -38,7 +39,8 @@ public record LedgerRoom(long faultBytes, long sources, long setAsideBytes, long
 
   /** Each table's room, while the tables take this much. */
   public static LedgerRoom beside(List<LedgerRoom> taken) {
-    long writers = taken.stream().mapToLong(room -> Math.min(room.namedWriters, COUNTED_WRITERS)).sum();
+    long writers =
+        taken.stream().mapToLong(room -> Math.min(room.namedWriters, COUNTED_WRITERS)).sum();
     return new LedgerRoom(
         limit(taken, LedgerRoom::faultBytes),
         limit(taken, LedgerRoom::sources),
@@ -59,6 +61,10 @@ public record LedgerRoom(long faultBytes, long sources, long setAsideBytes, long
 
   static LedgerRoom read(FieldReader in) {
     return new LedgerRoom(
-        in.uint(1), in.uint(2), in.uint(3), in.uint(4) == 0 ? MOST.namedWriters : in.uint(4), in.bool(5));
+        in.uint(1),
+        in.uint(2),
+        in.uint(3),
+        in.uint(4) == 0 ? MOST.namedWriters : in.uint(4),
+        in.bool(5));
   }
 }

@@ -41,7 +41,8 @@ record Senders(
   }
 
   /** Refuses the senders that a restore or a standby brings, if the new ones do not fit. */
-  @Nullable Outcome requireRoom(LedgerRoom room, List<Cursors.Source> theirSources, List<Cursors.Writer> theirWriters) {
+  @Nullable Outcome requireRoom(
+      LedgerRoom room, List<Cursors.Source> theirSources, List<Cursors.Writer> theirWriters) {
     if (!room.overfull()) {
       return null;
     }

@@ -2,8 +2,8 @@ package io.tidemark.origin.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Copy;
+import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Features;
 import io.tidemark.core.RowEditor;
@@ -20,7 +20,8 @@ class LedgerRoomTest {
   private static final LedgerRoom CROWDED =
       LedgerRoom.beside(Collections.nCopies(10, LedgerRoom.MOST));
 
-  private static final LedgerRoom OVERFULL = LedgerRoom.beside(Collections.nCopies(30, LedgerRoom.MOST));
+  private static final LedgerRoom OVERFULL =
+      LedgerRoom.beside(Collections.nCopies(30, LedgerRoom.MOST));
 
   private static TestLedger member(String... enabled) {
     return new TestLedger() {
@@ -32,7 +33,8 @@ class LedgerRoomTest {
   }
 
   private static Outcome.Reason refusal(TestLedger member, LedgerRoom room, Proposal proposal) {
-    var entry = new Entry(TestLedger.LOG, 1, 10_000, List.of(proposal), FeatureLevel.CURRENT, 0, room);
+    var entry =
+        new Entry(TestLedger.LOG, 1, 10_000, List.of(proposal), FeatureLevel.CURRENT, 0, room);
     return member.apply(entry).getFirst() instanceof Outcome.Refused no ? no.reason() : null;
   }
 
@@ -52,7 +54,9 @@ class LedgerRoomTest {
 
   private static Proposal copy(long after, int writers) {
     var own = new IdempotencyKey.Offsets(Copy.SOURCE, after, after + 1, 0, "log");
-    var claim = new IdempotencyKey.Copied(own, List.of(), List.of(), false, null, 0, List.of(), writers(writers));
+    var claim =
+        new IdempotencyKey.Copied(
+            own, List.of(), List.of(), false, null, 0, List.of(), writers(writers));
     return new Proposal.Save(claim, List.of(), false, List.of());
   }
 
@@ -93,8 +97,10 @@ class LedgerRoomTest {
   void aRestoreIntoAnOverfullClusterGoesOnOnceThereIsRoom() {
     TestLedger member = member(Features.STRICT_RULES);
     assertThat(refusal(member, OVERFULL, restore(1000, 1000))).isNull();
-    assertThat(refusal(member, OVERFULL, restore(1001, 0))).isEqualTo(Outcome.Reason.TOO_MANY_SOURCES);
-    assertThat(refusal(member, OVERFULL, restore(0, 1001))).isEqualTo(Outcome.Reason.TOO_MANY_WRITERS);
+    assertThat(refusal(member, OVERFULL, restore(1001, 0)))
+        .isEqualTo(Outcome.Reason.TOO_MANY_SOURCES);
+    assertThat(refusal(member, OVERFULL, restore(0, 1001)))
+        .isEqualTo(Outcome.Reason.TOO_MANY_WRITERS);
     assertThat(refusal(member, CROWDED, restore(1001, 1001))).isNull();
     assertThat(refusal(member, OVERFULL, restore(1001, 1001))).isNull();
   }

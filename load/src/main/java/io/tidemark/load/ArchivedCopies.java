@@ -57,6 +57,14 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
     return copies;
   }
 
+  /** The files there, other than the known ones, that were written since the record. */
+  List<LogFile> writtenAfter(FileOffset saved, List<TrackedFile> known) throws IOException {
+    return folder.archived(0).stream()
+        .filter(file -> isLater(file, saved))
+        .filter(file -> known.stream().noneMatch(each -> file.id().isSurely(each.saved().file())))
+        .toList();
+  }
+
   /** Throws if a rotated file that is gone got more lines, and was then compressed there. */
   void requireNoneLonger(FileOffset gone) throws IOException, Ambiguity {
     for (LogFile file : since(gone, 0)) {

@@ -94,6 +94,7 @@ final class Rotation {
     }
     if (rotated) {
       scan.requireOrder();
+      doubtArchived();
       addSuccessors(accepted);
     }
     if (!doubts.isEmpty() && choice != Choice.RESUME) {
@@ -414,6 +415,16 @@ final class Rotation {
       text.append(others.isEmpty() ? "" : ", after all of " + others);
     }
     throw new Ambiguity(text.toString());
+  }
+
+  /** A rotation that nobody saw may have gone to a subfolder, though the current file did not. */
+  private void doubtArchived() throws IOException {
+    if (files.getLast().file() != null && (!interval.recent || interval.events.arrivals() > 1)) {
+      List<LogFile> later = archived.writtenAfter(saved, files);
+      if (!later.isEmpty()) {
+        doubts.add("%s may have had that path since, and would not be read there".formatted(later));
+      }
+    }
   }
 
   /** Adds the files that have had the path since the current one. */

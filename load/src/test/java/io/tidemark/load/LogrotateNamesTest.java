@@ -43,6 +43,30 @@ class LogrotateNamesTest extends FeedStory {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnseenRotationIntoASubfolderIsAQuestionThoughTheKnownFileIsBeside(boolean down)
+      throws IOException {
+    append(feed, "a");
+    follow();
+    if (down) {
+      stop();
+    } else {
+      pauseFor(60);
+    }
+    Files.move(feed, rotated(1));
+    append(feed, "b");
+    Path archived =
+        Files.move(feed, Files.createDirectory(dir.resolve("old")).resolve("feed.jsonl.1"));
+    append(feed, "c");
+    assertAsks(archived.toString());
+
+    Files.move(rotated(1), rotated(2));
+    Files.move(archived, rotated(1));
+    answer(Choice.RESUME);
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 7})
   void lateLinesOfAFileThatWasRenamedWithAnExtensionAreSaved(int days) throws IOException {
     append(feed, "first");

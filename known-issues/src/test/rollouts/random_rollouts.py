@@ -67,7 +67,7 @@ def main():
     def finished():
         nonlocal last, named
         # Unless the rollback named its target, a veto of what is still going out can withdraw the last build.
-        if not named and fleet.look()[last] == "withdrawn":
+        if not named and fleet.look()[last] == "withdrawn" and "was halted" in fleet.versions[last]["note"]:
             fleet.publish("--one-wave", all_rows=False)
             last, named = max(fleet.look()), True
         fleet.ask("/v1/rollout/resume", {})

@@ -39,6 +39,17 @@ class NamedStandbyTest extends SharedTableStory {
   }
 
   @Test
+  void aTableThatIsInUseIsRefusedAsAStandby() throws IOException {
+    run("table", "create", "users");
+    try (var standby = new OneOrigin(dir.resolve("standby"))) {
+      done(standby.run("table", "create", "users", "--no-builds"));
+      done(standby.run("write", lines("{'op': 'delete', 'key': 'k'}"), "--table", "users"));
+      assertThat(standby.run("follow", "--from", origin.url(), "--table", "users").err())
+          .contains("is not empty");
+    }
+  }
+
+  @Test
   void aTableThatHadOnlyErasuresTakesABuildAfterAFailover() throws IOException {
     run("table", "create", "users");
     run("write", lines("{'op': 'erase', 'key': 'gone'}"), "--table", "users");

@@ -2,14 +2,20 @@ package io.tidemark.cli.accidents;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the folders and backups of a killed fleet of release 0.4.0. */
 @EnabledIfSystemProperty(named = "long", matches = "true")
 class ReleaseFourNightsTest extends ReleaseThreeSite {
+  /** Of the one tag that has any. */
+  private static final Instant DEADLINE = Instant.ofEpochSecond(2_058_678_616);
+
   ReleaseFourNightsTest() {
     super("5b987f0d");
   }
@@ -18,7 +24,7 @@ class ReleaseFourNightsTest extends ReleaseThreeSite {
   void everyNodeOpensWholeAndGoesOn() throws Exception {
     try (var cluster = originsBackThen().start()) {
       requireWhole(cluster, "primary");
-      requireNamedTable(cluster);
+      requireNamedTable(cluster, 2);
       cluster.relay("relay").start().awaitReady();
       // The canary comes last.
       for (String name :
@@ -47,23 +53,26 @@ class ReleaseFourNightsTest extends ReleaseThreeSite {
     }
   }
 
-  @Test
-  void aBackupOfAllTablesIsRestoredWhole() throws Exception {
-    try (var cluster = backThen(origins(dir.resolve("new"), 1)).start()) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupOfAllTablesIsRestoredWhole(boolean today) throws Exception {
+    ProcessCluster empty = origins(dir.resolve("new"), 1);
+    try (var cluster = (today ? empty : backThen(empty)).start()) {
       cluster.run("restore", "--from", dir.resolve("all-tables"));
       assertThat(rows(cluster)).containsExactlyInAnyOrderElementsOf(fact("backed_up"));
-      requireNamedTable(cluster);
+      boolean expired = today && Instant.now().isAfter(DEADLINE);
+      requireNamedTable(cluster, expired ? 1 : 2);
       requireWriter(cluster, 3);
       requireBookmark(cluster);
       requireErasure(cluster);
     }
   }
 
-  private void requireNamedTable(ProcessCluster cluster) {
+  /** Its second row is the one that expires. */
+  private void requireNamedTable(ProcessCluster cluster, int rows) {
     String head = cluster.run("cut", "--quiet", "--table=spend").out().strip();
     assertThat(cluster.run("export", "--table=spend", "--at", head).out().lines())
-        .hasSize(2)
-        .containsExactlyInAnyOrderElementsOf(fact("spend"));
+        .containsExactlyInAnyOrderElementsOf(fact("spend").subList(0, rows));
     assertThat(
             cluster.run("table", "list", "--json").json().path("tables").findValuesAsString("name"))
         .containsExactlyInAnyOrder("default", "spend");

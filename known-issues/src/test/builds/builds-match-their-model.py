@@ -121,12 +121,14 @@ def merged(built, read, logged, log, includes):
     return replay(table, [])
 
 
-def keeping(table, built, builds, newest):
-    """stamps.md, "Versions published since the cut"."""
+def keeping(table, built, builds, newest, left_by):
+    """stamps.md, "Versions published since the cut". `left_by` gives a build's own table, with the log applied."""
     table = dict(table)
     for key in {key for build in builds for key in build.tags}:
         names, theirs = {name for build in builds for name in build.tags.get(key, ())}, newest.get(key)
-        if key not in built or key not in table or any(key in build.deleted for build in builds):
+        if key not in built:
+            table[key] = left_by(max(build.number for build in builds if key in build.tags)).get(key)
+        elif key not in table or any(key in build.deleted for build in builds):
             table[key] = theirs
         else:
             ours = {name: tag for name, tag in table[key].items() if name not in names}
@@ -187,6 +189,7 @@ class Play:
         self.log, self.versions, self.diary, self.offsets, self.seq, self.builds = [], {}, [], {}, 0, 0
         self.rollbacks, self.unchecked, self.inputs, self.quiet = set(), [], {}, set()
         self.furthest, self.published_at, self.kept = Counter(), {}, {}
+        self.unknown_windows = 0
         self.first = BALLAST | {key: {"a": ("0", None), "n": ("100", None)} for key in KEYS[::2]}
 
     def ask(self, path, body=None, method=None):
@@ -291,6 +294,15 @@ class Play:
         lacking = next((entry.position for entry in self.log if not includes(entry)), len(self.log) + 1)
         return [build for build in self.kept[whole.number] + since if lacking <= self.published_at[build.number] + 1]
 
+    def left_by(self, build):
+        return self.table(next(version for version in self.versions.values() if version.lineage[-1].number == build))
+
+    def may_have_lost_rows(self, rows, unseen):
+        """stamps.md: a row that the job left out needs the version before any later whole build."""
+        whole = self.versions[max(self.states())].lineage[0]
+        last = {key: build.number for build in sorted(unseen) for key in build.tags.keys() - rows.keys()}
+        return any(number < whole.number for number in last.values())
+
     def contested(self, cut, position=None, unseen=()):
         """The manual does not say who wins if a job corrects a logged change that overwrote a later build's."""
         builds = self.versions[max(self.states())].lineage[len(self.versions[cut.base].lineage) :] if cut else []
@@ -334,6 +346,9 @@ class Play:
         ends = stamp.get("next_offsets", {})
         if "the stamp is behind" in answer.get("message", "") and any(ends[s] < self.furthest[s] for s in ends):
             return "behind"  # publish-command.md, `older`.
+        if outcome == "window_unknown" and ends and self.deadlines and self.unknown_windows < 4:
+            self.unknown_windows += 1
+            return "behind"  # expiry.md: no cut is held from before the offsets. The job runs again.
         if doubt := re.search("--force=(cut|offsets|sourceless)", answer.get("message", "")):
             # A heuristic, which a job's random correction can mislead.
             return self.publish(kind, rows, stamp, [*flags, doubt[0]], verdict, version)
@@ -367,15 +382,17 @@ class Play:
         self.kept[self.builds] = unseen
         if unseen:
             version = version._replace(
-                table=keeping(table, rows, unseen, self.table(self.versions[max(self.states())]))
+                table=keeping(table, rows, unseen, self.table(self.versions[max(self.states())]), self.left_by)
             )
         if cut:
             number = max(self.states())
             base, newest = self.versions[cut.base].lineage, self.versions[number]
             self.kept[self.builds] = unseen + newest.lineage[len(base) :]
-            table = keeping(self.table(version), rows, newest.lineage[len(base) :], self.table(newest))
+            table = keeping(self.table(version), rows, newest.lineage[len(base) :], self.table(newest), self.left_by)
             version, since = version._replace(position=len(self.log), table=table), range(cut.base + 1, number + 1)
             verdict = newest.lineage[: len(base)] == base and (None if self.rollbacks.intersection(since) else True)
+        if verdict and unseen and self.may_have_lost_rows(rows, unseen):
+            verdict = None
         return self.publish(kind, rows, stamp, list(flags), verdict, version)
 
     def nightly(self, *flags, cut=None, extra={}):

@@ -21,6 +21,7 @@ class MisfitRolloutTest {
 
   @TempDir Path dir;
   private OneOrigin origin;
+  private String name = "build-";
 
   private static String row(String value) {
     return "{\"key\":\"u\",\"tags\":{\"n\":\"%s\"}}".formatted(value);
@@ -38,7 +39,16 @@ class MisfitRolloutTest {
 
   private void holdAndWrite(String value, Change change) throws IOException {
     Path build = Files.writeString(dir.resolve("held.jsonl"), row(value));
-    Outcome held = origin.run("publish", build, "--at", origin.head(), "--hold", "--force");
+    Outcome held =
+        origin.run(
+            "publish",
+            build,
+            "--at",
+            origin.head(),
+            "--hold",
+            "--force",
+            "--id",
+            name + origin.head());
     assertThat(held.code()).as(held.err()).isZero();
     try (var writer = Writer.connect(List.of(origin.url()))) {
       writer.write(List.of(change)).join();
@@ -56,6 +66,20 @@ class MisfitRolloutTest {
     holdAndWrite("100.0", COUNT);
     awaitHalt();
     assertThat(origin.rows()).containsExactly(row("101"));
+  }
+
+  @Test
+  void whateverItsId() throws IOException {
+    name = "follow-videos-";
+    holdAndWrite("100.0", COUNT);
+    awaitHalt();
+  }
+
+  @Test
+  void noBuildCanPassForAFollowedVersion() throws IOException {
+    Path build = Files.writeString(dir.resolve("own.jsonl"), row("1"));
+    assertThat(origin.run("publish", build, "--at", 0, "--force", "--id", "follow-v2-at-0").err())
+        .contains("give another --id");
   }
 
   @Test

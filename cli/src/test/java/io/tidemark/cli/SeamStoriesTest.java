@@ -73,6 +73,19 @@ class SeamStoriesTest {
   }
 
   @Test
+  void theTimeOfExpiryComesFromTheStampOrItsFlag() throws IOException {
+    Path build = Files.createDirectory(dir.resolve("dated"));
+    Files.writeString(build.resolve("rows.jsonl"), ROW.formatted(100));
+    String stamp = "{\"offsets\": {\"t\": 99}, \"expired_by\": %d}";
+    Files.writeString(build.resolve("_stamp.json"), stamp.formatted(1_800_000_000_000L));
+    assertThat(origin.run("publish", build).err()).contains("Unix seconds");
+
+    Files.writeString(build.resolve("_stamp.json"), stamp.formatted(5));
+    assertThat(origin.run("publish", build, "--expired-by", 6).err()).contains("expired_by 5");
+    assertThat(origin.run("publish", build, "--expired-by", 5).code()).isZero();
+  }
+
+  @Test
   void aBuildFromBeforeTheSourcesStartIsRefused() throws IOException {
     assertThat(publish(50, 49).err()).contains("up to 99 unread", "--force=gap");
     assertThat(origin.rows()).containsExactly(ROW.formatted(100));

@@ -10,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -35,9 +34,6 @@ record Taken(
   /** As a rule this many of a cluster's newest versions say all. */
   static final int RECENT = 16;
 
-  private static final Pattern ID =
-      Pattern.compile(Copy.SEED + "-v(\\d+)-at-\\d+(?:-of-([-\\p{XDigit}]+)-here-(\\d+))?");
-
   /** The id under which a table is published here. */
   static String id(Baseline state, String identity, long settled) {
     return "%s-v%s-at-%s-of-%s-here-%s"
@@ -46,7 +42,7 @@ record Taken(
 
   /** Whether an entry of a cluster's list of versions is a table that it took from another. */
   static boolean isFollowed(JsonNode version) {
-    return ID.matcher(version.path("id").asString("")).matches();
+    return Copy.VERSION_ID.matcher(version.path("id").asString("")).matches();
   }
 
   static Taken read(Origins origins) {
@@ -62,7 +58,7 @@ record Taken(
     var newest = new Taken(0, null, settled, 0, Map.of());
     long served = 0;
     for (JsonNode own : list.path("versions")) {
-      Matcher id = ID.matcher(own.path("id").asString(""));
+      Matcher id = Copy.VERSION_ID.matcher(own.path("id").asString(""));
       // A build that an operator publishes here is meant to stand in for the one that it replaces.
       long followed = served;
       if (own.hasNonNull("rollback_of")) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.write.Copy;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.SourcePast;
 import io.tidemark.origin.control.Basis;
@@ -41,6 +42,10 @@ final class Application {
   Application(BuildSite site, PublishRequest request, Map<String, Long> standing) {
     this.site = site;
     this.request = request;
+    if (request.followed() == null && Copy.VERSION_ID.matcher(request.id()).matches()) {
+      throw new RefusedException(
+          "id_reserved", "ids of this form are for `tidemark follow`: give another --id");
+    }
     Map<String, Long> offsets = request.offsets();
     unheard = new TreeSet<>(offsets == null ? Set.of() : offsets.keySet());
     unheard.removeAll(standing.keySet());

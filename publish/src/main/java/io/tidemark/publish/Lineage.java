@@ -13,6 +13,7 @@ import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Tenures;
 import io.tidemark.origin.control.VersionHistory;
+import io.tidemark.publish.build.Plan.Kept;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -44,11 +45,20 @@ record Lineage(
    */
   private record Input(long version, @Nullable Hold hold, boolean read) {}
 
-  /** The edits of the later builds whose changes are to be kept. */
-  List<Transfer> kept() {
+  /** The later builds whose changes are to be kept. */
+  List<Kept> kept() {
     return keptBuilds().stream()
-        .map(build -> Objects.requireNonNull(build.terms().edits()))
+        .map(build -> new Kept(Objects.requireNonNull(build.terms().edits()), intactIn(build)))
         .toList();
+  }
+
+  private long intactIn(Published build) {
+    return ancestry().stream()
+        .flatMap(later -> Stream.ofNullable(later.terms().basis()))
+        .mapToLong(Basis::kept)
+        .filter(merged -> merged >= build.number())
+        .min()
+        .orElse(Kept.NEWEST);
   }
 
   long oldestKept() {

@@ -23,6 +23,7 @@ import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.BuildTotals;
 import io.tidemark.publish.build.Draft;
 import io.tidemark.publish.build.ErasedRows;
+import io.tidemark.publish.build.Findings;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.LogLease;
@@ -310,7 +311,7 @@ public final class Publication implements Closeable {
     long base = history.latest().map(Published::number).orElse(0L);
     application.checkBase(history);
     var lineage = lineage(seam, history);
-    var descent = new Plan.Descent(lineage.kept(), request.ageMs() != null);
+    var descent = new Plan.Descent(lineage.kept(), request.ageMs() != null, request.expiredBy());
     Baseline baseline = groundwork.known().baseline();
     Plan.Kin kin =
         request.changedOnly() ? new Plan.Kin(base, null) : baseline == null ? null : baseline.kin();
@@ -339,12 +340,8 @@ public final class Publication implements Closeable {
       if (misfit != null) {
         throw new RefusedException("change_does_not_fit", misfit);
       }
-      byte[] unsettled = draft.findings().unsettled();
-      if (unsettled != null && !request.forces(Guess.SEAM)) {
-        throw new RefusedException(
-            "window_unknown",
-            "the row %s has an expiring counter, and the origins no longer have the row as it was before the changes that the build lacks. So they cannot tell what the job corrected or dropped from what expired. Hold a cut from before the job's offsets, or to apply those changes to the build's row as it is, add %s"
-                .formatted(BytesJson.quote(unsettled), Guess.SEAM.flag()));
+      if (!request.forces(Guess.SEAM)) {
+        checkWindows(draft.findings());
       }
       var likeness = new Likeness(draft.measures(), base);
       if (base != 0 && !request.forces(Guess.TABLE)) {
@@ -370,6 +367,23 @@ public final class Publication implements Closeable {
               : application.commit(
                   draft, basis.keeping(lineage.oldestKept(), descent.kept().isEmpty() ? 0 : base));
       return draft.measures().result(version, base, verdict, uploadedBytes.get());
+    }
+  }
+
+  private static void checkWindows(Findings findings) {
+    byte[] unsettled = findings.unsettled();
+    if (unsettled != null) {
+      throw new RefusedException(
+          "window_unknown",
+          "the row %s has a counter that may have expired, and the origins no longer have the row as it was before the changes that the build lacks. So they cannot tell what the job corrected or dropped from what expired. Hold a cut from before the job's offsets, or to apply those changes to the build's row as it is, add %s"
+              .formatted(BytesJson.quote(unsettled), Guess.SEAM.flag()));
+    }
+    byte[] undated = findings.undated();
+    if (undated != null) {
+      throw new RefusedException(
+          "expiry_unknown",
+          "the build leaves out the row %s or one of its counters, which has expired since the stamp. The origins cannot tell whether the job dropped it on purpose or as expired. If the job drops expired tags, give the Unix second that it went by as --expired-by. If it drops none, or goes by the time of its stamp, give --expired-by 0"
+              .formatted(BytesJson.quote(undated)));
     }
   }
 

@@ -131,6 +131,7 @@ class ChainDraftTest {
             null,
             cut.name(),
             null,
+            null,
             null);
 
     try (var preparation = new Preparation(origin.site)) {

@@ -51,9 +51,24 @@ class CounterWindowsTest extends ExpiringStory {
     assertThat(live(now).get("u")).isEqualTo(cap(7).withDeadline(now + 98));
   }
 
+  /** One must come to 5 and the other to 7, and nothing that is left tells them apart. */
+  @ParameterizedTest(name = "only a former snapshot had its deadline: {0}")
+  @ValueSource(booleans = {true, false})
+  void soIsOneWithACounterThatShowsNoDeadline(boolean had) throws IOException {
+    publish(Map.of("u", had ? cap(0).withDeadline(now + 1) : cap(-2)), Stamp.at(0));
+    loseThePast();
+    assertThatThrownBy(() ->
+            resetAfterPassingZero(Change.increment("u", "cap", 2), Change.increment("u", "cap", 5)))
+        .hasMessageContaining("the row \"u\"");
+    origin.lost = _ -> false;
+    expiredBy = now;
+    publish(Map.of("u", Tags.EMPTY), Stamp.at(0));
+    assertThat(live(now).get("u")).isEqualTo(cap(had ? 5 : 7));
+  }
+
   @Test
-  void butNotForACounterThatShowsNoDeadline() throws IOException {
-    publish(Map.of("u", cap(-2)), Stamp.at(0));
+  void butNotOneWhoseLiveCountRulesOutAnExpiry() throws IOException {
+    publish(Map.of("u", cap(10)), Stamp.at(0));
     loseThePast();
     assertThat(
             resetAfterPassingZero(Change.increment("u", "cap", 2), Change.increment("u", "cap", 5)))
@@ -61,15 +76,33 @@ class CounterWindowsTest extends ExpiringStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing that is left tells it from a plain counter that passed through 0",
-      withExceptions = AssertionError.class)
-  void aDeadlineThatOnlyAFormerSnapshotHadStillEndsItsWindow() throws IOException {
-    publish(Map.of("u", cap(0).withDeadline(now + 1)), Stamp.at(0));
-    loseThePast();
-    assertThat(
-            resetAfterPassingZero(Change.increment("u", "cap", 2), Change.increment("u", "cap", 5)))
-        .isEqualTo(cap(5));
+  void aResetOutlastsTheOldDeadlineIfTheJobSaysThatItCameFirst() throws IOException {
+    publishPlain(10);
+    Map<String, Tags> built = live(now);
+    write(count(4, 10));
+    Stamp cut = Stamp.at(origin.log.head());
+    write(count(1, 1000));
+    origin.nowMillis = 1000 * (now + 20);
+    assertThatThrownBy(() -> publish(built, cut))
+        .hasMessageContainingAll("the row \"u\"", "--expired-by");
+    expiredBy = now + 9;
+    publish(built, cut);
+    assertThat(live(now + 20).get("u")).isEqualTo(cap(1).withDeadline(now + 1000));
+  }
+
+  @Test
+  void aJobThatDropsWhatHadExpiredAtItsCutNeedNotSaySo() throws IOException {
+    publishPlain(10);
+    write(count(4, 10));
+    now += 10;
+    Map<String, Tags> built = live(now);
+    Stamp cut = Stamp.at(origin.log.head());
+    write(count(1, 1000), Change.increment("new", "cap", 1).withTtl(ofSeconds(5)));
+    now += 20;
+    write(count(1, 1000), Change.increment("new", "cap", 1).withTtl(ofSeconds(5)));
+    Map<String, Tags> before = live(now);
+    publish(built, cut);
+    assertThat(live(now)).isEqualTo(before);
   }
 
   @Test
@@ -79,18 +112,19 @@ class CounterWindowsTest extends ExpiringStory {
     feed("slow", Change.delete("u"));
     feed("fast", count(2, 1000));
     origin.nowMillis = 1000 * (now + 20);
+    assertThatThrownBy(() -> lagging(null)).hasMessageContaining("--expired-by");
+    expiredBy = now + 20;
     assertThat(lagging(null)).isEqualTo(cap(2).withDeadline(now + 1000));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a build does not say when its job dropped a row",
-      withExceptions = AssertionError.class)
   void butNotOneThatTheJobLeftOutBeforeItExpired() throws IOException {
     publishPlain(10);
     feed("slow", Change.setTags("u", Map.of("a", "")));
     feed("fast", count(1, 10));
     origin.nowMillis = 1000 * (now + 20);
+    assertThatThrownBy(() -> lagging(null)).hasMessageContaining("--expired-by");
+    expiredBy = 0L;
     assertThat(lagging(null)).isNull();
   }
 
@@ -118,7 +152,7 @@ class CounterWindowsTest extends ExpiringStory {
     var stamp = new Stamp(0, Map.of("slow", -1L, "fast", origin.log.sources.get("fast")));
     publish(
         Map.of("u", second),
-        TestOrigin.request(stamp, Set.of(Guess.OLDER, Guess.SIZE, Guess.TABLE)));
+        TestOrigin.request(stamp, now).forcing(Guess.OLDER).forcing(Guess.TABLE));
     return live(now).get("u");
   }
 
@@ -147,6 +181,20 @@ class CounterWindowsTest extends ExpiringStory {
     feed("fast", count(1, 100));
     Tags last = cap(1).withDeadline(now + 100);
     assertThat(behindAnotherJob(last, last)).isEqualTo(last);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing that is left tells it from a plain counter that the other job corrected",
+      withExceptions = AssertionError.class)
+  void norADeadlineThatOnlyAFormerSnapshotHad() throws IOException {
+    publish(Map.of("u", cap(0).withDeadline(now + 1)), Stamp.at(0));
+    loseThePast();
+    feed("slow", Change.setTags("v", Map.of("t", "")).withTtl(ofSeconds(100)));
+    feed("slow", Change.increment("u", "cap", 700));
+    now += 2;
+    feed("fast", Change.increment("u", "cap", 5));
+    assertThat(behindAnotherJob(cap(5), cap(6))).isEqualTo(cap(6));
   }
 
   @Test
@@ -211,6 +259,7 @@ class CounterWindowsTest extends ExpiringStory {
     if (!past) {
       loseThePast();
     }
+    expiredBy = now;
     publish(built, new Stamp(0, offsets));
     assertThat(live(now)).containsExactlyInAnyOrderEntriesOf(expected);
   }

@@ -328,6 +328,10 @@ class ExpiringBuildsTest extends ExpiringStory {
     Stamp cut = Stamp.at(origin.log.head());
     write(count(1, 1000));
     origin.nowMillis = 1000 * (expired ? now + 20 : now);
+    if (expired) {
+      assertThatThrownBy(() -> publish(built, cut)).hasMessageContaining("--expired-by");
+      expiredBy = now + 10;
+    }
     publish(built, cut);
     assertThat(live(now + 20).get("u")).isEqualTo(expired ? null : cap(1).withDeadline(now + 1000));
   }
@@ -455,6 +459,8 @@ class ExpiringBuildsTest extends ExpiringStory {
     feed("slow", count(1, 1000));
     feed("fast", count(2, 2));
     origin.nowMillis = 1000 * (now + 4);
+    assertThatThrownBy(() -> lagging(null)).hasMessageContaining("--expired-by");
+    expiredBy = now + 4;
     assertThat(lagging(null)).isEqualTo(cap(3).withDeadline(now + 1000));
   }
 }

@@ -38,6 +38,9 @@ abstract class ExpiringStory {
   long now = 4_000_000_000L;
   int version;
 
+  /** What the job says of when it dropped expired tags; null for nothing. */
+  Long expiredBy;
+
   @BeforeEach
   void start() {
     origin = new TestOrigin(scratch);
@@ -74,7 +77,11 @@ abstract class ExpiringStory {
   }
 
   void publish(Map<String, Tags> rows, Stamp stamp) throws IOException {
-    publish(rows, TestOrigin.request(stamp, Set.of(Guess.SIZE)));
+    publish(
+        rows,
+        expiredBy == null
+            ? TestOrigin.request(stamp, Set.of(Guess.SIZE))
+            : TestOrigin.request(stamp, expiredBy));
   }
 
   void publish(Map<String, Tags> rows, PublishRequest request) throws IOException {

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other versions are published between a nightly job's cut and its publish. */
 class LineageTest {
@@ -249,7 +248,8 @@ class LineageTest {
         null,
         null,
         null,
-        true);
+        true,
+        null);
   }
 
   @Test
@@ -379,9 +379,6 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the bad version still has that row",
-      withExceptions = AssertionError.class)
   void norInARowThatTheMendedBuildLeavesOut() throws IOException {
     var request = TestOrigin.request(new Stamp(origin.log.head(), feed()), Set.of());
     Model nightly = idleHourly();
@@ -390,6 +387,34 @@ class LineageTest {
     nightly.rows().remove("u1");
     origin.publish(nightly, request);
     assertThat(origin.table(4).digest()).isEqualTo(table.digest());
+  }
+
+  @Test
+  void suchARowHasTheLogsChangesAndThoseOfItsLastHourlyBuild() throws IOException {
+    var request = TestOrigin.request(new Stamp(origin.log.head(), feed()), Set.of());
+    Model nightly = idleHourly();
+    hourly(model -> model.row("u2").put("h", "1"));
+    nightly.row("u1").put("v", "bad");
+    origin.publish(nightly, request);
+    hourly(model -> model.row("u2").put("h", "2"));
+    nightly.rows().keySet().removeAll(Set.of("u1", "u2"));
+    for (int version = 6; version <= 7; version++) {
+      origin.publish(nightly, request);
+      assertThat(origin.table(version).digest()).isEqualTo(table.digest());
+    }
+  }
+
+  @Test
+  void withoutItsEarlierStateOnlyABuildThatLeavesItOutIsRefused() throws IOException {
+    var request = TestOrigin.request(new Stamp(origin.log.head(), feed()), Set.of());
+    Model nightly = idleHourly();
+    nightly.rows().values().forEach(row -> row.put("v", "" + random.nextLong()));
+    origin.publish(nightly, request);
+    origin.lost = origin.history().get(2).orElseThrow().chain().snapshot().manifest()::equals;
+    origin.publish(nightly, request);
+    nightly.rows().remove("u1");
+    assertThatThrownBy(() -> origin.publish(nightly, request))
+        .hasMessageContainingAll("the row \"u1\"", "version 2");
   }
 
   @Test

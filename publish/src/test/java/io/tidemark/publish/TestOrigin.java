@@ -163,6 +163,29 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
         false);
   }
 
+  /** From a job that says by which second it dropped what had expired. */
+  static PublishRequest request(Stamp stamp, long expiredBy) {
+    return new PublishRequest(
+        "",
+        stamp.at(),
+        stamp.offsets(),
+        null,
+        List.of("t.jsonl line"),
+        null,
+        Set.of(Guess.SIZE),
+        false,
+        false,
+        false,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        expiredBy);
+  }
+
   /** A dry run with every check but that on size. */
   static PublishRequest dryRun(Stamp stamp) {
     return new PublishRequest(
@@ -211,7 +234,8 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
         null,
         null,
         null,
-        true);
+        true,
+        null);
   }
 
   PublishResult publish(Model build, PublishRequest request) throws IOException {

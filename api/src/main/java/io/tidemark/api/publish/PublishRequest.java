@@ -1,5 +1,6 @@
 package io.tidemark.api.publish;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Point;
 import java.util.EnumSet;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param cut the name of the cut at {@code at}, if a stamp file gives it
  * @param point that at which the cut was taken, if a stamp file gives it
  * @param partial whether the rows are only those that differ from the version that was read
+ * @param expiredBy the Unix second by which the job judged what had expired, if it says
  */
 public record PublishRequest(
     String id,
@@ -42,7 +44,8 @@ public record PublishRequest(
     @Nullable Long ageMs,
     @Nullable String cut,
     @Nullable String point,
-    @Nullable Boolean partial) {
+    @Nullable Boolean partial,
+    @Nullable Long expiredBy) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -57,6 +60,9 @@ public record PublishRequest(
     }
     if (ageMs != null && (ageMs < 0 || ageMs > System.currentTimeMillis())) {
       throw new IllegalArgumentException("an age must be 0 or more, and start after 1970");
+    }
+    if (expiredBy != null && (expiredBy < 0 || expiredBy > Deadlines.LATEST)) {
+      throw new IllegalArgumentException("the time of expiry must be in Unix seconds, or 0");
     }
     if (point != null) {
       Point.parse(point);
@@ -88,6 +94,7 @@ public record PublishRequest(
         dryRun,
         hold,
         oneWave,
+        null,
         null,
         null,
         null,
@@ -126,7 +133,8 @@ public record PublishRequest(
         ageMs,
         cut,
         point,
-        partial);
+        partial,
+        expiredBy);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */
@@ -153,6 +161,7 @@ public record PublishRequest(
         null,
         null,
         ageMs,
+        null,
         null,
         null,
         null);

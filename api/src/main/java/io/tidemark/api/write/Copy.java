@@ -9,6 +9,7 @@ import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,13 @@ public record Copy(
 
   /** The id of the seed with which a cluster begins to follow another. */
   public static final String SEED = "follow";
+
+  /**
+   * The id of a followed version. Its groups are the version there, that cluster's identity, and
+   * the position here through which direct writes were settled. Release 0.2.0 gave only the first.
+   */
+  public static final Pattern VERSION_ID =
+      Pattern.compile(SEED + "-v(\\d+)-at-\\d+(?:-of-([-\\p{XDigit}]+)-here-(\\d+))?");
 
   /** Starts a source's mark that no feed of this cluster has left. */
   public static final String COPIED = "copied:";

@@ -72,6 +72,7 @@ public final class CutCommand extends Action {
               cut.path("point").stringValue(null),
               null,
               Map.of(),
+              null,
               null)
           .writeInto(stamp);
       prepare(cut.path("name").asString());

@@ -162,6 +162,13 @@ public final class PublishCommand extends Action {
   boolean valuesAreDeadlines;
 
   @Option(
+      names = "--expired-by",
+      paramLabel = "SECONDS",
+      description =
+          "The Unix time by which the job dropped expired tags, or 0 if it dropped none. Whatever else it left out, it left out on purpose.")
+  @Nullable Long expiredBy;
+
+  @Option(
       names = "--format",
       paramLabel = "jsonl|csv|parquet",
       description = "For files whose names give no format.")
@@ -232,7 +239,8 @@ public final class PublishCommand extends Action {
       throw usage(
           "the build has no stamp: copy into its folder the _stamp.json that `tidemark cut --stamp` wrote, or give --stamp PATH, --at P (0 for a first table that reflects no change) or --at-offsets FILE");
     } else if (file == null) {
-      return new StampFile(null, null, at == null ? 0 : at, null, null, typed, Map.of(), null);
+      return new StampFile(
+          null, null, at == null ? 0 : at, null, null, typed, Map.of(), null, null);
     } else if ((beside != null && !beside.placesAs(file))
         || (at != null && at != file.position())
         || (typed != null && !typed.equals(file.offsets()))) {
@@ -252,6 +260,12 @@ public final class PublishCommand extends Action {
     if (expectRows != null && stamp.rows() != null && !expectRows.equals(stamp.rows())) {
       throw new Failure(
           "the stamp counts %d rows, and --expect-rows %d".formatted(stamp.rows(), expectRows));
+    } else if (expiredBy != null
+        && stamp.expiredBy() != null
+        && !expiredBy.equals(stamp.expiredBy())) {
+      throw new Failure(
+          "the stamp has expired_by %d, and --expired-by %d"
+              .formatted(stamp.expiredBy(), expiredBy));
     }
     return new PublishRequest(
         id,
@@ -270,7 +284,8 @@ public final class PublishCommand extends Action {
         null,
         stamp.cut(),
         stamp.point(),
-        changedOnly ? true : null);
+        changedOnly ? true : null,
+        stamp.expiredBy() != null ? stamp.expiredBy() : expiredBy);
   }
 
   /** Keeps a bare {@code --force} from taking the file after it for its value. */

@@ -10,9 +10,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.StringJoiner;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeadlyBuildTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
@@ -37,6 +40,46 @@ class DeadlyBuildTest {
       assertThat(healthy.run("publish", build, "--at", 0, "--origin", origins).err())
           .contains("has stopped twice");
       assertThat(healthy.run("versions", "--json").json().findValues("version")).isEmpty();
+    }
+  }
+
+  @Test
+  void norDoesOneThatLeavesTwoOriginsDown(@TempDir Path dir) throws Exception {
+    assertThat(publishPastDying(2, dir)).contains("the second origin that stopped");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "that origin looks like a lost machine, which a publish must outlive",
+      withExceptions = AssertionError.class)
+  void norOneThatLeavesOneDown(@TempDir Path dir) throws Exception {
+    publishPastDying(1, dir);
+  }
+
+  /** Gives the command's errors, and asserts that the healthy origin after those has no version. */
+  private static String publishPastDying(int count, Path dir) throws IOException {
+    var dying = new ArrayList<ServerSocket>();
+    try (var healthy = new OneOrigin(dir)) {
+      var origins = new StringJoiner(",");
+      for (int i = 0; i < count; i++) {
+        var origin = new ServerSocket(0, 1, LOOPBACK);
+        dying.add(origin);
+        origins.add("http://127.0.0.1:" + origin.getLocalPort());
+        Thread.startVirtualThread(
+            new FutureTask<>(() -> {
+              dieOfAPublish(origin);
+              return true;
+            }));
+      }
+      origins.add(healthy.url());
+      Path build = Files.writeString(dir.resolve("t.csv"), "key,v\nu,1\n");
+      String errors = healthy.run("publish", build, "--at", 0, "--origin", origins).err();
+      assertThat(healthy.run("versions", "--json").json().findValues("version")).isEmpty();
+      return errors;
+    } finally {
+      for (ServerSocket origin : dying) {
+        origin.close();
+      }
     }
   }
 

@@ -99,7 +99,7 @@ final class RolloutPilot implements Decider {
       done = true;
     } else if (wave.step() == 0) {
       List<String> recruits = recruits(wave, control.roster(), audience, impatient);
-      if (!recruits.isEmpty() && !awaitsCanary(wave, survey)) {
+      if (!recruits.isEmpty() && !awaitsCanary(wave, audience)) {
         return Optional.of(new Command.Draft(wave.version(), recruits));
       }
       done = canariesPassed(wave, control.roster(), audience, impatient, survey.nowNanos());
@@ -130,7 +130,7 @@ final class RolloutPilot implements Decider {
    */
   private OptionalLong misfits(Published version) {
     Terms terms = version.terms();
-    return terms.rollbackOf() != 0 || terms.id().startsWith(Copy.SEED + "-v")
+    return terms.rollbackOf() != 0 || Copy.VERSION_ID.matcher(terms.id()).matches()
         ? OptionalLong.of(0)
         : anomalies.apply(version.number());
   }
@@ -189,13 +189,21 @@ final class RolloutPilot implements Decider {
                 "%s rejected it: %s".formatted(report.node().name(), report.health().reason())));
   }
 
-  /** A held build is to reach no more hosts merely because its canaries are being restarted. */
-  private boolean awaitsCanary(Wave wave, Survey survey) {
+  /** A held build reaches no more hosts while a canary is away or loading, however long that is. */
+  private static boolean awaitsCanary(Wave wave, Audience audience) {
+    Audience canaries = audience.reachedBy(wave.rollout());
     return wave.held()
-        && wave.canaries().stream()
-            .anyMatch(name ->
-                survey.heard(name) == null
-                    && survey.silentFor(name).compareTo(settings.patience()) < 0);
+        && canaries.serving(wave.version()).size() + unable(canaries, wave)
+            < wave.canaries().size();
+  }
+
+  /** One that says why it cannot switch, and goes on serving, was not harmed. */
+  private static int unable(Audience canaries, Wave wave) {
+    return canaries
+        .lacking(wave.version())
+        .where(Survey::answers)
+        .where(report -> report.health().leftBehind() || !report.health().problems().isEmpty())
+        .size();
   }
 
   /** Each slice has canaries of its own, as a build may be bad in one slice's rows alone. */
@@ -218,20 +226,13 @@ final class RolloutPilot implements Decider {
       Wave wave, long drafted, Audience audience, boolean impatient) {
     Audience canaries = audience.reachedBy(wave.rollout());
     long wanted = Math.max(1, audience.size() / SUBSCRIBERS_PER_CANARY);
-    // One that says why it cannot switch, and goes on serving, was not harmed.
-    long unable =
-        canaries
-            .lacking(wave.version())
-            .where(Survey::answers)
-            .where(report -> report.health().leftBehind() || !report.health().problems().isEmpty())
-            .size();
     long missing = wanted - canaries.size();
     Audience candidates = audience;
     if (missing <= 0 && impatient && canaries.serving(wave.version()).size() == 0) {
       missing = 1;
       candidates = candidates.where(report -> report.health().downloaded() >= wave.version());
     }
-    missing = Math.min(missing, MAX_ROUNDS * wanted - (drafted - unable));
+    missing = Math.min(missing, MAX_ROUNDS * wanted - (drafted - unable(canaries, wave)));
     if (missing <= 0) {
       return List.of();
     }

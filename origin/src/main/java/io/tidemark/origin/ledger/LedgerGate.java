@@ -114,7 +114,10 @@ record LedgerGate(
   private boolean isCopy(Build build) {
     String id = build.id();
     return build.premises().followed() != null
-        || (seed != null && (id.equals(seed.id()) || id.startsWith(seed.id() + "-v")));
+        || (seed != null && id.equals(seed.id()))
+        || (seed != null
+            && id.startsWith(seed.id() + "-v")
+            && (!strict || Copy.VERSION_ID.matcher(id).matches()));
   }
 
   private @Nullable Refusal judge(Source source, long offset, Build build) {

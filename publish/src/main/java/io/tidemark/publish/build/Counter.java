@@ -132,6 +132,11 @@ final class Counter {
     return readings().agree();
   }
 
+  /** See {@link Readings#mayBeReset}. */
+  boolean mayBeReset(long droppedFrom) {
+    return readings().mayBeReset(droppedFrom);
+  }
+
   /** Takes the count that the first increment met. */
   void startsFrom(@Nullable Count earlier) {
     if (!readings().goBy(deadlineOf(earlier))) {
@@ -166,7 +171,7 @@ final class Counter {
   }
 
   /** Whether neither it nor any of its increments shows a deadline. */
-  boolean looksPlain() {
+  private boolean looksPlain() {
     return !anyDeadline && !Count.expires(built) && !Count.expires(live);
   }
 

@@ -37,7 +37,6 @@ final class Counters {
   private final LiveTable table;
   private final Predicate<Logged> takenLive;
   private final Map<EncodedRow, Row> rows = new HashMap<>();
-  private final Map<ByteBuffer, Boolean> expiringNames = new HashMap<>();
   private final int partition;
   private byte @Nullable [] unsettled;
 
@@ -117,12 +116,22 @@ final class Counters {
     rows.values().removeIf(row -> row.counters.isEmpty());
     if (!rows.isEmpty()) {
       stretch.forEachPiece(piece -> piece.forEach(this::trace));
-      all().forEach(counter -> counter.open(time, Math.max(time, table.now())));
+      all().forEach(counter -> counter.open(time, table.droppedBy(time)));
       narrow();
       rows.forEach((key, row) ->
           row.counters.forEach((name, counter) -> settle(key, bytes(name), counter, time)));
     }
     return unsettled;
+  }
+
+  /** After {@link #settle}: the rows with a counter that counts as expired, but may be reset. */
+  List<EncodedRow> mayBeReset() {
+    return rows.entrySet().stream()
+        .filter(row ->
+            row.getValue().counters.values().stream()
+                .anyMatch(counter -> counter.mayBeReset(table.droppedFrom())))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private Stream<Counter> all() {
@@ -160,16 +169,9 @@ final class Counters {
                 Count.in(row, onlyTag(logged.change()).name())));
   }
 
-  private boolean expiresElsewhere(byte[] name) {
-    return expiringNames.computeIfAbsent(
-        ByteBuffer.wrap(name),
-        _ -> next.all().stream().anyMatch(row -> Count.expires(Count.in(row, name))));
-  }
-
   private void settle(EncodedRow key, byte[] name, Counter counter, long time) {
     boolean unwitnessed = !table.exists() && !table.earlierByLog().logIsWhole();
-    if ((unwitnessed && counter.hasDeadline())
-        || (!counter.isSettled() && (!counter.looksPlain() || expiresElsewhere(name)))) {
+    if ((unwitnessed && counter.hasDeadline()) || !counter.isSettled()) {
       unsettled = key.key();
     }
     Count added = Count.at(Count.in(next.get(key), name), time);

@@ -1,6 +1,5 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Catalog.Transfer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rolls a new version forward beside its bases, and notes what is amiss in it. Thread-safe. */
@@ -18,6 +18,7 @@ public final class Findings implements Closeable {
   private final AtomicReference<@Nullable String> misfit = new AtomicReference<>();
 
   private final AtomicReference<byte @Nullable []> unsettled = new AtomicReference<>();
+  private final AtomicReference<byte @Nullable []> undated = new AtomicReference<>();
   private final AtomicReference<Weight> lapsed = new AtomicReference<>(Weight.NONE);
   private final Stamp stamp;
   private final LiveTable live;
@@ -36,12 +37,12 @@ public final class Findings implements Closeable {
     restores = plan.restores();
     expiring = !restores && site.sources().cursors().hasDeadlines();
     live = new LiveTable(site, plan, base, position, expiring, job);
-    List<Transfer> kept = plan.descent().kept();
+    List<Plan.Kept> kept = plan.descent().kept();
     try {
-      later = kept.isEmpty() ? null : new LaterBuilds(site, kept, job);
+      later = kept.isEmpty() ? null : new LaterBuilds(site, kept, position, job);
       edits =
           plan.isChangedOnly() && plan.store() ? new Edits(site.chunks(), live.earlier()) : null;
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       live.close();
       throw e;
     }
@@ -122,7 +123,7 @@ public final class Findings implements Closeable {
       RollForward log) {
     unsettled.compareAndSet(null, counters.settle(liveRows, log.time()));
     var expiry = new BuildExpiry(next, liveRows, log.time());
-    var leftOut = new LeftOutRows(partition, log, stamp, Math.max(log.time(), live.now()));
+    var leftOut = new LeftOutRows(partition, log, stamp, live.droppedBy(log.time()));
     crossings.forEach((key, crossing) -> leftOut.consider(key, crossing, liveRows.get(key)));
     unsettled.compareAndSet(null, leftOut.retrace(live));
     crossings
@@ -134,6 +135,18 @@ public final class Findings implements Closeable {
             expiry.fit(key);
           }
         });
+    Stream.concat(
+            counters.mayBeReset().stream().filter(key -> !leftOut.staysOut(key)),
+            crossings.keySet().stream()
+                .filter(key ->
+                    leftOut.outlives(key, live.droppedFrom()) && next.at(key, log.time()) != null))
+        .findAny()
+        .ifPresent(key -> undated.compareAndSet(null, key.key()));
+  }
+
+  /** The key of a row that depends on when the job dropped it or its counter; or null. */
+  public byte @Nullable [] undated() {
+    return undated.get();
   }
 
   /** The key of a row that neither a table nor the log can settle; or null. */

@@ -1,11 +1,19 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.api.publish.Guess;
 import io.tidemark.bulk.Chunks;
-import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.VersionChain;
+import io.tidemark.formats.BytesJson;
+import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.publish.build.Plan.Kept;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,17 +29,37 @@ final class LaterBuilds implements AutoCloseable {
   private static final class Edit {
     private final Set<ByteBuffer> names = new HashSet<>();
     private boolean whole;
+    private long intactIn;
   }
 
-  private final List<StoredChunks<DeltaChunk>> records;
+  /** One build's edits, and its {@link Kept#intactIn}. */
+  private record Recorded(StoredChunks<DeltaChunk> edits, long intactIn) {}
 
-  LaterBuilds(BuildSite site, List<Transfer> edits, Job job) {
-    records =
-        edits.stream()
-            .map(each ->
-                new StoredChunks<>(
-                    site, each.manifest(), Chunks.Fetch.TABLE, job, DeltaChunk::unpack))
-            .toList();
+  private final List<Recorded> records = new ArrayList<>();
+
+  /** By number, those of the versions with their intact rows that are still stored. */
+  private final Map<Long, StoredChain> intact = new HashMap<>();
+
+  LaterBuilds(BuildSite site, List<Kept> builds, long position, Job job) throws IOException {
+    try {
+      for (Kept build : builds) {
+        ChunkId edits = build.edits().manifest();
+        records.add(
+            new Recorded(
+                new StoredChunks<>(site, edits, Chunks.Fetch.TABLE, job, DeltaChunk::unpack),
+                build.intactIn()));
+      }
+      for (long version : builds.stream().map(Kept::intactIn).distinct().toList()) {
+        VersionChain chain =
+            site.versions().history().get(version).map(Published::chain).orElse(null);
+        if (chain != null && !site.versions().hasLostChain(version)) {
+          intact.put(version, StoredChain.at(site, chain, position, job));
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
   }
 
   /**
@@ -41,25 +69,54 @@ final class LaterBuilds implements AutoCloseable {
    * @return the keys of the merged rows that are past the limit
    */
   List<EncodedRow> keep(int partition, Keys built, Rows next, Rows base, long time) {
-    var edits = new HashMap<EncodedRow, Edit>();
-    DeltaChunk.Visitor collect =
-        (entry, row) -> {
-          Edit edit = edits.computeIfAbsent(EncodedRow.ofKey(row.key()), _ -> new Edit());
-          edit.whole |= entry.kind() == RowChunk.Kind.TOMBSTONE;
-          edit.names.addAll(tags(row).keySet());
-        };
-    records.forEach(
-        stored -> stored.read(partition).forEach(chunk -> chunk.forEach(partition, collect)));
+    Map<EncodedRow, Edit> edits = edits(partition);
+    var earlier = new HashMap<Long, Keys>();
     edits.forEach((key, edit) -> {
-      if (next.knows(key)) {
-        next.set(
-            key,
-            edit.whole || !built.contains(key)
-                ? base.get(key)
-                : merged(key, next.at(key, time), base.at(key, time), edit.names));
+      if (!next.knows(key)) {
+        return;
+      }
+      if (!edit.whole && built.contains(key)) {
+        next.set(key, merged(key, next.at(key, time), base.at(key, time), edit.names));
+      } else if (edit.whole || edit.intactIn == Kept.NEWEST) {
+        next.set(key, base.get(key));
+      } else {
+        earlier.computeIfAbsent(edit.intactIn, _ -> new Keys()).add(key);
       }
     });
+    earlier.forEach((version, keys) -> {
+      Rows rows = intactRows(version, partition, keys);
+      keys.all().forEach(key -> next.set(key, rows.get(key)));
+    });
     return edits.keySet().stream().filter(key -> Misfits.isOverfull(next.get(key))).toList();
+  }
+
+  private Map<EncodedRow, Edit> edits(int partition) {
+    var edits = new HashMap<EncodedRow, Edit>();
+    for (Recorded build : records) {
+      DeltaChunk.Visitor collect =
+          (entry, row) -> {
+            Edit edit = edits.computeIfAbsent(EncodedRow.ofKey(row.key()), _ -> new Edit());
+            edit.whole |= entry.kind() == RowChunk.Kind.TOMBSTONE;
+            edit.names.addAll(tags(row).keySet());
+            edit.intactIn = Math.max(edit.intactIn, build.intactIn);
+          };
+      build.edits.read(partition).forEach(chunk -> chunk.forEach(partition, collect));
+    }
+    return edits;
+  }
+
+  private Rows intactRows(long version, int partition, Keys keys) {
+    StoredChain stored = intact.get(version);
+    if (stored == null) {
+      throw new RefusedException(
+          "base_replaced",
+          "the build leaves out the row %s, which a later --changed-only build changed. Another whole build has since been merged into that row, and the origins no longer have it as it was in version %d. Give the row in the build, or build again from later offsets, or to keep nothing of later builds add %s"
+              .formatted(
+                  BytesJson.quote(keys.all().iterator().next().key()),
+                  version,
+                  Guess.OLDER.flag()));
+    }
+    return stored.read(partition, keys);
   }
 
   /** The job's row, with these tags as the later row has them. */
@@ -92,7 +149,10 @@ final class LaterBuilds implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    records.forEach(StoredChunks::close);
+  public void close() throws IOException {
+    records.forEach(build -> build.edits.close());
+    for (StoredChain stored : intact.values()) {
+      stored.close();
+    }
   }
 }

@@ -85,6 +85,10 @@ final class LeftOutRows {
 
   /** Whether the job's row has yet to expire, so that only the job can have ended it. */
   private boolean outlives(EncodedRow key) {
-    return seen.at(key, now) != null;
+    return outlives(key, now);
+  }
+
+  boolean outlives(EncodedRow key, long time) {
+    return seen.at(key, time) != null;
   }
 }

@@ -20,6 +20,8 @@ final class LiveTable implements Closeable {
   private final boolean exists;
   private final boolean copied;
   private final long now;
+  private final long lastRead;
+  private final @Nullable Long expiredBy;
   private final EarlierRows earlier;
   private final EarlierRows earlierByLog;
 
@@ -45,6 +47,9 @@ final class LiveTable implements Closeable {
     copied = plan.descent().copied();
     exists = live != null;
     now = site.sources().builtMillis(0) / 1000;
+    long last = plan.seam().last();
+    lastRead = expiring && last > site.catalog().logAfter() ? site.log().timeAt(last) : 0;
+    expiredBy = plan.descent().expiredBy();
     List<Published> builds = live == null || copied ? List.of() : history.ancestry(live.number());
     whole =
         builds.stream()
@@ -101,9 +106,20 @@ final class LiveTable implements Closeable {
     return copied;
   }
 
-  /** In Unix seconds. A job may have dropped whatever has expired by then. */
+  /** In Unix seconds. */
   long now() {
     return now;
+  }
+
+  /** The earliest second by which the job can have judged expiry. It ran after all that it read. */
+  long droppedFrom() {
+    return expiredBy == null ? lastRead : Math.max(lastRead, expiredBy);
+  }
+
+  /** The latest such second, given the log's time. */
+  long droppedBy(long time) {
+    long latest = Math.max(time, now);
+    return expiredBy == null ? latest : Math.min(latest, droppedFrom());
   }
 
   /**

@@ -31,16 +31,28 @@ public record Plan(
       boolean restores,
       boolean store,
       @Nullable RollForward sorted) {
-    this(number, rows, seam, kin, restores, store, sorted, new Descent(List.of(), true));
+    this(number, rows, seam, kin, restores, store, sorted, new Descent(List.of(), true, null));
   }
 
   /**
    * Where the rows come from.
    *
-   * @param kept the {@link Edits} of later builds that are to be kept
+   * @param kept the later builds whose changes are to be kept
    * @param copied whether a cluster has served them, so that no job has dropped anything early
+   * @param expiredBy the Unix second by which the job judged what had expired; null if unknown
    */
-  public record Descent(List<Transfer> kept, boolean copied) {}
+  public record Descent(List<Kept> kept, boolean copied, @Nullable Long expiredBy) {}
+
+  /**
+   * A later build of changed rows.
+   *
+   * @param edits its {@link Edits}
+   * @param intactIn the last version before a whole build was merged into its rows, or {@link
+   *     #NEWEST}
+   */
+  public record Kept(Transfer edits, long intactIn) {
+    public static final long NEWEST = Long.MAX_VALUE;
+  }
 
   /**
    * The version whose rows a source has, wherever it does not say otherwise.

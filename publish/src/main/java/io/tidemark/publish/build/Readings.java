@@ -93,6 +93,13 @@ final class Readings {
         new Count(window.count().value() + correction, window.count().deadline()), time);
   }
 
+  /** Whether the count would be another, had the job dropped the counter as early as this. */
+  boolean mayBeReset(long droppedFrom) {
+    return counts.built() == null
+        && !Objects.equals(count(), counts.added())
+        && LongStream.of(left).anyMatch(earlier -> jobsDeadline(earlier) > droppedFrom);
+  }
+
   private long jobsDeadline(long earlier) {
     Window window = read.last(earlier);
     return window == null ? earlier : window.count().deadline();

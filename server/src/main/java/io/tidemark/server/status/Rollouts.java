@@ -12,6 +12,7 @@ import io.tidemark.origin.control.Wave;
 import io.tidemark.origin.fleet.Survey;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +25,9 @@ public final class Rollouts {
   private static final int LAGGARDS = 5;
   private static final String LOST =
       "went silent, left or restarted during the rollout: roll back if the build did that";
+
+  private static final String AWAY =
+      "the rollout is held for this canary, which is away: restart it, resume or roll back";
 
   private Rollouts() {}
 
@@ -60,6 +64,7 @@ public final class Rollouts {
             .map(by -> "it was rolled back by version " + by.number());
     boolean stopped = version.status().stopped() || undone.isPresent();
     List<String> lost = List.of();
+    List<String> awaited = List.of();
     Wave wave = control.releases().wave();
     if (wave != null && wave.version() == number) {
       rollout = wave.rollout();
@@ -69,6 +74,10 @@ public final class Rollouts {
         lost = new Losses(control, wave, survey).awaited(waveInterval);
       }
       Audience canaries = audience.reachedBy(rollout);
+      if (wave.held()) {
+        var here = canaries.members().stream().map(report -> report.node().name()).toList();
+        awaited = wave.canaries().stream().filter(name -> !here.contains(name)).toList();
+      }
       held =
           wave.held()
               && canaries.lacking(number).size() == 0
@@ -81,6 +90,9 @@ public final class Rollouts {
     // One that is heard from and lacks the version is listed with its own reason.
     Set<String> heard =
         lacking.members().stream().map(report -> report.node().name()).collect(Collectors.toSet());
+    var absent = new LinkedHashMap<String, Laggard>();
+    lost.forEach(name -> absent.put(name, new Laggard(name, LOST)));
+    awaited.forEach(name -> absent.put(name, new Laggard(name, AWAY)));
     return new RolloutStatus(
         number,
         state,
@@ -96,9 +108,7 @@ public final class Rollouts {
             : audience.serving(number).size(),
         away,
         Stream.concat(
-                lost.stream()
-                    .filter(name -> !heard.contains(name))
-                    .map(name -> new Laggard(name, LOST)),
+                absent.values().stream().filter(host -> !heard.contains(host.name())),
                 lacking.members().stream()
                     .map(report -> new Laggard(report.node().name(), report.health().reason()))
                     .sorted(Comparator.comparing(Laggard::name)))

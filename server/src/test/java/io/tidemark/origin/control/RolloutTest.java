@@ -941,7 +941,7 @@ class RolloutTest {
   }
 
   @Test
-  void aHeldBuildWaitsForItsCanaryToRestartButNotForEver() {
+  void aHeldBuildWaitsForItsCanaryUntilItIsResumed() {
     Story story = serving(5);
     story.publish(new Terms("", 0, true, false));
     story.run(LONG);
@@ -950,6 +950,10 @@ class RolloutTest {
     story.run(Story.SETTINGS.patience().minusSeconds(5));
     assertThat(story.everServed(2)).hasSize(1);
     story.run(LONG);
-    assertThat(story.everServed(2)).hasSize(2);
+    assertThat(story.everServed(2)).hasSize(1);
+    assertThat(statusOf(story, 2).toString()).contains("held for this canary");
+    story.apply(new Command.Steer(2, false));
+    story.run(LONG);
+    assertThat(story.everServed(2)).hasSize(5);
   }
 }

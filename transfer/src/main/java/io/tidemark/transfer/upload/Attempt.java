@@ -40,6 +40,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One try at publishing, on one origin: it uploads the rows while following the origin's events.
@@ -201,10 +202,12 @@ public final class Attempt {
   }
 
   private Call request() {
+    // An older origin refuses a field that it does not know, even a null one.
+    ObjectNode fields = Json.mapper().valueToTree(request);
     return Call.post("/v1/publish")
         .query("series", series)
         .query("confirms", true)
-        .json(Json.bytes(request))
+        .json(Json.bytes(fields.removeNulls()))
         .patience(EVENT_PATIENCE);
   }
 

@@ -33,6 +33,7 @@ import tools.jackson.core.JsonToken;
  * @param offsets for each source, the last offset in the build
  * @param epochs for some of those, the leader epoch of that record in Kafka
  * @param rows how many the job wrote
+ * @param expiredBy the Unix second by which the job judged what had expired
  */
 public record StampFile(
     @Nullable String logId,
@@ -42,7 +43,8 @@ public record StampFile(
     @Nullable String point,
     @Nullable Map<String, Long> offsets,
     Map<String, Integer> epochs,
-    @Nullable Long rows) {
+    @Nullable Long rows,
+    @Nullable Long expiredBy) {
   /** In a folder of parts, a name that starts so is no part. */
   public static final String NAME = "_stamp.json";
 
@@ -92,7 +94,8 @@ public record StampFile(
             other.point,
             other.offsets,
             other.epochs,
-            rows));
+            rows,
+            expiredBy));
   }
 
   /** Writes it into a folder, which is made if need be. */
@@ -124,6 +127,7 @@ public record StampFile(
     Map<String, Long> offsets = null;
     Map<String, Long> epochs = Map.of();
     Long rows = null;
+    Long expiredBy = null;
     var seen = new HashSet<String>();
     for (String field; (field = in.nextName()) != null; ) {
       in.nextToken();
@@ -143,6 +147,7 @@ public record StampFile(
         case "point" -> point = text(in, field);
         case "position" -> position = ChangeJson.readLong(in, "position");
         case "rows" -> rows = ChangeJson.readLong(in, "rows");
+        case "expired_by" -> expiredBy = ChangeJson.readLong(in, field);
         case "offsets" -> offsets = offsets(in, 0);
         case "next_offsets" -> offsets = offsets(in, 1);
         case "leader_epochs" -> epochs = offsets(in, 0);
@@ -160,7 +165,8 @@ public record StampFile(
         point,
         offsets,
         known(epochs, offsets),
-        rows);
+        rows,
+        expiredBy);
   }
 
   /** Kafka gives -1 for an epoch that it does not know. */

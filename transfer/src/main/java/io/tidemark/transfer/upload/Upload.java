@@ -55,6 +55,7 @@ public final class Upload {
         request.checksParts() ? files.stream().map(TableFile::path).toList() : List.of();
     UUID series = UUID.randomUUID();
     Attempt before = null;
+    int stayedDown = 0;
     var died = new HashSet<URI>();
     for (int number = 1; ; number++) {
       var attempt =
@@ -93,6 +94,11 @@ public final class Upload {
           }
           // The build may be the cause, and must then cost the cluster no second origin.
           moveOn = refusesConnections(failed, Collections.min(List.of(left(), RESTART)));
+          if (moveOn && ++stayedDown > 1) {
+            throw unknown(
+                failed
+                    + " is the second origin that stopped while it took this build and stayed down, so no other is given it. See their logs");
+          }
         }
         origins.prefer(
             urls.get((urls.indexOf(failed) + (moveOn ? 1 : 0)) % urls.size()).toString());

@@ -127,7 +127,7 @@ Waiting for that would keep the bad build served on every host, to spare one tha
 | A rollback on 0.3.0 | **No proof.** It holds only until the three publishes are done, and nothing sees to it that they are | One command for the way back, which succeeds only once the old table is out of reach |
 | [A left-out row](bugs/left-out-row-returned-behind-a-lagging-delete.md) | Holds only because no stamp says when its job judged expiry. It takes no fault | Nothing. Both are now refused, unless the job gives that time |
 | [A row that a second run leaves out](bugs/kept-edits-reached-too-far.md) | **No proof.** It gives no two runs | Nothing. The row is now read from the earlier version, or the build is refused |
-| [Old increments after a restore](bugs/restore-counts-old-increments-in-the-next-window.md) | Holds for a source that gives only deadlines, and not for Kafka | The third design there |
+| [Old increments after a restore](bugs/restore-counts-old-increments-in-the-next-window.md) | Holds for a source that gives only deadlines, and not for Kafka | The third design there drops increments after an election or a sweep. Keep the log's time back until the feeds have caught up |
 | [One of three dead](bugs/restart-with-one-origin-dead-stops-writes.md) | Holds. It refuses both | |
 | [A lost list of erased keys](bugs/list-of-erased-keys-had-one-copy.md) | Holds with no recent backup and no log. It refuses both | A backup now rebuilds it. So could a log that reaches back to the first erasure |
 | [Wrong stamps and short builds](bugs/wrong-stamps-and-short-builds-pass.md) | As for a typed position and a lost part | |

@@ -56,6 +56,6 @@ Five members did not finish in ten minutes, even with one bit a state, and rest 
 
 ## What is still assumed
 
-- Two stray disks of three outvote the third, if that restarts too. It is the mirror image of one stray disk.
+- Two stray disks of three [no longer](bugs/stray-disks-outvoted-the-good-one.md) outvote the third.
 - A journal of 0.3.0 has no epochs, so two histories that parted before the upgrade are told apart only once a majority has gone on with epochs.
 - A log remembers 10,000 leaders. It [no longer](bugs/entry-of-a-forgotten-leader-was-believed.md) believes an entry from before those.

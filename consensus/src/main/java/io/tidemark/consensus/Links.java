@@ -40,7 +40,9 @@ import org.jspecify.annotations.Nullable;
  * tells the peer that this process may have died.
  *
  * <p>If the log and the settings give a peer different addresses, they are tried in turn. Either
- * may be out of date.
+ * may be out of date. A process at the settings' address is sent nothing until it has shown that
+ * its own log gives it the logged address. A peer whose disk was carried elsewhere can. One that has
+ * been replaced cannot, as it never got the entry that named its heir.
  *
  * <p>Only the process that answers at a peer's address speaks for that peer. Another of that name,
  * such as one that was removed while it was frozen, is ignored and told so.
@@ -81,6 +83,12 @@ final class Links {
 
     /** A peer, which knows these members, reaches another process under this member's name. */
     void onNamesake(Members theirs);
+
+    /** Those of this member's log, whatever it has heard of later ones. */
+    Members loggedMembers();
+
+    /** A question whose answer repeats this number, and has the members of the answerer's log. */
+    Envelope question(long nonce);
   }
 
   private final Env env;
@@ -125,27 +133,15 @@ final class Links {
   }
 
   private Outgoing add(String name, String address) {
-    var out =
-        new Outgoing(name, address, settings.founders().addresses().getOrDefault(name, address));
+    var out = new Outgoing(name, address);
     outgoing.add(out);
     return out;
   }
 
-  /** What answers at the address in the settings may be a namesake that has taken its place. */
-  private void seekAtLoggedAddress(String peer) {
-    for (Outgoing out : outgoing) {
-      if (out.peer.equals(peer) && !out.address.equals(addresses.get(peer))) {
-        out.drop();
-        out.answered = false;
-        out.dial(env.clock().nanos());
-      }
-    }
-  }
-
-  /** The address at which that peer answers, or is being tried. */
+  /** The address at which that peer was found, or else the logged one. */
   @Nullable String addressOf(String peer) {
     Pair pair = pairs.get(peer);
-    return pair == null ? null : pair.prompt.address;
+    return pair == null ? null : pair.prompt.verifiedAddress();
   }
 
   /** Until the members have changed, all must have been told the same ones. */
@@ -244,8 +240,13 @@ final class Links {
 
   private final class Outgoing implements Link.Receiver {
     private final String peer;
+    private final String loggedAddress;
     private String address;
-    private String otherAddress;
+
+    /** Whether what listens at the address counts as the peer. */
+    private boolean verified = true;
+
+    private @Nullable Long nonce;
     private boolean answered = true;
     private long answerer;
     private long answeredAt;
@@ -260,14 +261,26 @@ final class Links {
 
     private String problem = "no answer yet";
 
-    Outgoing(String peer, String address, String otherAddress) {
-      this.otherAddress = otherAddress;
+    /** Why the last process at the settings' address was not taken for the peer, or empty. */
+    private String rejection = "";
+
+    Outgoing(String peer, String loggedAddress) {
       this.peer = peer;
-      this.address = address;
+      this.loggedAddress = loggedAddress;
+      this.address = loggedAddress;
+    }
+
+    /** The link that seeks the peer. The others go where it has found it. */
+    private Outgoing prompt() {
+      return Objects.requireNonNull(pairs.get(peer)).prompt;
+    }
+
+    String verifiedAddress() {
+      return verified ? address : loggedAddress;
     }
 
     void send(Envelope envelope) {
-      if (link != null) {
+      if (link != null && verified) {
         unsent.add(envelope);
         flush();
       }
@@ -288,7 +301,7 @@ final class Links {
     }
 
     void review(long now) {
-      if (now >= deadline) {
+      if (now >= deadline || !verifiedAddress().equals(prompt().verifiedAddress())) {
         drop();
         dial(now);
       }
@@ -296,18 +309,19 @@ final class Links {
     }
 
     void dial(long now) {
-      if (equals(striped.get(peer)) && !Objects.requireNonNull(pairs.get(peer)).prompt.isUp()) {
+      if (equals(striped.get(peer)) && !prompt().isUp()) {
         return; // Two connections are enough to find out when a dead peer is back.
       }
-      if (!answered) {
-        String tried = address;
-        address = otherAddress;
-        otherAddress = tried;
+      if (!equals(prompt())) {
+        address = prompt().verifiedAddress();
+      } else {
+        if (!answered) {
+          String given = settings.founders().addresses().getOrDefault(peer, loggedAddress);
+          address = address.equals(loggedAddress) ? given : loggedAddress;
+        }
+        verified = address.equals(loggedAddress);
       }
-      if (members.removed().containsValue(address) && !address.equals(addresses.get(peer))) {
-        // The settings name a removed origin, which must not answer for the heir of its name.
-        address = otherAddress;
-      }
+      nonce = null;
       answered = false;
       answerer = 0;
       if (equals(striped.get(peer))) {
@@ -317,6 +331,20 @@ final class Links {
         link = connect(this, out -> out.bool(8, true));
       }
       deadline = now + CONNECT_NANOS;
+    }
+
+    /** Takes the members that the process at the settings' address has in its log. */
+    void verify(Members theirs) {
+      verified = theirs.isLoggedAt(peer, loggedAddress);
+      if (verified) {
+        onAnswered();
+      } else {
+        drop();
+        rejection =
+            "; the origin at %s may be a former %s. If it is the present one, run `tidemark origins add %2$s=%1$s`"
+                .formatted(address, peer);
+        onClose("no answer at " + loggedAddress);
+      }
     }
 
     private Link connect(Link.Receiver receiver, Consumer<FieldWriter> purpose) {
@@ -373,11 +401,26 @@ final class Links {
           inbox.onNamesake(theirs);
           return;
         }
+        if (!verified) {
+          verify(said.message(3, Members::read));
+          return;
+        }
       }
+      if (verified) {
+        onAnswered();
+      } else {
+        // Release 0.4.0 does not greet with its members, and must be asked.
+        nonce = Objects.requireNonNullElseGet(nonce, env.random()::nextLong);
+        Objects.requireNonNull(link).send(inbox.question(nonce).encode());
+      }
+    }
+
+    private void onAnswered() {
       answeredAt = env.clock().nanos();
       problem = "";
+      rejection = "";
       answered = true;
-      if (tripwire == null && equals(Objects.requireNonNull(pairs.get(peer)).prompt)) {
+      if (tripwire == null && equals(prompt())) {
         tripwire = new Tripwire(this);
       }
       deadline = env.clock().nanos() + SILENCE_NANOS;
@@ -419,7 +462,7 @@ final class Links {
   String obstacle(String peer) {
     return outgoing.stream()
         .filter(out -> out.peer.equals(peer) && !out.problem.isEmpty())
-        .map(out -> out.problem)
+        .map(out -> out.problem + out.rejection)
         .findFirst()
         .orElse("it listens, but no answer arrives: it may belong to another cluster");
   }
@@ -456,9 +499,22 @@ final class Links {
           // Raft itself tells guests from members, by the log id in each message.
           Envelope envelope = Envelope.decode(whole);
           if (envelope != null && rival() == null) {
-            inbox.receive(from, envelope);
+            receive(from, envelope);
           }
         }
+      }
+    }
+
+    private void receive(String peer, Envelope envelope) {
+      Pair pair = pairs.get(peer);
+      if (pair != null
+          && envelope.message() instanceof Message.Answer answer
+          && Objects.equals(pair.prompt.nonce, answer.nonce())) {
+        if (pair.prompt.link != null && !pair.prompt.verified) {
+          pair.prompt.verify(answer.members());
+        }
+      } else {
+        inbox.receive(peer, envelope);
       }
     }
 
@@ -496,7 +552,7 @@ final class Links {
     /** Only for a caller that names its process: an earlier release takes it for a refusal. */
     private byte[] word(@Nullable Members forNamesake) {
       var out = new Encoder().string("");
-      new FieldWriter(out).fixed(1, process).message(2, forNamesake, Members::write);
+      new FieldWriter(out).fixed(1, process).message(2, forNamesake, Members::write).message(3, inbox.loggedMembers()::write);
       return out.toBytes();
     }
 
@@ -515,10 +571,13 @@ final class Links {
       if (rival == null) {
         return;
       }
-      if (!rival.address.equals(addresses.get(rival.peer))) {
+      if (!rival.address.equals(rival.loggedAddress)) {
         if (!wasSought) {
+          // The rival may run on a copy of the caller's disk.
           wasSought = true;
-          seekAtLoggedAddress(rival.peer);
+          rival.drop();
+          rival.answered = false;
+          rival.dial(env.clock().nanos());
         }
       } else if (caller != 0
           && bundle == 0

@@ -181,7 +181,7 @@ public final class RaftDriver {
         });
   }
 
-  /** Where a peer answers, or is being tried; null if it is not known. */
+  /** Where a peer was found, or else its logged address; null if it is not known. */
   public @Nullable String addressOf(String peer) {
     return running == null ? null : running.addressOf(peer);
   }

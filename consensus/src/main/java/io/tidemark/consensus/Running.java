@@ -141,6 +141,7 @@ final class Running implements Output, Links.Inbox {
     long now = env.clock().nanos();
     links.excuse(Math.max(0, now - tickedAt - 2 * Raft.TICK.toNanos()));
     tickedAt = now;
+    links.keep(raft.addresses(), raft.members());
     links.tick(now, raft::distance);
     raft.tick(now);
     if (now >= spareAt && !preparing && raft.isStarted() && !journal.hasSpare()) {
@@ -160,6 +161,16 @@ final class Running implements Output, Links.Inbox {
   @Override
   public void onNamesake(Members theirs) {
     guard(() -> raft.onNamesake(theirs));
+  }
+
+  @Override
+  public Members loggedMembers() {
+    return raft.loggedMembers();
+  }
+
+  @Override
+  public Envelope question(long nonce) {
+    return raft.question(nonce);
   }
 
   @Override

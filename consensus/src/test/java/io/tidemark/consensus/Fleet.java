@@ -13,6 +13,9 @@ import io.tidemark.core.io.Network;
 import io.tidemark.core.io.Plane;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,6 +39,9 @@ final class Fleet {
   final List<String> names;
   final List<Origin> origins = new ArrayList<>();
   long snapshotBytes = 1 << 20;
+
+  /** Where the settings put a member from its next start, if not on the machine of its name. */
+  final Map<String, String> machines = new HashMap<>();
 
   /** 2,000 changes a second, of 100 bytes each. */
   int writeBytes = 800;
@@ -166,6 +172,9 @@ final class Fleet {
     Duration syncTime = Duration.ofMillis(1);
     double loss;
 
+    /** Whether it names neither its process nor its members as a link opens, like release 0.4.0. */
+    boolean greetsAsReleased;
+
     /** Its disk hangs for 200 ms at a time, and is quick for 20 ms in between. */
     boolean stalls;
 
@@ -202,7 +211,7 @@ final class Fleet {
               new Lossy(real),
               real.random());
       Map<String, String> addresses = new HashMap<>();
-      members.forEach(member -> addresses.put(member, sim.host(member).address()));
+      members.forEach(member -> addresses.put(member, sim.host(machines.getOrDefault(member, member)).address()));
       lastWrite = 0;
       var settings = new Settings(name, Members.founders(addresses), startWithout, snapshotBytes);
       driver = new RaftDriver(env, host.disk().folder("raft"), settings, this);
@@ -285,7 +294,23 @@ final class Fleet {
 
       @Override
       public void listen(Plane plane, Function<Link, Link.Receiver> acceptor) {
-        env.network().listen(plane, acceptor);
+        env.network().listen(plane, link -> acceptor.apply(greetsAsReleased ? mute(link) : link));
+      }
+
+      private static byte[] releasedGreeting(byte[] frame) {
+        FieldReader in = new Decoder(frame).format("greeting", 3).fields();
+        return FieldWriter.toBytes(
+            3,
+            out -> out.string(1, in.string(1)).strings(2, in.strings(2)).string(3, in.string(3)).uint(4, in.uint(4)).bool(6, in.bool(6)).bool(8, in.bool(8)));
+      }
+
+      private Link mute(Link link) {
+        return new LossyLink(env, link, () -> 0, () -> 0, _ -> false) {
+          @Override
+          public void send(byte[] frame) {
+            super.send(new byte[0]);
+          }
+        };
       }
 
       @Override
@@ -300,6 +325,14 @@ final class Fleet {
               mostQueuedBytes = Math.max(mostQueuedBytes, link.queuedBytes());
               return stallsBefore(frame);
             }) {
+          private boolean greeted;
+
+          @Override
+          public void send(byte[] frame) {
+            super.send(greetsAsReleased && !greeted ? releasedGreeting(frame) : frame);
+            greeted = true;
+          }
+
           @Override
           public void becomeTripwire() {
             tripwires.add(this);

@@ -259,22 +259,6 @@ class RaftDriverTest {
     awaitCaughtUp(fleet, followers.getLast());
   }
 
-  /** As when all are restored from their disks on other machines. */
-  @Test
-  void membersAreFoundAtTheAddressesGivenIfThoseInTheLogAreOutOfDate() {
-    var fleet = new Fleet(seed, 3).settle();
-    Origin moved = fleet.follower();
-    RaftDriver leader = fleet.leader().driver;
-    assertThat(
-            leader.change(
-                leader.status().members().with(moved.name, fleet.sim.host("elsewhere").address())))
-        .isTrue();
-    fleet.sim.runFor(ofSeconds(1));
-    fleet.origins.forEach(Origin::start);
-    awaitCaughtUp(fleet, moved);
-    assertThat(moved.status().members().version()).isOne();
-  }
-
   @Test
   void aFolderOfOtherMembersIsRefused() {
     var fleet = new Fleet(seed, 3).settle();

@@ -15,8 +15,31 @@ final class Answers {
   private final Self self;
   private final Map<String, Answer> byPeer = new TreeMap<>();
 
+  /** Where the peers were asked. */
+  private Map<String, String> addresses;
+
   Answers(Self self) {
     this.self = self;
+    this.addresses = self.contacts.addresses();
+  }
+
+  /**
+   * Drops each answer that may be from a former member, as its name has turned out to be at another
+   * address. Says whether any name has.
+   */
+  boolean followMoves() {
+    Map<String, String> before = addresses;
+    addresses = self.contacts.addresses();
+    boolean moved = false;
+    for (Map.Entry<String, String> now : addresses.entrySet()) {
+      String address = now.getValue();
+      if (!address.equals(before.getOrDefault(now.getKey(), address))) {
+        moved = true;
+        byPeer.computeIfPresent(
+            now.getKey(), (peer, answer) -> answer.members().isLoggedAt(peer, address) ? answer : null);
+      }
+    }
+    return moved;
   }
 
   void put(String peer, Answer answer) {
@@ -50,6 +73,19 @@ final class Answers {
   boolean isForked(String peer) {
     Answer answer = ofThisLog(peer);
     return answer != null && answer.fit().forksFrom(answer.log().fitOf(self.log));
+  }
+
+  /** Whether that peer is through its own safe start, in whichever history. */
+  boolean hasStarted(String peer) {
+    Answer answer = ofThisLog(peer);
+    return answer != null && answer.started();
+  }
+
+  /** Whether a voter is of another history, while no majority runs in this member's. */
+  boolean showUndecidedFork(Members members) {
+    return members.names().stream()
+            .anyMatch(peer -> members.counts(peer) && isForked(peer) && !isWaived(peer))
+        && !members.isMajority(peer -> hasStarted(peer) && !isForked(peer));
   }
 
   /**

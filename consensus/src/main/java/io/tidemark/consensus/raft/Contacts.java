@@ -51,7 +51,7 @@ final class Contacts {
   }
 
   void onIntroduction(String from, Members members) {
-    String address = members.addresses().getOrDefault(from, members.removed().get(from));
+    String address = members.lastAddressOf(from);
     boolean news = address != null && !address.equals(callers.putLast(from, address));
     if (callers.size() > 2 * Members.MAX) {
       callers.pollFirstEntry();
@@ -108,7 +108,7 @@ final class Contacts {
     Stream.of(asked, introduced, logged)
         .sorted(Comparator.comparingLong(Members::version))
         .forEach(members -> {
-          all.putAll(members.removedByName());
+          all.putAll(members.removed());
           all.putAll(members.addresses());
         });
     all.remove(self);

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who the members are, and who of them must agree. A set holds from the moment that it is in a log.
@@ -33,9 +34,6 @@ public record Members(
   /** Five, and room to replace two. */
   public static final int MAX = 7;
 
-  /** Marks a removed member whose name has passed to another address. */
-  private static final String REUSED = " before ";
-
   /** All that one knows who waits to be added. Nothing is a majority of them. */
   public static final Members NONE = founders(Map.of());
 
@@ -50,16 +48,19 @@ public record Members(
     return new Members(0, addresses, addresses.keySet(), Set.of(), false, Map.of());
   }
 
-  /** The removed ones that can still be called by their names. */
-  Map<String, String> removedByName() {
-    var named = new TreeMap<>(removed);
-    named.keySet().removeIf(name -> name.contains(REUSED));
-    return named;
-  }
-
   /** Voters and learners, in order. */
   public Set<String> names() {
     return addresses.keySet();
+  }
+
+  /** Of a member, or of one that was lately removed. */
+  @Nullable String lastAddressOf(String name) {
+    return addresses.getOrDefault(name, removed.get(name));
+  }
+
+  /** Whether these come from a log, and give that name that address. */
+  public boolean isLoggedAt(String name, String address) {
+    return version > 0 && address.equals(lastAddressOf(name));
   }
 
   /** Whether that member counts in either set. */
@@ -107,10 +108,6 @@ public record Members(
     next.put(name, address);
     var gone = new LinkedHashMap<>(removed);
     gone.entrySet().removeIf(old -> old.getKey().equals(name) || old.getValue().equals(address));
-    String former = removed.get(name);
-    if (former != null && !former.equals(address)) {
-      gone.put(name + REUSED + version, former);
-    }
     return new Members(version + 1, next, voters, earlierVoters, false, gone);
   }
 

@@ -367,6 +367,16 @@ public final class Raft {
         && members().equals(self.members());
   }
 
+  /** The last that its own log has. */
+  public Members loggedMembers() {
+    return self.members();
+  }
+
+  /** The safe start's question, for a caller that takes the answer itself. */
+  public Envelope question(long nonce) {
+    return self.envelope(new Ask(self.life, nonce, self.outline()));
+  }
+
   /** Where to reach all that it may send to, by name. */
   public Map<String, String> addresses() {
     return self.contacts.addresses();

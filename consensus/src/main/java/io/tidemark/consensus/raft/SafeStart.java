@@ -28,8 +28,10 @@ import org.jspecify.annotations.Nullable;
  * other id has only borrowed it, and gives it up once no peer has entries of that log.
  *
  * <p>Members that all went back to old disks have abandoned a history, and a disk of it may turn up
- * later. An answer from another history than this member's counts as none. If a majority gives such
- * answers, this member's is the abandoned one, and it disowns its journal.
+ * later. An answer from another history than this member's counts as none. If a majority that has
+ * started gives such answers, this member's is the abandoned one, and it disowns its journal. Disks
+ * alone outvote nobody, as most of them may be the wrong ones: while no majority has started, a
+ * member that hears of another history waits for the operator.
  */
 final class SafeStart {
   private static final long ASK_EVERY = 50 * MS;
@@ -118,6 +120,7 @@ final class SafeStart {
   void tick() {
     if (isAsking() && self.time.now() >= askAt) {
       askAt = self.time.now() + ASK_EVERY;
+      followMoves();
       for (String peer : self.peers()) {
         self.send(peer, new Ask(self.life, nonce, self.outline()));
       }
@@ -159,14 +162,22 @@ final class SafeStart {
   }
 
   void onAnswer(String from, Answer answer) {
+    followMoves();
     if (answer.nonce() == nonce && isAsking()) {
       answers.put(from, answer);
       review();
     }
   }
 
+  /** The answer from a peer's former address may still be on its way. */
+  private void followMoves() {
+    if (answers.followMoves()) {
+      nonce = self.random.nextLong();
+    }
+  }
+
   private void review() {
-    if (isMajority(answers::isForked)) {
+    if (isMajority(peer -> answers.isForked(peer) && answers.hasStarted(peer))) {
       disown(Disowned.FORKED);
     } else if (!started && isMajority(answers::isPastEarlierRelease)) {
       disown(Disowned.WITHOUT_EPOCHS);
@@ -197,7 +208,9 @@ final class SafeStart {
     }
     Members newest = answers.newestMembers();
     self.contacts.ask(newest);
+    followMoves();
     if (self.logId() == null
+        || (!started && answers.showUndecidedFork(newest))
         || (newest.voters().equals(Set.of(self.name)) && self.time.now() < LONE_WAIT)
         || !answers.areEnough(newest, self.time.since(askingSince) < GRACE)) {
       return;

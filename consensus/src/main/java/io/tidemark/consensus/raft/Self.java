@@ -174,9 +174,11 @@ final class Self {
   }
 
   void send(String to, Message message) {
-    out.send(
-        to,
-        new Envelope(cluster(), incarnations.getOrDefault(name, 0L), log.last().epoch(), message));
+    out.send(to, envelope(message));
+  }
+
+  Envelope envelope(Message message) {
+    return new Envelope(cluster(), incarnations.getOrDefault(name, 0L), log.last().epoch(), message);
   }
 
   String obstacle(String peer) {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -19,6 +21,36 @@ class AbandonedHistoryScriptsTest {
       site.abandoned = true;
       site.start();
     }
+  }
+
+  /** They are through their safe start, and need have no leader yet. */
+  private static void restartAndAwait(Script s, List<Site> sites) {
+    s.restart(sites.toArray(Site[]::new));
+    s.await("they start", () -> sites.stream().allMatch(site -> site.raft.isStarted()));
+  }
+
+  /** So many wrong disks look just like as many right ones. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 2", "5, 1", "5, 2", "5, 3", "5, 4"})
+  void ifAllRestartNoNumberOfDisksOutvotesAnother(int size, int wrong) {
+    var s = new Script(size);
+    var disks = s.abandon(3, 3);
+    s.favour(null);
+    s.sites.forEach(Site::start);
+    EntryId saved = s.saveEverywhere();
+    s.restart(s.sites.toArray(Site[]::new));
+    List<Site> strays = s.sites.subList(size - wrong, size);
+    give(disks, strays.toArray(Site[]::new));
+    s.pass(5000);
+    for (Site site : s.sites) {
+      assertThat(site.events).doesNotContain(Event.DISOWNED_ITS_JOURNAL);
+      assertThat(site.raft.status().waitingFor()).contains("its log is of another history");
+    }
+
+    strays.forEach(site -> site.swapDisk(Map.of()));
+    strays.forEach(Site::start);
+    s.saveEverywhere();
+    assertThat(s.sites).allMatch(site -> site.synced.holds(saved));
   }
 
   /** With no restart both histories use the same term, and 40 writes reach a snapshot. */
@@ -38,7 +70,7 @@ class AbandonedHistoryScriptsTest {
       saved = s.saveEverywhere();
     }
     if (allRestart) {
-      s.restart(s.sites.toArray(Site[]::new));
+      restartAndAwait(s, s.sites);
     }
     give(disks, s.c);
     s.saveEverywhere();
@@ -69,7 +101,7 @@ class AbandonedHistoryScriptsTest {
     write(s, 5);
     EntryId saved = others.getFirst().applied;
     if (othersRestart) {
-      s.restart(others.toArray(Site[]::new));
+      restartAndAwait(s, others);
     }
 
     stray.resume();
@@ -188,5 +220,20 @@ class AbandonedHistoryScriptsTest {
     var later = new Outline(new EntryId(2, 77, 7), first, first);
     assertThat(new Solo(later, earlier, 1, 1).raft.isStarted()).isTrue();
     assertThat(new Solo(later, later, 1, 1).raft.disowned()).isEqualTo(Disowned.WITHOUT_EPOCHS);
+  }
+
+  @Test
+  @ExpectedToFail("before release 0.4.0, only a term and an index named an entry")
+  void aJournalWithoutEpochsIsToldFromAnotherOfTheSameTerms() {
+    Log ours = logWithoutEpochs((byte) 1);
+    Log theirs = logWithoutEpochs((byte) 2);
+    var committed = new Outline(theirs.last(), theirs.last(), theirs.anchor());
+    assertThat(committed.fitOf(ours)).isNotEqualTo(Outline.Fit.HOLDS);
+  }
+
+  private static Log logWithoutEpochs(byte write) {
+    var log = new Log(Stored.EMPTY, Members.NONE);
+    log.append(new LogEntry(1, new byte[] {write}));
+    return log;
   }
 }

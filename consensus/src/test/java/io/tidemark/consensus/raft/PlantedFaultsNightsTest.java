@@ -107,12 +107,14 @@ class PlantedFaultsNightsTest {
                 "Ballot.NOBODY",
                 "term == self.term() ? self.storage.ballot().vote() : null"),
         new Plant("an answer from another history counts")
-            .edit("raft/Answers", "isForked(peer) ? null : ofThisLog(peer)", "ofThisLog(peer)"),
+            .edit("raft/Answers", "isForked(peer) ? null : ofThisLog(peer)", "ofThisLog(peer)")
+            .edit("raft/SafeStart", "answers.showUndecidedFork(newest)", "false"),
         new Plant("one peer of another history outvotes a member")
             .edit(
                 "raft/SafeStart",
                 "self.members().isMajority(against)",
-                "self.peers().stream().anyMatch(against)"),
+                "self.peers().stream().anyMatch(against)")
+            .edit("raft/SafeStart", "&& answers.hasStarted(peer)", ""),
         new Plant("a leader's epoch follows from its term")
             .edit("raft/Leader", "self.random.nextLong(1, Long.MAX_VALUE)", "self.term()"),
         new Plant("a change of voters needs only the new majority")

@@ -390,7 +390,9 @@ public final class Storm implements LongFunction<Map<String, Long>> {
         site.resume();
         site.start();
       }
-      if (undecided) {
+      long running =
+          sites.stream().filter(site -> !site.abandoned && site.isUp() && site.raft.isStarted()).count();
+      if (undecided || (2 * running < sites.size() && sites.stream().anyMatch(site -> site.abandoned))) {
         sim.runFor(Duration.ofSeconds(2));
         sites.stream().filter(site -> site.abandoned).forEach(this::emptyAsTold);
       }

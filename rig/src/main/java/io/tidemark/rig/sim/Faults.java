@@ -323,7 +323,7 @@ final class Faults {
     }
   }
 
-  /** Does as the origins ask when no majority of them has seen either history. */
+  /** Does as the origins ask when no majority of them runs in either history. */
   void settleUndecidedFork() {
     List<Origin> running =
         fleet.origins().stream()

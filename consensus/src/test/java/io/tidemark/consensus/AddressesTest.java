@@ -1,0 +1,150 @@
+package io.tidemark.consensus;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.consensus.Fleet.Origin;
+import io.tidemark.consensus.raft.Members;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+
+/** The log and the settings give a member different addresses. */
+class AddressesTest {
+  enum Succession {
+    MOVED,
+    REUSED,
+    REUSED_BEFORE_MANY_REMOVALS
+  }
+
+  private final Fleet fleet = new Fleet(1, 3);
+
+  @CartesianTest
+  void aFormerMemberNeverVotesInPlaceOfItsHeir(
+      @CartesianTest.Enum Succession succession,
+      @Values(booleans = {false, true}) boolean emptied,
+      @Values(booleans = {false, true}) boolean released) {
+    Origin former = fleet.settle().follower();
+    Origin heir = replace(former, succession);
+    if (emptied) {
+      former.host.disk().wipe();
+    }
+    former.greetsAsReleased = released;
+    Origin leader = fleet.leader();
+    assertNothingIsSavedWith(former, heir);
+    assertThat(former.status().started()).isFalse();
+    assertThat(leader.driver.addressOf(heir.name)).isEqualTo(heir.host.address());
+    assertThat(leader.driver.obstacle(heir.name)).contains("may be a former " + heir.name);
+
+    fleet.origins.forEach(Origin::start);
+    awaitCaughtUp(heir);
+  }
+
+  @Test
+  @ExpectedToFail("it looks like the heir, carried back to that machine")
+  void norDoesItOnACopyOfItsHeirsDisk() {
+    Origin former = fleet.settle().follower();
+    Origin heir = replace(former, Succession.MOVED);
+    former.host.disk().restore(heir.host.disk().copy());
+    assertNothingIsSavedWith(former, heir);
+  }
+
+  /** The heir alone may have a write that it saved with the emptied member. */
+  @Test
+  void norDoesItAnswerForItsHeirToAMemberThatKnowsOnlyItsSettings() {
+    Origin former = fleet.settle().follower();
+    Origin heir = replace(former, Succession.MOVED);
+    Origin emptied = fleet.follower();
+    fleet.sim.network().isolate(heir.host);
+    emptied.host.kill();
+    emptied.host.disk().wipe();
+    Origin leader = fleet.leader();
+    leader.host.pause();
+    former.start();
+    emptied.start();
+    fleet.sim.runFor(ofSeconds(1));
+    leader.host.resume();
+    fleet.sim.runFor(ofSeconds(10));
+    assertThat(emptied.status().started()).isFalse();
+
+    fleet.sim.network().heal();
+    awaitCaughtUp(emptied);
+  }
+
+  /** As when all are restored from their disks on other machines. */
+  @CartesianTest
+  void membersAreFoundAtTheAddressesGivenIfThoseInTheLogAreOutOfDate(
+      @Values(ints = {1, 3}) int carried, @Values(booleans = {false, true}) boolean released) {
+    fleet.settle();
+    change(members -> members.with("a", members.addresses().get("a")));
+    fleet.origins.forEach(origin -> origin.host.kill());
+    for (int i = 0; i < carried; i++) {
+      Origin before = fleet.origins.get(i);
+      Origin after = fleet.new Origin(before.name, "new-" + before.name);
+      after.host.disk().restore(before.host.disk().copy());
+      fleet.origins.set(i, after);
+      fleet.machines.put(after.name, after.host.name());
+    }
+    fleet.origins.getFirst().greetsAsReleased = released;
+    fleet.origins.forEach(Origin::start);
+    long target = fleet.saved() + 1;
+    fleet.sim.runUntil(
+        () -> fleet.origins.stream().allMatch(origin -> origin.lastWrite >= target), ofSeconds(3));
+    assertThat(fleet.origins).allMatch(origin -> origin.status().members().version() == 1);
+  }
+
+  /** Leaves the leader with the former member alone. The other two could be a majority. */
+  private void assertNothingIsSavedWith(Origin former, Origin heir) {
+    Origin third = fleet.follower();
+    heir.host.kill();
+    former.start();
+    fleet.sim.runFor(ofSeconds(5));
+    third.host.kill();
+    fleet.sim.runFor(ofMillis(100));
+    long saved = fleet.saved();
+    fleet.sim.runFor(ofSeconds(5));
+    assertThat(fleet.saved()).as("writes saved").isEqualTo(saved);
+  }
+
+  private Origin replace(Origin former, Succession succession) {
+    former.host.kill();
+    Origin heir = fleet.new Origin(former.name, "new");
+    fleet.origins.remove(former);
+    if (succession != Succession.MOVED) {
+      change(members -> members.without(former.name));
+    }
+    change(members -> members.with(heir.name, heir.host.address()));
+    fleet.origins.add(heir);
+    heir.start();
+    awaitCaughtUp(heir);
+    if (succession != Succession.MOVED) {
+      change(members -> members.promoting(heir.name));
+    }
+    for (int i = 0; succession == Succession.REUSED_BEFORE_MANY_REMOVALS && i <= Members.MAX; i++) {
+      String learner = "learner-" + i;
+      change(members -> members.with(learner, fleet.sim.host(learner).address()));
+      change(members -> members.without(learner));
+    }
+    fleet.origins.forEach(Origin::start);
+    fleet.sim.runFor(ofSeconds(2));
+    heir.driver.handOver(_ -> true);
+    fleet.sim.runFor(ofSeconds(1));
+    return heir;
+  }
+
+  private void change(UnaryOperator<Members> change) {
+    Origin leader = fleet.leader();
+    fleet.sim.runFor(ofMillis(100));
+    assertThat(leader.driver.change(change.apply(leader.status().members()))).isTrue();
+    fleet.sim.runFor(ofMillis(100));
+  }
+
+  private void awaitCaughtUp(Origin origin) {
+    long target = fleet.saved() + 1;
+    fleet.sim.runUntil(() -> origin.lastWrite >= target, ofSeconds(15));
+  }
+}

@@ -1,5 +1,5 @@
 """Of five origins one is frozen while the others go back to old copies and save new writes. It then thaws, with the abandoned
-history in its memory. No write that was saved since may be lost, and no other origin may exit.
+history in its memory. No write that was saved since may be lost, and no origin may exit.
 WHO=follower freezes one that does not lead. RESTARTS raises its term."""
 import os
 import time
@@ -44,7 +44,7 @@ def test(c):
                 o.start()
         return [js(o.call("/v1/read", {"keys": ["a", "b"]}, t=2)[1]).get("rows") for o in c.origins]
 
-    held = until(lambda: rows() == [[{"n": "0"}, {"n": "5"}]] * 5, 30) and exited <= {frozen.name}
+    held = until(lambda: rows() == [[{"n": "0"}, {"n": "5"}]] * 5, 30) and not exited
     note([o.brief() for o in c.origins])
     return held, "held" if held else f"BROKEN: wanted a=0 and b=5 everywhere: {rows()}; exited: {exited}"
 

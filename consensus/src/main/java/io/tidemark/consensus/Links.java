@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the log and the settings give a peer different addresses, they are tried in turn. Either
  * may be out of date. A process at the settings' address is sent nothing until it has shown that
- * its own log gives it the logged address. A peer whose disk was carried elsewhere can. One that has
- * been replaced cannot, as it never got the entry that named its heir.
+ * its own log gives it the logged address. A peer whose disk was carried elsewhere can. One that
+ * has been replaced cannot, as it never got the entry that named its heir.
  *
  * <p>Only the process that answers at a peer's address speaks for that peer. Another of that name,
  * such as one that was removed while it was frozen, is ignored and told so.
@@ -552,7 +552,10 @@ final class Links {
     /** Only for a caller that names its process: an earlier release takes it for a refusal. */
     private byte[] word(@Nullable Members forNamesake) {
       var out = new Encoder().string("");
-      new FieldWriter(out).fixed(1, process).message(2, forNamesake, Members::write).message(3, inbox.loggedMembers()::write);
+      new FieldWriter(out)
+          .fixed(1, process)
+          .message(2, forNamesake, Members::write)
+          .message(3, inbox.loggedMembers()::write);
       return out.toBytes();
     }
 

@@ -6,6 +6,9 @@ import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Message;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Status;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Rope;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
@@ -13,9 +16,6 @@ import io.tidemark.core.io.Network;
 import io.tidemark.core.io.Plane;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -211,7 +211,8 @@ final class Fleet {
               new Lossy(real),
               real.random());
       Map<String, String> addresses = new HashMap<>();
-      members.forEach(member -> addresses.put(member, sim.host(machines.getOrDefault(member, member)).address()));
+      members.forEach(member ->
+          addresses.put(member, sim.host(machines.getOrDefault(member, member)).address()));
       lastWrite = 0;
       var settings = new Settings(name, Members.founders(addresses), startWithout, snapshotBytes);
       driver = new RaftDriver(env, host.disk().folder("raft"), settings, this);
@@ -301,7 +302,13 @@ final class Fleet {
         FieldReader in = new Decoder(frame).format("greeting", 3).fields();
         return FieldWriter.toBytes(
             3,
-            out -> out.string(1, in.string(1)).strings(2, in.strings(2)).string(3, in.string(3)).uint(4, in.uint(4)).bool(6, in.bool(6)).bool(8, in.bool(8)));
+            out ->
+                out.string(1, in.string(1))
+                    .strings(2, in.strings(2))
+                    .string(3, in.string(3))
+                    .uint(4, in.uint(4))
+                    .bool(6, in.bool(6))
+                    .bool(8, in.bool(8)));
       }
 
       private Link mute(Link link) {

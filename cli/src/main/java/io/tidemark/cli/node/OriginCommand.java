@@ -8,8 +8,8 @@ import io.tidemark.net.Tripwires;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.node.RunningNode;
 import io.tidemark.publish.build.HeapTarget;
-import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
+import io.tidemark.server.origin.RestartingOrigin;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -151,7 +151,7 @@ public final class OriginCommand extends NodeCommand {
     peers.forEach((member, address) -> addresses.put(member, address.toString()));
     HeapTarget.set();
     Tripwires.start();
-    return OriginNode.start(
+    return new RestartingOrigin(
         options(
             Role.ORIGIN, joinUrls(), credentials == null ? null : Credentials.load(credentials)),
         new OriginOptions(

@@ -36,7 +36,8 @@ final class Answers {
       if (!address.equals(before.getOrDefault(now.getKey(), address))) {
         moved = true;
         byPeer.computeIfPresent(
-            now.getKey(), (peer, answer) -> answer.members().isLoggedAt(peer, address) ? answer : null);
+            now.getKey(),
+            (peer, answer) -> answer.members().isLoggedAt(peer, address) ? answer : null);
       }
     }
     return moved;

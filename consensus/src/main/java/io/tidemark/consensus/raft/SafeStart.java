@@ -88,13 +88,10 @@ final class SafeStart {
     return self.time.since(suspectedAt) < SUSPICION_LASTS;
   }
 
-  /**
-   * Once the machine has been given entries of one history, only a new process can take another.
-   */
+  /** Once the machine has been given entries of one history, only a new one can take another. */
   private void disown(Disowned why) {
     if (self.hasJoined()) {
-      throw new IllegalStateException(
-          "the other origins have gone on in a history that lacks what this one committed. Started again, it gives its log up and copies theirs");
+      throw new AbandonedHistoryException();
     }
     self.note(Event.DISOWNED_ITS_JOURNAL);
     disowned = why;

@@ -178,7 +178,8 @@ final class Self {
   }
 
   Envelope envelope(Message message) {
-    return new Envelope(cluster(), incarnations.getOrDefault(name, 0L), log.last().epoch(), message);
+    return new Envelope(
+        cluster(), incarnations.getOrDefault(name, 0L), log.last().epoch(), message);
   }
 
   String obstacle(String peer) {

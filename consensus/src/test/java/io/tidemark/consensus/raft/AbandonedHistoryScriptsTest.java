@@ -1,15 +1,14 @@
 package io.tidemark.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -111,21 +110,6 @@ class AbandonedHistoryScriptsTest {
     s.await("it catches up", () -> stray.isUp() && Script.log(stray).holds(saved));
     s.pass(2000);
     assertThat(others).noneMatch(site -> site.events.contains(Event.DISOWNED_ITS_JOURNAL));
-  }
-
-  @Test
-  @ExpectedToFail("only a new process can take another history")
-  void oneThatRanOnCatchesUpWithoutARestart() {
-    var s = new Script(5, 16 << 10);
-    s.sites.forEach(site -> site.foreign = true);
-    var copies = s.sites.stream().map(Site::backUp).toList();
-    write(s, 30);
-    s.e.pause();
-    give(copies, s.a, s.b, s.c, s.d);
-    s.await("the others have a leader", () -> s.a.raft.isLeading());
-    write(s, 5);
-    s.e.resume();
-    assertThatCode(() -> s.pass(5000)).doesNotThrowAnyException();
   }
 
   private static void write(Script s, int count) {

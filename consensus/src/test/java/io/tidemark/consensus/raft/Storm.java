@@ -391,8 +391,11 @@ public final class Storm implements LongFunction<Map<String, Long>> {
         site.start();
       }
       long running =
-          sites.stream().filter(site -> !site.abandoned && site.isUp() && site.raft.isStarted()).count();
-      if (undecided || (2 * running < sites.size() && sites.stream().anyMatch(site -> site.abandoned))) {
+          sites.stream()
+              .filter(site -> !site.abandoned && site.isUp() && site.raft.isStarted())
+              .count();
+      if (undecided
+          || (2 * running < sites.size() && sites.stream().anyMatch(site -> site.abandoned))) {
         sim.runFor(Duration.ofSeconds(2));
         sites.stream().filter(site -> site.abandoned).forEach(this::emptyAsTold);
       }

@@ -56,6 +56,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -77,10 +78,16 @@ public final class OriginNode implements RunningNode {
 
   /** Returns once it listens. It is ready later, when it has caught up with the others. */
   public static OriginNode start(NodeOptions node, OriginOptions options) throws IOException {
+    return start(node, options, cause -> stop(node.dir(), cause));
+  }
+
+  /** {@code onFailure} hears, on one of its loops, why it cannot go on. */
+  static OriginNode start(NodeOptions node, OriginOptions options, Consumer<Throwable> onFailure)
+      throws IOException {
     var opened = new ArrayDeque<AutoCloseable>();
     try {
       var started = new OriginNode(node, options, opened);
-      started.run(node, options);
+      started.run(node, options, onFailure);
       return started;
     } catch (IOException | RuntimeException e) {
       Failures.closeAll(opened);
@@ -139,7 +146,8 @@ public final class OriginNode implements RunningNode {
         .fittedTo(Files.getFileStore(node.dir()).getTotalSpace());
   }
 
-  private void run(NodeOptions node, OriginOptions options) throws IOException {
+  private void run(NodeOptions node, OriginOptions options, Consumer<Throwable> onFailure)
+      throws IOException {
     RemovalNote.read(node.dir()).ifPresent(why -> NodeHost.exit(0, why));
     HttpServer http = host.http().server();
     Consensus consensus = origin.consensus();
@@ -167,7 +175,7 @@ public final class OriginNode implements RunningNode {
     first.status().registerRaft(host.http().metrics());
     host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
     CompletableFuture.anyOf(origin.failed(), named.failed())
-        .whenComplete((_, failure) -> stop(node.dir(), Failures.cause(failure)));
+        .whenComplete((_, failure) -> onFailure.accept(Failures.cause(failure)));
     consensus
         .group()
         .measureDowntime(
@@ -253,7 +261,7 @@ public final class OriginNode implements RunningNode {
   }
 
   /** The operator's own doing needs no stack trace. */
-  private static void stop(Path dir, Throwable cause) {
+  static void stop(Path dir, Throwable cause) {
     switch (cause) {
       case RemovedException _ -> {
         RemovalNote.write(dir, Failures.describe(cause));

@@ -145,6 +145,9 @@ SCENARIOS = {
     "watched-power": Scenario(POWER * 2 + SICKNESS, seconds=120, traits=replace(BIDDER, real_disks=True)),
     "watched-rot": Scenario(["rot", "rot", "rot", "kill"], outages=(0, 4), seconds=100, traits=BIDDER_AGENT),
     "watched-alone": Scenario(["kill", "reslice", "old_disk", "exhaust_heap"], seconds=100, traits=BIDDER_AGENT),
+    "watched-regions": Scenario(
+        PROCESS + CUTS, seconds=100, traits=replace(BIDDER, origins=5, relays=3, regions=THREE_REGIONS.regions)
+    ),
     # The table is larger than the log that a subscriber misses meanwhile, or else it might rightly load a snapshot.
     "upgrade": Scenario(ALL, seconds=20, rows=40_000, upgrade=signal.SIGTERM),
     "upgrade-killed": Scenario(ALL, seconds=30, rows=40_000, upgrade=signal.SIGKILL),

@@ -8,7 +8,7 @@ from ..model import Change
 from ..record import FAT, now
 from .bursts import Bursts, JavaBursts, Sender
 from .fleet import BUILT, call
-from .run import LASTING, Alone, Hosts, Tables
+from .run import LASTING, Alone, Hosts, LostRegions, Tables
 from .writers import Writer
 
 
@@ -28,6 +28,10 @@ class WatchedHosts(Watched, Hosts):
 
 
 class WatchedAlone(Watched, Alone):
+    pass
+
+
+class WatchedRegions(Watched, LostRegions):
     pass
 
 
@@ -84,6 +88,7 @@ WATCHED: dict[str, type[Watched]] = {
     "watched-short-log": WatchedHosts,
     "watched-rot": WatchedHosts,
     "watched-alone": WatchedAlone,
+    "watched-regions": WatchedRegions,
     "watched-vetoes": Vetoes,
     "watched-caps": Caps,
     "watched-leaders": Leaders,

@@ -8,10 +8,12 @@ import io.tidemark.core.Change;
 import io.tidemark.simkit.Simulation;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WayBackTest {
   private static final Map<String, String> BLOB = Map.of("blob", "x".repeat(500_000));
@@ -23,6 +25,32 @@ class WayBackTest {
   @ValueSource(booleans = {false, true})
   void aRollbackThatOverflowsInItsReplayCostsOneTryAndNotTheTable(
       boolean shares, @TempDir Path folder) {
+    afterARollbackThatOverflows(
+        shares ? folder.resolve("table") : null,
+        host -> {
+          sim.runUntil(() -> !host.replica.ready(), ofSeconds(90));
+          sim.runUntil(host.replica::ready, ofSeconds(60));
+          sim.tryUntil(() -> !host.replica.ready(), ofSeconds(40));
+
+          assertThat(host.replica.ready()).as("%s", host.replica.health()).isTrue();
+          assertThat(host.replica.table().version()).isEqualTo(3);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the replay shows that it does not fit",
+      withExceptions = AssertionError.class)
+  void theHostStaysReadyThroughThatTry() {
+    afterARollbackThatOverflows(
+        null,
+        host -> {
+          sim.tryUntil(() -> !host.replica.ready(), ofSeconds(90));
+          assertThat(host.replica.ready()).isTrue();
+        });
+  }
+
+  private void afterARollbackThatOverflows(Path sharedFile, Consumer<Host> then) {
     versions.publish(rows -> rows.putAll(Map.of("a", BLOB, "b", BLOB, "c", BLOB, "d", BLOB)));
     versions.cutSnapshot();
     versions.publish(rows -> rows.values().removeIf(BLOB::equals));
@@ -30,7 +58,7 @@ class WayBackTest {
     versions.feed.onDisk = true;
     try (var host = new Host(sim, versions)) {
       host.table = host.table.withMemoryCapBytes(12 << 20);
-      host.sharedFile = shares ? folder.resolve("table") : null;
+      host.sharedFile = sharedFile;
       host.start();
       host.assertLevel();
       for (int row = 0; row < 25; row++) {
@@ -40,12 +68,7 @@ class WayBackTest {
       sim.runUntil(() -> host.replica.health().reason().contains("memory cap"), ofSeconds(30));
 
       versions.rollBack(2);
-      sim.runUntil(() -> !host.replica.ready(), ofSeconds(90));
-      sim.runUntil(host.replica::ready, ofSeconds(60));
-      sim.tryUntil(() -> !host.replica.ready(), ofSeconds(40));
-
-      assertThat(host.replica.ready()).as("%s", host.replica.health()).isTrue();
-      assertThat(host.replica.table().version()).isEqualTo(3);
+      then.accept(host);
     }
   }
 

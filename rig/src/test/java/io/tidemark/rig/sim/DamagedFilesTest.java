@@ -19,9 +19,11 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every kind of file that a node stores meets every kind of damage, and the node restarts. */
 class DamagedFilesTest {
@@ -82,6 +84,17 @@ class DamagedFilesTest {
       }
     }
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an origin takes no log from a relay",
+      withExceptions = AssertionError.class)
+  void aLoneOriginThatLostItsJournalHealsFromARelay() throws IOException {
+    try (var story = new Story(Victim.LONE_ORIGIN, false)) {
+      story.restartWith(Damage.DELETION, "journal/log#");
+      story.requireHealed();
+    }
   }
 
   /** A path without its table's folder, and the hashes and numbers in it. */

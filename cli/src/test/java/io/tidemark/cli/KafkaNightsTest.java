@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import io.tidemark.client.http.Call;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -148,6 +149,24 @@ class KafkaNightsTest {
 
     assertThat(load.code()).as(load.err()).isZero();
     assertThat(increments()).isEqualTo(upTo(150));
+  }
+
+  @Test
+  void ifTheFirstOfThemHaveExpiredItAsks() throws Exception {
+    create("unread", Map.of(0, List.of(1, 2)));
+    produceAHundredOfWhichOneBrokerHasFifty();
+    assertThat(ingest("--until-end").code()).isZero();
+    loseFifty();
+    produce(0, 101, 130);
+    admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(70))).all().get();
+
+    assertThat(ingest("--until-end").err()).contains("Kafka has lost records", "--start-after");
+    assertThat(increments()).isEqualTo(upTo(100));
+
+    Path offsets = Files.writeString(dir.resolve("offsets"), "{\"unread-0\": 69}");
+    assertThat(ingest("--start-after", offsets.toString()).code()).isZero();
+    assertThat(ingest("--until-end").code()).isZero();
+    assertThat(increments()).hasSize(110).endsWith(130L);
   }
 
   @Test

@@ -127,7 +127,8 @@ final class Partition {
         return true;
       }
       leader.sure();
-      if (end.endOffset() < 0) {
+      // For an epoch that has left its log Kafka gives the log's start, wherever that epoch ended.
+      if (end.endOffset() < 0 || (end.endOffset() > 0 && end.endOffset() == leader.first())) {
         return false;
       }
       feed.topic().confirm();

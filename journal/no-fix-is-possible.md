@@ -80,12 +80,6 @@ To refuse the plain form on newer nodes would push callers to `/named`, but woul
 - **The other:** the operator restored a backup that was too old, and drops the table to restore that host's copy instead. The host must keep it.
 - **What it does:** it keeps the copy in both, and `check` names the host.
 
-## A named load that is retried after it was forgotten
-
-- **One run:** the name is new, and must be saved.
-- **The other:** it was used over 10,000 loads ago.
-- **Why not refuse both:** no table could take more than 10,000 loads. A hash of each name would only move the limit, as the origins' memory is bounded.
-
 ## A disk that took no write at a rollback, and works at the restart
 
 - **One run:** a host loses power just before a rollback, and restarts with no source in reach. It must serve the version on its disk.
@@ -108,14 +102,14 @@ Waiting for that would keep the bad build served on every host, to spare one tha
 | A lone origin's clock | Holds only across a reboot | Nothing. Within one boot, the boot clock now measures the downtime |
 | A taken address | Holds | |
 | A typed position | Holds if it is slightly off, or if nobody has run `adopt` since a history was lost | After `adopt`, a position now needs its cut. Ask the same while a subscriber reports another history |
-| No leader epochs | Holds only for changes that nobody watched | The connector can see whether the new leader was in sync. Refuse a stamp only across another kind of change |
+| No leader epochs | Holds only for changes that nobody watched | A stamp is now refused where the topic allows unclean elections. For one that an operator orders, a connector that runs could see that the new leader was not in sync |
 | A lost part | Holds for a first build and a small file | Nothing. An unknown number of parts now counts as one more, and a job that gave a count must give one to drop rows |
 | No ticket | Holds only while callers of 0.4.0 must work unchanged | A setting that refuses orders with no ticket |
 | A shared certificate | Holds for a host that lost its disk, and for new names. Not shown while the name's holder is running | Bind a name to a key in its folder. Refuse another key's reports and departure while the first still reports |
 | Two disks of three | **Rejected.** To refuse both costs only time, and to go on sets acknowledged writes aside. A disk can also record an `adopt` | Wait for an operator whenever a voter has another history with confirmed writes, as is done when neither has a majority |
 | `?table=` on 0.3.0 | Holds | |
 | A restored table that is dropped | Holds, and it takes the safe side | Let the operator name the old log in the drop |
-| A forgotten named load | **Rejected.** At its limit it can refuse a new name instead of forgetting an old one, as it does for named writers. A million hashes take 16 MB | Keep a hash of each name, on disk if need be. When full, refuse until an operator forgets some |
+| A forgotten named load | **Rejected.** At its limit it can refuse a new name instead of forgetting an old one, as it does for named writers. A million hashes take 16 MB | Nothing. It is [fixed](bugs/forgotten-named-load-counted-twice.md) |
 | A disk that took no write | Holds | |
 | Killed at a switch back | **No proof,** as it says. No answer is wrong | Keep the version before where the disk has room for a third table |
 | [A paused machine](bugs/paused-machine-understated-staleness.md) | Holds if no clock outlasts the pause | Try the fix for the other machines on a real hypervisor |
@@ -123,7 +117,7 @@ Waiting for that would keep the bad build served on every host, to spare one tha
 | [A compacted epoch](bugs/compacted-epoch-looks-truncated.md) | Holds. It refuses both, which costs only time | |
 | [Sources that interleave anew](bugs/restore-interleaves-sources-anew.md) | Holds only for changes that no surviving node has. In the finder's run the fleet still had them | Repeat that run with the furthest subscriber's backup. Take the order from a log that a relay or host has kept |
 | [A backup of 0.2.0](bugs/what-old-releases-did-not-record.md) that lacks first records | Holds. Two real backups were alike | |
-| A corrected file that 0.2.0 saved | The runs look alike, but a refusal need not last for good | Ask while the table has bookmarks of 0.2.0, until an operator says that those files are done with |
+| A corrected file that 0.2.0 saved | The runs look alike, but a refusal need not last for good | It now asks once, after an upgrade in place |
 | A rollback on 0.3.0 | **No proof.** It holds only until the three publishes are done, and nothing sees to it that they are | One command for the way back, which succeeds only once the old table is out of reach |
 | [A left-out row](bugs/left-out-row-returned-behind-a-lagging-delete.md) | Holds only because no stamp says when its job judged expiry. It takes no fault | Nothing. Both are now refused, unless the job gives that time |
 | [A row that a second run leaves out](bugs/kept-edits-reached-too-far.md) | **No proof.** It gives no two runs | Nothing. The row is now read from the earlier version, or the build is refused |
@@ -131,6 +125,6 @@ Waiting for that would keep the bad build served on every host, to spare one tha
 | [One of three dead](bugs/restart-with-one-origin-dead-stops-writes.md) | Holds. It refuses both | |
 | [A lost list of erased keys](bugs/list-of-erased-keys-had-one-copy.md) | Holds with no recent backup and no log. It refuses both | A backup now rebuilds it. So could a log that reaches back to the first erasure |
 | [Wrong stamps and short builds](bugs/wrong-stamps-and-short-builds-pass.md) | As for a typed position and a lost part | |
-| [A late connector of 0.1](bugs/lag-behind-the-first-release.md) | **Rejected.** Unknown staleness refuses both, for the length of an upgrade. Kafka also knows where it ends | Leave staleness unknown until a connector of this release has proved the feed |
+| [A late connector of 0.1](bugs/lag-behind-the-first-release.md) | **Rejected.** Unknown staleness refuses both, for the length of an upgrade. Kafka also knows where it ends | Nothing. `follow` refuses that release |
 | [A table's age in a backup of 0.2.0](bugs/copied-table-looked-new.md) | Holds | Show the age as a lower bound |
 | [An edited file](bugs/lightly-edited-file-counted-again.md), and [a followed file in a pipe](bugs/write-doubled-a-copy-of-a-followed-file.md) | The runs look alike, but both could be refused: increments now need `--name` | Ask the same of standard input that fits in one write |

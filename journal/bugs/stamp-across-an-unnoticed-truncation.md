@@ -1,4 +1,4 @@
-# A true stamp across a truncation doubled or dropped records (open for a stamp without epochs)
+# A true stamp across a truncation doubled or dropped records (open in part for a stamp without epochs)
 
 **Found by:** An independent test of the core.
 
@@ -10,7 +10,12 @@
 A stamp may now carry `leader_epochs`. The commit refuses one that differs from the epoch that the connector saved at that offset. A source that the stamp starts gets
 it as its mark, so the connector checks it against Kafka.
 
-**Still open:** a stamp with offsets alone. Take a leader that has offsets 0 to 9 when a clean election replaces it, and one that has 0 to 19 and is replaced by a replica with 0 to 9.
+**A stamp with offsets alone:** When the connector meets a new epoch, it asks whether the topic allows unclean elections, and notes that in the mark. The first such stamp past that epoch's start is refused unless forced.
+This needs nobody to have watched the election. The note is a leading zero, which 0.4.0 reads as the same epoch, and the refusal is behind `strict-rules`.
+`KafkaNightsTest.aStampWithNoEpoch…` and `UnreadRecordsTest.pastAnUncleanElection…` fail without it, and `butNotOnATopicThatAllowsNone` is the other side.
+On such a topic a clean election is asked about too. Each new epoch costs one more question to Kafka.
+
+**Still open:** a loss on a topic that does not show that setting, as by an election that an operator orders, or where the connector may not read it. Take a leader that has offsets 0 to 9 when a clean election replaces it, and one that has 0 to 19 and is replaced by a replica with 0 to 9.
 Both leave an epoch that ends at 10, the same log and the same end. So a connector that was away gets the same answers from Kafka, and the stamp 19 is right in the first case.
 
 **Tried and dropped**, all on paper:
@@ -20,6 +25,7 @@ Both leave an epoch that ends at 10, the same log and the same end. So a connect
 | Refuse offsets while the feed is unproved | Refuses every right build while a connector is down or behind, and misses `--until-end` |
 | Refuse the first stamp past each new epoch | Refuses the night after every restart of a broker |
 | The same, only for elections that no connector watched | Refuses nights after a connector's restart and under `--until-end`, and misses a connector that lags or is cut off |
+| Refuse only if a connector saw a new leader that had not been in sync | A connector that watches has usually saved the lost records, and notices by itself. Its last list of replicas can be stale, so a rolling restart would look unclean |
 | Note the highest end that the connector saw | Sees nothing while it is down, which is when a job gets ahead. A stamp that is ahead of the connector is refused already, and passes only once it has caught up |
 
 **Test:** `KafkaNightsTest.aLossBelowAPublishedStamp…`, `aStampAmongLostRecords…`, `aSourceThatAStampStarts…` and `aCleanElectionAfterSuchAStamp…`, and

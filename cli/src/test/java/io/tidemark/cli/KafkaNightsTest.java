@@ -3,7 +3,6 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import io.tidemark.client.http.Call;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -158,7 +158,10 @@ class KafkaNightsTest {
     assertThat(ingest("--until-end").code()).isZero();
     loseFifty();
     produce(0, 101, 130);
-    admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(70))).all().get();
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(70)))
+        .all()
+        .get();
 
     assertThat(ingest("--until-end").err()).contains("Kafka has lost records", "--start-after");
     assertThat(increments()).isEqualTo(upTo(100));
@@ -202,6 +205,36 @@ class KafkaNightsTest {
     Outcome right = publishRead(70, epochAt(70), sum(1, 50) + sum(101, 121));
     assertThat(right.code()).as(right.err()).isZero();
     assertThat(origin.rows().toString()).contains("\"" + (sum(1, 50) + sum(101, 180)) + "\"");
+  }
+
+  @Test
+  void aStampWithNoEpochIsAQuestionPastAnElectionThatMayBeUnclean() throws Exception {
+    create("allowed", Map.of(0, List.of(1, 2)), Map.of("unclean.leader.election.enable", "true"));
+    origin.awaitStrictRules();
+    produceAHundredOfWhichOneBrokerHasFifty();
+    loseFifty();
+    produce(0, 101, 180);
+    assertThat(ingest("--until-end").code()).isZero();
+
+    assertThat(publish(49, sum(1, 50), "--dry-run").code()).isZero();
+    assertThat(publish(70, sum(1, 71)).err()).contains("from offset 50 on", "--force=reused");
+    assertThat(publish(70, sum(1, 50) + sum(101, 121), "--force=reused", "--wait").code()).isZero();
+    Outcome next = publish(71, sum(1, 50) + sum(101, 122), "--wait");
+    assertThat(next.code()).as(next.err()).isZero();
+    assertThat(origin.rows().toString()).contains("\"" + (sum(1, 50) + sum(101, 180)) + "\"");
+  }
+
+  @Test
+  void butNotOnATopicThatAllowsNone() throws Exception {
+    create("forbidden", Map.of(0, List.of(1, 2)));
+    origin.awaitStrictRules();
+    produce(0, 1, 10);
+    stop(1);
+    produce(0, 11, 12);
+    assertThat(ingest("--until-end").code()).isZero();
+
+    Outcome right = publish(11, sum(1, 12));
+    assertThat(right.code()).as(right.err()).isZero();
   }
 
   @Test
@@ -734,8 +767,14 @@ class KafkaNightsTest {
   }
 
   private void create(String name, Map<Integer, List<Integer>> replicas) throws Exception {
+    create(name, replicas, Map.of());
+  }
+
+  private void create(
+      String name, Map<Integer, List<Integer>> replicas, Map<String, String> configs)
+      throws Exception {
     topic = name;
-    admin.createTopics(List.of(new NewTopic(name, replicas))).all().get();
+    admin.createTopics(List.of(new NewTopic(name, replicas).configs(configs))).all().get();
     patiently().ignoreExceptions().until(() -> partition(0).isr().size() == replicas.get(0).size());
   }
 

@@ -107,6 +107,19 @@ class UnreadRecordsTest {
   }
 
   @Test
+  void pastAnUncleanElectionAStampNeedsItsEpoch() throws IOException {
+    origin.awaitStrictRules();
+    feed(0, "consent", "yes");
+    String optOut = set("user", "consent", "no", ", \"offset\": 1");
+    move(0, 1, "\"mark\": \"0@0,03@1\", \"changes\": [" + optOut + "]");
+    String stamp = "{\"next_offsets\": {\"t\": 2}, \"leader_epochs\": {\"t\": %d}}";
+
+    assertThat(publish(row("yes", "lost"), 2).err()).contains("unclean", "--force=reused");
+    assertThat(publish(row("yes", "lost"), stamp.formatted(-1)).err()).contains("unclean");
+    assertPublishedAs(publish(row("no", "a"), stamp.formatted(3), "--wait"), row("no", "a"));
+  }
+
+  @Test
   @ExpectedToFail("this stamp has only offsets, and nothing here ever saw the lost record")
   void aStampFromALostTailThatTheFeedNeverSawDropsNothing() throws IOException {
     feed(0, "consent", "yes");

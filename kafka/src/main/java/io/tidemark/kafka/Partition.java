@@ -275,7 +275,9 @@ final class Partition {
         begin(before.leaderEpoch(), first - 1, unread);
       }
     }
-    epochs = epochs.with(epoch, first);
+    epochs =
+        epochs.with(
+            new Epochs.Start(epoch, first, epoch > 0 && feed.topic().allowsUncleanElections()));
   }
 
   private boolean isLater(int epoch) {

@@ -11,10 +11,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeConsumerGroupsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
@@ -25,7 +28,11 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
@@ -53,6 +60,7 @@ public final class Topic {
   private final String id;
   private final Leaders leaders;
   private final SharedQuestion<Layout> layout = new SharedQuestion<>(this::readLayout);
+  private final SharedQuestion<Boolean> unclean = new SharedQuestion<>(this::readUnclean);
   private final Map<String, SharedQuestion<Map<TopicPartition, OffsetAndMetadata>>> groups =
       new ConcurrentHashMap<>();
 
@@ -121,6 +129,32 @@ public final class Topic {
             .collect(Collectors.toSet()));
   }
 
+  /** False too if Kafka refuses to say, as to a user without the right to describe configs. */
+  boolean allowsUncleanElections() {
+    return unclean.ask();
+  }
+
+  private boolean readUnclean() {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    var options = new DescribeConfigsOptions().timeoutMs(Brokers.LIMIT_MILLIS);
+    try {
+      ConfigEntry entry =
+          hedged(() ->
+                  admin
+                      .describeConfigs(List.of(topic), options)
+                      .values()
+                      .values()
+                      .iterator()
+                      .next())
+              .get(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG);
+      return entry != null && Boolean.parseBoolean(entry.value());
+    } catch (RetriableException e) {
+      throw e;
+    } catch (ApiException refusal) {
+      return false;
+    }
+  }
+
   /** Asks afresh who leads each partition; see {@link Leaders#find}. */
   Map<TopicPartition, CompletableFuture<Leader>> leadersOf(Collection<TopicPartition> ids) {
     return leadersOf(ids, confirm());
@@ -150,20 +184,21 @@ public final class Topic {
             .formatted(name, present, old));
   }
 
-  /** The broker that is asked may be frozen, and the client gives a second question to another. */
   private static TopicDescription describe(Admin admin, String name) {
-    var answer = new CompletableFuture<TopicDescription>();
+    var options = new DescribeTopicsOptions().timeoutMs(Brokers.LIMIT_MILLIS);
+    return hedged(() ->
+        admin.describeTopics(List.of(name), options).topicNameValues().values().iterator().next());
+  }
+
+  /** The broker that is asked may be frozen, and the client gives a second question to another. */
+  private static <T> T hedged(Supplier<KafkaFuture<T>> question) {
+    var answer = new CompletableFuture<T>();
     for (long waitMillis = HEDGE.toMillis(); !answer.isDone(); waitMillis *= 2) {
-      admin
-          .describeTopics(
-              List.of(name), new DescribeTopicsOptions().timeoutMs(Brokers.LIMIT_MILLIS))
-          .topicNameValues()
-          .values()
-          .iterator()
-          .next()
-          .whenComplete((topic, failure) -> {
+      question
+          .get()
+          .whenComplete((value, failure) -> {
             if (failure == null) {
-              answer.complete(topic);
+              answer.complete(value);
             } else {
               answer.completeExceptionally(failure);
             }

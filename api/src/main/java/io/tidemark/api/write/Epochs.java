@@ -13,7 +13,8 @@ import java.util.stream.Collectors;
  * not name a record, since Kafka reuses those that it has truncated; an offset with its leader's
  * epoch does. The origins keep this as the source's mark, such as {@code 3@0,5@50}, or {@code
  * 3@0,5@50;3-4@99} once Kafka has lost saved records, or {@code 3@0;0-4/3@49} once an operator has
- * {@link #placed} it.
+ * {@link #placed} it. An {@link Start#unclean} epoch has a leading zero, which release 0.4.0 passes
+ * over.
  *
  * @param starts oldest first; empty if nothing is known
  * @param lost empty unless the source has gone back or was placed
@@ -34,10 +35,28 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
   private static final String ENTRY = "[0-9]{1,9}@[0-9]{1,18}";
   private static final Pattern LOST =
       Pattern.compile(";([0-9]{1,9})-([0-9]{1,9})(?:@([0-9]{1,18})|/(" + ENTRY + "))?$");
+  private static final int NINE_DIGITS = 100_000_000;
   private static final long ANY_OFFSET = Long.MAX_VALUE;
 
-  /** The first offset that was read from an epoch. */
-  public record Start(int epoch, long offset) {}
+  /**
+   * The first offset that was read from an epoch.
+   *
+   * @param unclean whether the topic allowed unclean elections, so that other records may once have
+   *     had the offsets from here on
+   */
+  public record Start(int epoch, long offset, boolean unclean) {
+    public Start(int epoch, long offset) {
+      this(epoch, offset, false);
+    }
+
+    private static Start parse(String text) {
+      return entry(text, (epoch, at) -> new Start(epoch, at, epoch > 0 && text.startsWith("0")));
+    }
+
+    private String mark() {
+      return (unclean && epoch < NINE_DIGITS ? "0" : "") + epoch + "@" + offset;
+    }
+  }
 
   /** A record. Two logs that have it agree on all the records before it. */
   public record Point(int epoch, long offset) {}
@@ -97,7 +116,7 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
     var starts = new ArrayList<Start>();
     if (mark.matches(ENTRY + "(," + ENTRY + ")*")) {
       for (String entry : mark.split(",", -1)) {
-        starts.add(entry(entry, Start::new));
+        starts.add(Start.parse(entry));
       }
     }
     return new Epochs(List.copyOf(starts), lost);
@@ -135,9 +154,7 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
   }
 
   public String mark() {
-    return starts.stream()
-            .map(start -> start.epoch + "@" + start.offset)
-            .collect(Collectors.joining(","))
+    return starts.stream().map(Start::mark).collect(Collectors.joining(","))
         + lost.map(Lost::mark).orElse("");
   }
 
@@ -146,8 +163,12 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
   }
 
   public Epochs with(int epoch, long firstOffset) {
+    return with(new Start(epoch, firstOffset));
+  }
+
+  public Epochs with(Start start) {
     var next = new ArrayList<>(starts.subList(starts.size() < KEPT ? 0 : 1, starts.size()));
-    next.add(new Start(epoch, firstOffset));
+    next.add(start);
     return new Epochs(List.copyOf(next), lost);
   }
 
@@ -168,6 +189,13 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
   /** The epoch of the record that was saved at this offset, if that is still known. */
   public Optional<Integer> at(long offset) {
     return through(offset).latest();
+  }
+
+  /** The first unclean start after one offset, up to another. */
+  public Optional<Start> uncleanBetween(long after, long through) {
+    return through(through).starts.stream()
+        .filter(start -> start.unclean && start.offset > after)
+        .findFirst();
   }
 
   public Epochs through(long offset) {

@@ -141,7 +141,8 @@ record LedgerGate(
       }
     }
     Integer read = premises.epochs().get(source.name());
-    Optional<Integer> saved = Epochs.parse(source.timeline().mark()).at(offset);
+    Epochs epochs = Epochs.parse(source.timeline().mark());
+    Optional<Integer> saved = epochs.at(offset);
     if (offset > source.offset()) {
       return new Refusal(
           "stamp_in_future",
@@ -159,6 +160,17 @@ record LedgerGate(
           "stamp_before_start",
           "the build ends at offset %d of the source %s, and the log passed the records up to %d unread, or an earlier release left no note that it read them, so the table may lack those between. Build again from later input, or if the log has them, or to go without them, add %s"
               .formatted(offset, name, coverage.floor(), Guess.GAP.flag()));
+    }
+    Optional<Epochs.Start> election = epochs.uncleanBetween(coverage.built(), offset);
+    if (strict
+        && read == null
+        && election.isPresent()
+        && !isCopy(build)
+        && !premises.forces(Guess.REUSED)) {
+      return new Refusal(
+          "offset_reused",
+          "the source %s has a new leader from offset %d on, and its topic allows unclean elections. If the job read records that Kafka then lost, this build would drop those that took their offsets. Give leader_epochs in the stamp. If the election was clean, or the job read those offsets only after it, add %s"
+              .formatted(name, election.get().offset(), Guess.REUSED.flag()));
     }
     return judgeReplays(name, coverage, offset, build);
   }

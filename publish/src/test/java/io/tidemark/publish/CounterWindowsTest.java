@@ -129,6 +129,20 @@ class CounterWindowsTest extends ExpiringStory {
   }
 
   @Test
+  void aRowWhoseLastTagWasRemovedAfterItsCounterExpiredIsEmpty() throws IOException {
+    publishPlain(10);
+    Map<String, Tags> built = live(now);
+    write(count(4, 10));
+    Stamp cut = Stamp.at(origin.log.head());
+    write(Change.increment("u", "cap", 1), Change.setTags("u", Map.of("t", "")));
+    now += 10;
+    write(Change.removeTags("u", "t"));
+    expiredBy = now;
+    publish(built, cut);
+    assertThat(live(now)).containsEntry("u", Tags.EMPTY);
+  }
+
+  @Test
   void aFirstBuildGoesByAWholeLog() throws IOException {
     feed("fast", count(1, 10));
     feed("slow", count(700, 100));

@@ -78,6 +78,15 @@ class HourlyEditsTest extends ExpiringStory {
   }
 
   @Test
+  void aRowThatIsIgnoredAsErasedLeavesNoEdit() throws IOException {
+    write(count(1, 100));
+    cutAfter(Change.erase("u"));
+    hourly(cap(1));
+    var edits = origin.history().live().orElseThrow().terms().edits();
+    assertThat(origin.chunks.read(edits.manifest())).noneMatch(chunk -> chunk.cursor().next());
+  }
+
+  @Test
   void theDeletionOfARowThatWasAbsentOverridesNothing() throws IOException {
     cutAfter(Change.delete("u"));
     write(Change.increment("u", "cap", 1));

@@ -119,7 +119,7 @@ final class Counters {
       all().forEach(counter -> counter.open(time, table.droppedBy(time)));
       narrow();
       rows.forEach((key, row) ->
-          row.counters.forEach((name, counter) -> settle(key, bytes(name), counter, time)));
+          row.counters.forEach((name, counter) -> settle(key, bytes(name), counter, live, time)));
     }
     return unsettled;
   }
@@ -169,7 +169,7 @@ final class Counters {
                 Count.in(row, onlyTag(logged.change()).name())));
   }
 
-  private void settle(EncodedRow key, byte[] name, Counter counter, long time) {
+  private void settle(EncodedRow key, byte[] name, Counter counter, Rows live, long time) {
     boolean unwitnessed = !table.exists() && !table.earlierByLog().logIsWhole();
     if ((unwitnessed && counter.hasDeadline()) || !counter.isSettled()) {
       unsettled = key.key();
@@ -182,6 +182,9 @@ final class Counters {
       byte[] value = Long.toString(set.value()).getBytes(ISO_8859_1);
       Tags tag = new Tags.Builder().put(name, value, set.deadline()).build();
       next.apply(List.of(Change.setTags(key.key(), tag).at(time)));
+      if (right == null && next.at(key, time) == null) {
+        new BuildExpiry(next, live, time).fit(key);
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,13 +79,14 @@ final class Edits implements AutoCloseable {
 
   /**
    * Takes one partition of both tables, at one position. The blurred rows are compared at the stamp
-   * instead, if a stored chain still gives the base there.
+   * instead, if a stored chain still gives the base there. An erased key is never recorded.
    */
-  void note(int partition, Given given, Rows base, Rows next, long time) {
+  void note(int partition, Given given, Rows base, Rows next, long time, ErasedRows erased) {
     EarlierRows.Dated read =
         earlier.atStamp(partition, Objects.requireNonNull(given.blurred.scope()));
     var keys = new Rows();
-    given.named.all().forEach(keys::add);
+    Predicate<byte[]> ignored = erased.test();
+    given.named.all().stream().filter(key -> !ignored.test(key.key())).forEach(keys::add);
     List<List<EncodedRow>> shards = keys.byShard();
     ChunkOutput.ShardEntries edits =
         (shard, entries) -> {

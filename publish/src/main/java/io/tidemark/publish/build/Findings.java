@@ -102,7 +102,8 @@ public final class Findings implements Closeable {
           Objects.requireNonNull(given),
           Objects.requireNonNull(firstBase),
           next,
-          log.time());
+          log.time(),
+          erased);
     }
     misfit.compareAndSet(null, misfits.first(next, firstBase, erased));
     for (EncodedRow row : overfull) {

@@ -4,5 +4,7 @@
 - **How it showed:** The cut was listed again, and would have held the log and erased rows for two days.
 - **Cause:** `cut` took no ticket.
 - **Fix:** It takes one, which is part of the entry.
+- **Later:** The test came to cover lines, bookmarks and a standby. The cuts of `follow` had the same fault, and now take a ticket where the cluster's release has those.
+- **Left:** A late proof declares a retired feed again, so staleness is high or unknown until it is retired once more. It looks like a feed that has started again, which the manual allows.
 - **Test:** `EveryLateRequestNightsTest`.
 - **Cost:** Two more requests for each `cut`.

@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.status.Drops;
+import io.tidemark.api.write.Copy;
+import io.tidemark.api.write.LineMessage;
+import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Change;
+import io.tidemark.core.Decoder;
 import io.tidemark.core.Features;
 import io.tidemark.simkit.Ports;
 import io.tidemark.transfer.Ticket;
@@ -17,11 +22,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A proxy keeps a copy of every request, and delivers each after its sender has gone. */
@@ -37,22 +48,40 @@ class EveryLateRequestNightsTest {
       /v1/publish /v1/publish/rows /v1/publish/end /v1/publish/commit /v1/rollback
       /v1/rollout/pause /v1/rollout/resume /v1/seed /v1/seed/finish /v1/set-aside/dismiss
       /v1/set-aside/replay /v1/sources/retire /v1/table-tickets /v1/tables/gone /v1/tables/t
-      /v1/tables/t/limits /v1/tickets /v1/writers /v1/feeds/proof
+      /v1/tables/t/limits /v1/tickets /v1/writers /v1/feeds/proof /v1/cuts/prepare
+      line:/v1/bookmarks line:/v1/changes line:/v1/writers
       """;
+
+  private static final String KINDS_AT_A_STANDBY =
+      "/v1/seed /v1/seed/finish /v1/copies/level /v1/copies/features /v1/feeds/token line:/v1/copies";
+
+  private static final String FIRST_ROW = "{\"key\": \"a\", \"tags\": {\"n\": \"0\"}}\n";
 
   @TempDir Path dir;
   private OneOrigin origin;
   private HttpProxy proxy;
+  private LineTap tap;
   private String via;
+
+  @BeforeEach
+  void start() throws IOException {
+    origin = OneOrigin.awaitingRestore(dir);
+    proxy = new HttpProxy(origin.url());
+    tap = new LineTap(origin.url(), proxy.url());
+    via = tap.url();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    tap.close();
+    proxy.close();
+    origin.close();
+  }
 
   @Test
   void noCopyUndoesOrRepeatsAnything() throws IOException {
     Path backup = backUpAnotherCluster();
-    try (var started = OneOrigin.awaitingRestore(dir);
-        var keeper = new HttpProxy(started.url())) {
-      origin = started;
-      proxy = keeper;
-      via = proxy.url();
+    via = tap.url();
       run("restore --from " + backup);
       live(1);
       run("cut release " + origin.call(Call.get("/v1/cuts")).at("/cuts/0/position").asLong());
@@ -63,21 +92,76 @@ class EveryLateRequestNightsTest {
       via = origin.url();
       run("table drop gone --yes");
       live(2);
+      assertThat(deliverEveryCopy()).contains(KINDS.split("\\s+"));
+  }
 
+  @Test
+  void norDoesOneOfAFollowersOnceItsStandbyHasTakenOver() throws IOException {
+    Path home = Files.createDirectory(dir.resolve("primary"));
+    try (var primary = new OneOrigin(home, FIRST_ROW)) {
+      for (int day = 1; day <= 3; day++) {
+        via = primary.url();
+        writeOnLines(day);
+        via = tap.url();
+        run("follow --until-end --from " + primary.url());
+      }
+    }
+    deliverEveryCopy();
+    via = origin.url();
+    run("sources retire " + Copy.SOURCE);
+    writeOnLines(4);
+    assertThat(deliverEveryCopy()).contains(KINDS_AT_A_STANDBY.split(" "));
+  }
+
+  @Test
+  @ExpectedToFail("a proof has no ticket, so a late one looks like a feed that has started again")
+  void norDoesOneOfAProofOnceItsFeedIsRetired() throws IOException {
+    Path home = Files.createDirectory(dir.resolve("fed"));
+    try (var fed = new OneOrigin(home)) {
+      Call proof = Call.post("/v1/feeds/proof").json("{\"feed\": \"f\"}".getBytes(UTF_8));
+      fed.call(proof);
+      via = fed.url();
+      run("sources retire f");
+      fed.call(proof);
+      assertThat(fed.call(Call.get("/v1/feeds")).path("feeds")).isEmpty();
+    }
+  }
+
+  /** None may change anything. Returns their kinds. */
+  private Set<String> deliverEveryCopy() {
       Map<String, Object> before = state();
       var paths = new TreeSet<String>();
       for (Call copy : proxy.orders()) {
         Throwable refusal = catchThrowable(() -> origin.http().open(copy).close());
         assertThat(state()).as("after %s: %s", copy.target(), refusal).isEqualTo(before);
-        paths.add(copy.target().replaceAll("\\?.*|/[0-9a-f-]{16,}", ""));
+        paths.add(copy.target().replaceAll("\\?.*|/[a-z-]*[0-9a-f-]{16,}", ""));
       }
-      assertThat(paths).contains(KINDS.split("\\s+"));
+    for (byte[] copy : tap.messages()) {
+      String path = "line:" + LineMessage.Head.decode(new Decoder(copy)).path();
+      int status = tap.deliver(copy).status();
+      assertThat(status).as(path).isIn(200, 409);
+      assertThat(state()).as("after %s: %d", path, status).isEqualTo(before);
+      paths.add(path);
     }
+    return paths;
+  }
+
+  /** A {@code Writer}, a named load and a file of puts. */
+  private void writeOnLines(int day) throws IOException {
+    try (Writer writer = Writer.connect(via)) {
+      writer.write(Change.increment("a", "n", 1)).join();
+      writer.write(Change.put("c", Map.of("n", "" + day))).join();
+    }
+    String increment = "{\"op\": \"increment\", \"key\": \"a\", \"name\": \"n\", \"by\": %d}\n";
+    String put = "{\"op\": \"put\", \"key\": \"d\", \"tags\": {\"n\": \"%d\"}}\n";
+    Path counts = Files.writeString(dir.resolve("counts.jsonl"), increment.formatted(day));
+    run("write %s --name day-%d".formatted(counts, day));
+    run("write " + Files.writeString(dir.resolve("puts.jsonl"), put.formatted(day)));
   }
 
   private Path backUpAnotherCluster() throws IOException {
     Path home = Files.createDirectory(dir.resolve("former"));
-    try (var former = new OneOrigin(home, "{\"key\": \"a\", \"tags\": {\"n\": \"0\"}}\n")) {
+    try (var former = new OneOrigin(home, FIRST_ROW)) {
       via = former.url();
       run("table create old");
       run("table drop old --yes");
@@ -121,11 +205,12 @@ class EveryLateRequestNightsTest {
         """
             .formatted(day));
     post("/v1/writers", "");
+    writeOnLines(day);
     post("/v1/feeds/proof", "{\"feed\": \"f%d\", \"ends\": {\"p%1$d\": -1}}".formatted(day));
     run("adopt");
     run("forget --silent-for 1h");
     publish(20 + day, "--hold");
-    run("cut");
+    run("cut --stamp " + dir.resolve("stamp-%d.json".formatted(day)));
     if (day == 1) {
       run("rollout pause");
       run("rollout resume");
@@ -162,14 +247,14 @@ class EveryLateRequestNightsTest {
             Map.of(
                 "rows",
                 origin
-                    .call(Call.post("/v1/read").json("{\"keys\": [\"a\", \"b\"]}".getBytes(UTF_8)))
+                    .call(Call.post("/v1/read").json("{\"keys\": [\"a\", \"b\", \"c\", \"d\"]}".getBytes(UTF_8)))
                     .path("rows"),
                 "head",
                 origin.head()));
-    for (String part :
-        List.of("versions", "cuts", "tables", "sources", "set-aside", "origins", "seed")) {
-      state.put(part, origin.call(Call.get("/v1/" + part)).toString().replaceAll(BY_TIME, ""));
-    }
+    // Most of these wait for a tick.
+    Stream.of("versions", "cuts", "tables", "sources", "set-aside", "origins", "seed", "runs", "feeds")
+        .gather(Gatherers.mapConcurrent(9, part -> Map.entry(part, origin.call(Call.get("/v1/" + part)))))
+        .forEach(part -> state.put(part.getKey(), part.getValue().toString().replaceAll(BY_TIME, "")));
     return state;
   }
 }

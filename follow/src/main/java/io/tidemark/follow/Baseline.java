@@ -10,6 +10,7 @@ import io.tidemark.core.Cursors;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.time.Duration;
+import io.tidemark.transfer.Ticket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -85,7 +86,7 @@ record Baseline(CapturedState captured, String cut) {
 
   private static Baseline take(Upstream upstream, String name) {
     Upstream.Look look = upstream.look();
-    JsonNode cut = Replies.tree(upstream.origins().call(cut(name)));
+    JsonNode cut = takeCut(upstream.origins(), name);
     var head = (ObjectNode) Replies.tree(upstream.origins().call(Call.get("/v1/cursors")));
     // Release 0.3.0 names none. The cut's is right if it is still live afterwards, which is
     // checked.
@@ -105,9 +106,9 @@ record Baseline(CapturedState captured, String cut) {
     return Objects.equals(cursors.sourceless(), true) || !cursors.sources().isEmpty();
   }
 
-  /** The call that takes a cut under this name. */
-  static Call cut(String name) {
-    return Call.post("/v1/cuts").query("lifetime_ms", HELD.toMillis()).query("name", name);
+  static JsonNode takeCut(Origins cluster, String name) {
+    return Ticket.onceIfOffered(
+        cluster, Call.post("/v1/cuts").query("lifetime_ms", HELD.toMillis()).query("name", name));
   }
 
   /** Releases the cut of its name in a cluster, if there is one and the cluster answers. */

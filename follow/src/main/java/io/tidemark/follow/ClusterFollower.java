@@ -291,7 +291,7 @@ public final class ClusterFollower {
     try {
       copying.bookmarks().list(state.position(), state.bookmarks());
       copying.copy(upstream.look(), state.position(), false);
-      long at = Replies.tree(origins.call(Baseline.cut(state.cut()))).path("position").asLong();
+      long at = Baseline.takeCut(origins, state.cut()).path("position").asLong();
       Tables.DirectWrites direct =
           options.dropDirectWrites() ? Tables.DirectWrites.NONE : tables.directWrites(taken);
       Map<String, Long> stamped = stampByOffsets(state);

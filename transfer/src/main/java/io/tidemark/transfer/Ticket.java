@@ -82,7 +82,17 @@ public final class Ticket implements AutoCloseable {
 
   /** The same for a change to the list of tables, which takes no grant for the default table. */
   public static JsonNode onceForTables(Origins cluster, Call call) {
-    for (String path : List.of(TableList.TICKETS_PATH, PATH)) {
+    // With no ticket it is refused too, unless the origin is of release 0.4.0, which ignores one.
+    return onceAtAny(List.of(TableList.TICKETS_PATH, PATH), cluster, call);
+  }
+
+  /** The same for a cluster whose release may have no tickets. */
+  public static JsonNode onceIfOffered(Origins cluster, Call call) {
+    return onceAtAny(List.of(PATH), cluster, call);
+  }
+
+  private static JsonNode onceAtAny(List<String> paths, Origins cluster, Call call) {
+    for (String path : paths) {
       Ticket ticket;
       try {
         ticket = new Ticket(cluster, call, path);
@@ -96,7 +106,6 @@ public final class Ticket implements AutoCloseable {
         return ticket.call(call);
       }
     }
-    // It is refused too, unless the origin is of release 0.4.0, which would ignore a ticket.
     return Replies.tree(cluster.call(call));
   }
 

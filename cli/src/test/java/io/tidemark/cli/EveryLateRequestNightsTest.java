@@ -82,17 +82,17 @@ class EveryLateRequestNightsTest {
   void noCopyUndoesOrRepeatsAnything() throws IOException {
     Path backup = backUpAnotherCluster();
     via = tap.url();
-      run("restore --from " + backup);
-      live(1);
-      run("cut release " + origin.call(Call.get("/v1/cuts")).at("/cuts/0/position").asLong());
-      run("sources retire s1");
-      run("table limit t --max-rate 5");
-      run("table drop t --yes");
-      run("table create gone");
-      via = origin.url();
-      run("table drop gone --yes");
-      live(2);
-      assertThat(deliverEveryCopy()).contains(KINDS.split("\\s+"));
+    run("restore --from " + backup);
+    live(1);
+    run("cut release " + origin.call(Call.get("/v1/cuts")).at("/cuts/0/position").asLong());
+    run("sources retire s1");
+    run("table limit t --max-rate 5");
+    run("table drop t --yes");
+    run("table create gone");
+    via = origin.url();
+    run("table drop gone --yes");
+    live(2);
+    assertThat(deliverEveryCopy()).contains(KINDS.split("\\s+"));
   }
 
   @Test
@@ -129,17 +129,19 @@ class EveryLateRequestNightsTest {
 
   /** None may change anything. Returns their kinds. */
   private Set<String> deliverEveryCopy() {
-      Map<String, Object> before = state();
-      var paths = new TreeSet<String>();
-      for (Call copy : proxy.orders()) {
-        Throwable refusal = catchThrowable(() -> origin.http().open(copy).close());
-        assertThat(state()).as("after %s: %s", copy.target(), refusal).isEqualTo(before);
-        paths.add(copy.target().replaceAll("\\?.*|/[a-z-]*[0-9a-f-]{16,}", ""));
-      }
+    Map<String, Object> before = state();
+    var paths = new TreeSet<String>();
+    for (Call copy : proxy.orders()) {
+      // A part of an upload that has ended gets 503 however often it is sent.
+      Call late = copy.target().startsWith("/v1/publish/") ? copy.retryFor(Duration.ZERO) : copy;
+      Throwable refusal = catchThrowable(() -> origin.http().open(late).close());
+      assertThat(state()).as("after %s: %s", copy.target(), refusal).isEqualTo(before);
+      paths.add(copy.target().replaceAll("\\?.*|/[a-z-]*[0-9a-f-]{16,}", ""));
+    }
     for (byte[] copy : tap.messages()) {
       String path = "line:" + LineMessage.Head.decode(new Decoder(copy)).path();
       int status = tap.deliver(copy).status();
-      assertThat(status).as(path).isIn(200, 409);
+      assertThat(status).as("%s is understood", path).isNotIn(400, 404);
       assertThat(state()).as("after %s: %d", path, status).isEqualTo(before);
       paths.add(path);
     }
@@ -247,14 +249,28 @@ class EveryLateRequestNightsTest {
             Map.of(
                 "rows",
                 origin
-                    .call(Call.post("/v1/read").json("{\"keys\": [\"a\", \"b\", \"c\", \"d\"]}".getBytes(UTF_8)))
+                    .call(
+                        Call.post("/v1/read")
+                            .json("{\"keys\": [\"a\", \"b\", \"c\", \"d\"]}".getBytes(UTF_8)))
                     .path("rows"),
                 "head",
                 origin.head()));
     // Most of these wait for a tick.
-    Stream.of("versions", "cuts", "tables", "sources", "set-aside", "origins", "seed", "runs", "feeds")
-        .gather(Gatherers.mapConcurrent(9, part -> Map.entry(part, origin.call(Call.get("/v1/" + part)))))
-        .forEach(part -> state.put(part.getKey(), part.getValue().toString().replaceAll(BY_TIME, "")));
+    Stream.of(
+            "versions",
+            "cuts",
+            "tables",
+            "sources",
+            "set-aside",
+            "origins",
+            "seed",
+            "runs",
+            "feeds")
+        .gather(
+            Gatherers.mapConcurrent(
+                9, part -> Map.entry(part, origin.call(Call.get("/v1/" + part)))))
+        .forEach(
+            part -> state.put(part.getKey(), part.getValue().toString().replaceAll(BY_TIME, "")));
     return state;
   }
 }

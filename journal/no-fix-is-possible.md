@@ -106,7 +106,7 @@ Waiting for that would keep the bad build served on every host, to spare one tha
 | A lost part | Holds for a first build and a small file | Nothing. An unknown number of parts now counts as one more, and a job that gave a count must give one to drop rows |
 | No ticket | Holds only while callers of 0.4.0 must work unchanged | A setting that refuses orders with no ticket |
 | A shared certificate | Holds for a host that lost its disk, and for new names. Not shown while the name's holder is running | Bind a name to a key in its folder. Refuse another key's reports and departure while the first still reports |
-| Two disks of three | **Rejected.** To refuse both costs only time, and to go on sets acknowledged writes aside. A disk can also record an `adopt` | Wait for an operator whenever a voter has another history with confirmed writes, as is done when neither has a majority |
+| Two disks of three | **Rejected.** To refuse both costs only time, and to go on sets acknowledged writes aside. A disk can also record an `adopt` | Nothing. The origins [now wait](bugs/stray-disks-outvoted-the-good-one.md) for an operator |
 | `?table=` on 0.3.0 | Holds | |
 | A restored table that is dropped | Holds, and it takes the safe side | Let the operator name the old log in the drop |
 | A forgotten named load | **Rejected.** At its limit it can refuse a new name instead of forgetting an old one, as it does for named writers. A million hashes take 16 MB | Nothing. It is [fixed](bugs/forgotten-named-load-counted-twice.md) |

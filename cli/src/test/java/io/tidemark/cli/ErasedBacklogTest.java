@@ -1,5 +1,8 @@
 package io.tidemark.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -20,6 +23,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What waited in a feed during an erasure does not bring the row back, and all else is saved. */
 class ErasedBacklogTest {
+  private static final String RETURNS = "'op': 'put', 'key': 'ann', 'tags': {'back': '1'}";
+
   @TempDir Path dir;
   private OneOrigin origin;
   private int offset = -1;
@@ -143,6 +148,81 @@ class ErasedBacklogTest {
     assertThat(origin.rows()).singleElement().asString().contains("cy");
   }
 
+  @ParameterizedTest(name = "backup after the erasure: {0}, log dropped: {1}")
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void soItDoesIfTheBacklogCameAfterTheErasureWasListed(boolean late, boolean dropped)
+      throws IOException {
+    send(put("cy"));
+    if (!late) {
+      backUp();
+    }
+    erase("ann");
+    awaitFirstList();
+    if (late) {
+      backUp();
+    }
+    send(put("ann"));
+    prove(token());
+    send(RETURNS);
+    if (dropped) {
+      origin.close();
+      origin = new OneOrigin(dir, Duration.ofSeconds(1));
+      awaitDroppedLog();
+    }
+    restoreWithANewList();
+    offset -= 2;
+    send(put("ann"));
+    assertThat(origin.rows()).singleElement().asString().contains("cy");
+    send(RETURNS);
+    assertThat(origin.rows()).hasSize(2);
+  }
+
+  @Test
+  void aBacklogThatOutlastsItsClusterIsSetAsideUntilItsFeedCatchesUp() throws IOException {
+    erase("bob");
+    prove(token());
+    erase("ann");
+    backUp();
+    origin.close();
+    origin = OneOrigin.awaitingRestore(dir.resolve("heir"));
+    TableStory.done(origin.run("restore", "--from", dir.resolve("backup")));
+    assertOnlyAnnWaitsForAProof();
+    Path line = Files.writeString(dir.resolve("input"), json("{" + put("ann") + "}\n"));
+    TableStory.done(origin.run("write", line));
+  }
+
+  @Test
+  void soIsOneThatIsOlderThanAStandby() throws IOException {
+    erase("bob");
+    prove(token());
+    erase("ann");
+    try (OneOrigin primary = origin) {
+      origin = new OneOrigin(dir.resolve("standby"));
+      TableStory.done(origin.run("follow", "--from", primary.url(), "--until-end"));
+    }
+    TableStory.done(origin.run("sources", "retire", "tidemark.followed"));
+    assertOnlyAnnWaitsForAProof();
+  }
+
+  private void assertOnlyAnnWaitsForAProof() {
+    send(put("ann"));
+    send(put("bob"));
+    assertThat(origin.rows()).singleElement().asString().contains("bob");
+    assertThat(origin.run("set-aside", "--json").out()).contains("erasure_undated");
+    prove(token());
+    send(put("ann"));
+    assertThat(origin.rows()).hasSize(2);
+  }
+
+  private void backUp() {
+    TableStory.done(origin.run("backup", "--to", dir.resolve("backup")));
+  }
+
+  /** A backup of the list waits for that. */
+  private void awaitFirstList() {
+    TableStory.done(origin.run("backup", "--only-erasures", "--to", dir.resolve("first")));
+  }
+
   private void restoreWithANewList() throws IOException {
     assertThat(origin.run("backup", "--only-erasures", "--to", dir.resolve("list")).code())
         .isZero();
@@ -155,20 +235,45 @@ class ErasedBacklogTest {
         .isZero();
   }
 
-  @Test
-  void aFailoverDoubtsNoErasureThatWasCopiedLongAgo() throws IOException {
-    var standby = new OneOrigin(dir.resolve("standby"), Duration.ofSeconds(1));
+  @ParameterizedTest(name = "log dropped: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFailoverDoubtsOnlyTheErasuresThatAFeedHadNotPassed(boolean dropped) throws IOException {
+    Duration retention = dropped ? Duration.ofSeconds(1) : Duration.ofHours(1);
+    var standby = new OneOrigin(dir.resolve("standby"), retention);
     try (OneOrigin primary = origin) {
-      assertThat(standby.run("follow", "--from", primary.url(), "--until-end").code()).isZero();
+      TableStory.done(standby.run("follow", "--from", primary.url(), "--until-end"));
+      erase("bob");
+      TableStory.done(standby.run("follow", "--from", primary.url(), "--until-end"));
+      followUntilItProves(standby);
       erase("ann");
+      TableStory.done(standby.run("follow", "--from", primary.url(), "--until-end"));
+    } finally {
       origin = standby;
-      assertThat(standby.run("follow", "--from", primary.url(), "--until-end").code()).isZero();
     }
     assertThat(origin.run("sources", "retire", "tidemark.followed").code()).isZero();
-    awaitDroppedLog();
+    if (dropped) {
+      awaitDroppedLog();
+    }
     prove("null");
-    send(put("ann"));
-    assertThat(origin.rows()).hasSize(1);
+    assertOnlyAnnWaitsForAProof();
+  }
+
+  private void followUntilItProves(OneOrigin standby) {
+    origin.awaitStrictRules();
+    String primary = origin.url();
+    Thread follower = Thread.startVirtualThread(() -> standby.run("follow", "--from", primary));
+    try {
+      standby.awaitStrictRules();
+      await().atMost(Duration.ofMinutes(1)).until(() -> {
+        prove(token());
+        return standby.call(Call.get("/v1/feeds")).at("/feeds/0/lag_ms").isNumber();
+      });
+    } finally {
+      await().atMost(Duration.ofMinutes(1)).until(() -> {
+        follower.interrupt();
+        return !follower.isAlive();
+      });
+    }
   }
 
   private void awaitDroppedLog() {
@@ -237,7 +342,6 @@ class ErasedBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class, value = "that proof has no position")
   void aFeedThatLastProvedToAnotherLogOrReleaseBringsNoRowBack() {
     prove('"' + new Moment(Map.of(1L, 1L)).token() + '"');
     erase("ann");

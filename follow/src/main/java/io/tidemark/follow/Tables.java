@@ -1,5 +1,6 @@
 package io.tidemark.follow;
 
+import io.tidemark.api.erasure.BacklogScreens;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Withheld;
@@ -108,7 +109,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   private void copyErasures(UUID log) throws IOException {
     if (upstream.cursors().cursors().lastErasure() != null) {
       ErasureList list = ErasureTransfer.fetch(upstream.origins(), log, null);
-      Withheld withheld = list.erasureHistory().withheld().withoutNumbers();
+      Withheld withheld = list.erasureHistory().withheld().withoutNumbers().plus(BacklogScreens.of(list));
       ErasureTransfer.startRestore(origins, SEED, list.with(ErasureHistory.from(0, withheld)));
     }
   }

@@ -1,5 +1,7 @@
 package io.tidemark.api.erasure;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -75,6 +77,15 @@ public record ErasureHistory(
     return place < watches.size() && watches.get(place).after() < position
         ? watches.get(place)
         : null;
+  }
+
+  /** The sources whose feeds had not passed its last erasure. */
+  public Set<String> behind() {
+    return watches.stream()
+        .flatMap(watch -> watch.backlogs().entrySet().stream())
+        .filter(each -> each.getValue().isOpen())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   public ErasureHistory withWatches(List<Watch> all) {

@@ -28,6 +28,13 @@ public record Screen(
   private static final String ANY_WRITER = "\0any writer";
 
   private static final String DOUBT = "\0doubt ";
+  private static final String LEFT_OUT = "\0left out ";
+
+  /** Marks a screen as one of {@link #ofBacklog}. */
+  private static final String BACKLOG = "\0backlog";
+
+  /** The end of a backlog that lasts until its feed has caught up. */
+  static final long UNTIL_CAUGHT_UP = Long.MAX_VALUE - 1;
 
   public Screen {
     through = Map.copyOf(through);
@@ -41,6 +48,33 @@ public record Screen(
   /** For keys that any record may be older than. */
   public static Screen open(Map<KeyHash, Map<String, Long>> keys) {
     return new Screen(Map.of(ANY, 0L), keys, /* dated= */ false);
+  }
+
+  /** For keys that one source's records up to an offset may be older than. */
+  static Screen ofBacklog(String source, long end, Map<KeyHash, Map<String, Long>> keys) {
+    return new Screen(Map.of(BACKLOG, 0L, source, end), keys, /* dated= */ false);
+  }
+
+  /** If so, its keys need not have been erased after the backup. */
+  public boolean isOfBacklog() {
+    return through.containsKey(BACKLOG);
+  }
+
+  /** Whether it has no bearing on any change. */
+  boolean isIdle() {
+    return keys.isEmpty() || through.keySet().equals(Set.of(BACKLOG));
+  }
+
+  /** The name under which a key has the first offset at which a source's change was left out. */
+  public static String leftOutOf(String source) {
+    return LEFT_OUT + source;
+  }
+
+  /** The sources that one key's offsets name in that way. */
+  static Stream<String> leftOutBy(Map<String, Long> later) {
+    return later.keySet().stream()
+        .filter(name -> name.startsWith(LEFT_OUT))
+        .map(name -> name.substring(LEFT_OUT.length()));
   }
 
   /** For keys that any named writer's write may be older than. */
@@ -59,7 +93,7 @@ public record Screen(
   }
 
   boolean isOpen() {
-    return through.containsKey(ANY);
+    return through.containsKey(ANY) || (isOfBacklog() && through.containsValue(UNTIL_CAUGHT_UP));
   }
 
   /** The name under which a named writer counts as a source, with its numbers as offsets. */
@@ -80,7 +114,7 @@ public record Screen(
   }
 
   boolean reaches(String source, long offset) {
-    return isOpen()
+    return through.containsKey(ANY)
         || (isWriter(source) && through.containsKey(ANY_WRITER))
         || offset <= through.getOrDefault(source, -1L);
   }

@@ -9,13 +9,14 @@ import java.util.stream.Stream;
  * The records that must change nothing when sources send them again after a restore, as they are
  * older than their key's erasure.
  *
- * @param screens together they name the keys that were erased after the backup
+ * @param screens together they name the keys that were erased after the backup, and those whose
+ *     erasure a feed had not passed
  */
 public record Withheld(List<Screen> screens) {
   public static final Withheld NONE = new Withheld(List.of());
 
   public Withheld {
-    screens = screens.stream().filter(one -> !one.keys().isEmpty()).toList();
+    screens = screens.stream().filter(one -> !one.isIdle()).toList();
   }
 
   /** Whether a source may have any such record at this offset or later. */

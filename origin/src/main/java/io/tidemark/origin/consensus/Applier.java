@@ -245,6 +245,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return ledger.earliestNextMillis();
   }
 
+  synchronized long followedFeedsPassed() {
+    return ledger.followedFeedsPassed();
+  }
+
   synchronized List<Standing> standings() {
     return ledger.standings();
   }

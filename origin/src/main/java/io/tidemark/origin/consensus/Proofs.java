@@ -84,6 +84,11 @@ public final class Proofs {
     return applier.standings();
   }
 
+  /** See {@link io.tidemark.origin.ledger.Ledger#followedFeedsPassed}. */
+  public long followedFeedsPassed() {
+    return applier.followedFeedsPassed();
+  }
+
   /** Where these sources stand; -1 for one that has never written. */
   public Map<String, Long> offsets(Collection<String> sources) {
     var offsets = new TreeMap<String, Long>();

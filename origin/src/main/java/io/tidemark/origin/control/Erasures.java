@@ -59,6 +59,11 @@ public record Erasures(
         .orElse(0);
   }
 
+  /** A position up to which all were saved before this time; or 0. */
+  public long savedBefore(long millis) {
+    return lastDue(last, millis - SPAN_MILLIS);
+  }
+
   /** The position after which the log must be kept for the list's sake. */
   long logAfter() {
     return unlisted() ? listedAt : Long.MAX_VALUE;

@@ -140,6 +140,12 @@ public final class Feeds {
     take(new Proposal.Proof(feed.name(), feed.sources(), Moment.NONE));
   }
 
+  /** See {@link Feed#provedPosition}; 0 if it is not known. */
+  long provedPosition(String name, UUID logId) {
+    Feed feed = byName.get(name);
+    return feed == null ? 0 : feed.provedPosition(logId).orElse(0);
+  }
+
   boolean has(String name) {
     return byName.containsKey(name);
   }

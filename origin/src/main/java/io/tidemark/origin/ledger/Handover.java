@@ -31,6 +31,16 @@ final class Handover {
 
   private boolean fenced;
   private long levelMillis;
+  private long passed;
+
+  /** See {@link Ledger#followedFeedsPassed}, as of the last retirement. */
+  long passed() {
+    return passed;
+  }
+
+  void passed(long position) {
+    passed = position;
+  }
 
   /** The followed log's time, before which no write is left to copy; 0 if that is not known. */
   long levelMillis() {
@@ -195,6 +205,7 @@ final class Handover {
 
   void write(FieldWriter out) {
     out.messages(1, standings.values(), Standing::write).bool(2, fenced).uint(3, levelMillis);
+    out.uint(4, passed);
   }
 
   static Handover read(FieldReader in) {
@@ -202,6 +213,7 @@ final class Handover {
     handover.replace(in.messages(1, Standing::read));
     handover.fenced = in.bool(2);
     handover.levelMillis = in.uint(3);
+    handover.passed = in.uint(4);
     return handover;
   }
 

@@ -441,6 +441,9 @@ public final class Ledger {
     boolean isSource =
         sources.level().has(SENDER_HISTORY) && (sources.has(name) || !feeds.feedOf(name).isEmpty());
     List<DeclaredFeed> before = feeds.cursors();
+    if (isStrict()) {
+      handover.passed(followedFeedsPassed());
+    }
     var names = new ArrayList<>(feeds.retire(name, isSource));
     if (names.isEmpty() && !sources.has(name)) {
       return new Outcome.Refused(
@@ -603,6 +606,14 @@ public final class Ledger {
   /** What a takeover would now bring of the followed cluster's sources. */
   public List<Standing> standings() {
     return handover.cursors(sources);
+  }
+
+  /**
+   * This log holds all that the followed cluster's feeds had when it stood here, as the follower
+   * waits for them before each proof. It outlasts a takeover.
+   */
+  public long followedFeedsPassed() {
+    return logId == null ? 0 : Math.max(handover.passed(), feeds.provedPosition(Copy.SOURCE, logId));
   }
 
   public List<Feeds.Feed> feeds() {

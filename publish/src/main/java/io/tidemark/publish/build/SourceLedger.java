@@ -11,6 +11,19 @@ public interface SourceLedger {
   /** The offset at which each stands. */
   Map<String, Long> offsets();
 
+  /**
+   * The sources of the continuous feeds that have not passed a position, each with the one that it
+   * has. A feed has passed a position once it has saved all that it had when the log stood there.
+   */
+  default Map<String, Long> behind(long position) {
+    return Map.of();
+  }
+
+  /** See {@link io.tidemark.origin.ledger.Ledger#followedFeedsPassed}. */
+  default long followedFeedsPassed() {
+    return 0;
+  }
+
   /** See {@link io.tidemark.origin.ledger.Ledger#history}. */
   EpochHistory history();
 

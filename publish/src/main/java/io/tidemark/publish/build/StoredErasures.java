@@ -58,9 +58,10 @@ public record StoredErasures(BuildSite site, Job job) {
   }
 
   private ErasureList watchedAfter(long after, ErasureList list, Erasures state) {
+    var watcher = new Watcher(site, job);
     return Math.min(list.position(), state.last()) > after
-        ? new Watcher(site, job).watch(list, after)
-        : list;
+        ? watcher.watch(list, after)
+        : watcher.watchBacklogs(list);
   }
 
   private ErasureList advanced(

@@ -30,8 +30,9 @@ record Watcher(BuildSite site, Job job) {
 
   /** The list, with a watch on its erasures after a position from which the log is held. */
   ErasureList watch(ErasureList list, long listedAt) {
-    // In this order, the offsets are past the erasures and the head is past the offsets.
+    // In this order, the offsets are past the erasures and proofs, and the head is past the offsets.
     job.await(site.versions().sync());
+    Map<String, Long> behind = behind(list);
     var offsets = new HashMap<>(site.sources().offsets());
     offsets.remove(Copy.SOURCE);
     site.sources()
@@ -66,7 +67,27 @@ record Watcher(BuildSite site, Job job) {
             batches -> find(batches, list, before.after()),
             found -> found.forEach(later -> note(later, keys)));
     watches.add(new Watch(before.after(), list.position(), head, new Screen(offsets, keys)));
+    watches.replaceAll(watch -> watch.withBacklogs(behind, offsets));
     return list.with(list.erasureHistory().withWatches(watches));
+  }
+
+  /** The same for a list with no new erasures, whose feeds may have come further since. */
+  ErasureList watchBacklogs(ErasureList list) {
+    var watches = new ArrayList<>(list.erasureHistory().watches());
+    if (watches.isEmpty()) {
+      return list;
+    } else if (!list.erasureHistory().behind().isEmpty()
+        && continues(watches.getLast(), job.await(site.versions().sync()))) {
+      return watch(list, watches.getLast().read());
+    }
+    Map<String, Long> behind = behind(list);
+    Map<String, Long> offsets = site.sources().offsets();
+    watches.replaceAll(watch -> watch.withBacklogs(behind, offsets));
+    return list.with(list.erasureHistory().withWatches(watches));
+  }
+
+  private Map<String, Long> behind(ErasureList list) {
+    return site.sources().behind(Math.min(list.position(), site.erasures().state().last()));
   }
 
   private boolean continues(Watch last, long listedAt) {
@@ -98,10 +119,14 @@ record Watcher(BuildSite site, Job job) {
         for (int i = 0; counts && i < write.changes().size(); i++) {
           KeyHash key = hasher.of(write.changes().get(i).key());
           long erased = erasedAt(list, key);
-          if (erased <= erasedAfter || erased > after + i || wasLeftOut(write.changes().get(i))) {
+          if (erased <= erasedAfter || erased > after + i) {
             continue;
           }
-          if (plain) {
+          if (wasLeftOut(write.changes().get(i))) {
+            if (!plain) {
+              found.add(new Later(key, Screen.leftOutOf(write.source()), write.offsets().get(i)));
+            }
+          } else if (plain) {
             authors = authors == null ? new Authors(contents) : authors;
             found.addAll(byWriters(key, authors.of(write), contents.stated().writers()));
           } else {

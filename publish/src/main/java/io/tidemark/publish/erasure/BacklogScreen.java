@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -36,6 +35,7 @@ public final class BacklogScreen {
   private final Runnable catchUp;
   private final Supplier<List<Feed>> feeds;
   private final ToLongFunction<Feed> lagNanos;
+  private final ToLongFunction<Feed> passed;
   private final Map<String, MissedErasures> byFeed = new ConcurrentHashMap<>();
 
   /** {@code catchUp} blocks until this origin has applied all that was acknowledged. */
@@ -43,12 +43,14 @@ public final class BacklogScreen {
       BuildSite site,
       Supplier<List<Feed>> feeds,
       ToLongFunction<Feed> lagNanos,
+      ToLongFunction<Feed> passed,
       Withholder restore,
       Runnable catchUp) {
     this.catchUp = catchUp;
     this.restore = restore;
     this.site = site;
     this.feeds = feeds;
+    this.passed = passed;
     this.lagNanos = lagNanos;
   }
 
@@ -72,11 +74,7 @@ public final class BacklogScreen {
   }
 
   private Proposal filter(Proposal.Save save, Feed feed) {
-    OptionalLong proved = feed.provedPosition(site.catalog().logId());
-    if (proved.isEmpty()) {
-      return save;
-    }
-    MissedErasures missed = missedBy(feed, proved.getAsLong());
+    MissedErasures missed = missedBy(feed, passed.applyAsLong(feed));
     Proposal screened = save;
     boolean behind = lagNanos.applyAsLong(feed) > BEHIND.toNanos();
     if (behind) {

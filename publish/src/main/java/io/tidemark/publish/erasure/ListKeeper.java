@@ -1,5 +1,10 @@
 package io.tidemark.publish.erasure;
 
+import java.util.function.LongSupplier;
+import io.tidemark.publish.build.LogLease;
+import io.tidemark.core.Catalog.Transfer;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Erasures;
@@ -23,11 +28,16 @@ public final class ListKeeper {
   private static final int REST_FACTOR = 5;
 
   private final BuildSite site;
+  private final LongSupplier head;
   private final Duration patience;
   private final Supplier<List<SetAside.Kept>> setAside;
   private final Function<List<Long>, CompletableFuture<?>> redact;
   private long levelNanos = System.nanoTime();
   private long restUntilNanos = levelNanos;
+  private @Nullable Lag noted;
+
+  /** The sources that were behind the last erasure when a stored list was last brought level. */
+  private record Lag(@Nullable Transfer list, Set<String> behind) {}
 
   /**
    * @param patience the longest that a few erasures wait to be listed
@@ -35,40 +45,83 @@ public final class ListKeeper {
    */
   public ListKeeper(
       BuildSite site,
+      LongSupplier head,
       Duration patience,
       Supplier<List<SetAside.Kept>> setAside,
       Function<List<Long>, CompletableFuture<?>> redact) {
     this.site = site;
+    this.head = head;
     this.patience = patience;
     this.setAside = setAside;
     this.redact = redact;
   }
 
-  /** Folds once a publish would spend about as long on the log's erasures as on the list. */
+  /**
+   * Folds once a publish would spend about as long on the log's erasures as on the list. Between
+   * folds, notes the end of each backlog while the log still shows what it held.
+   */
   public void foldIfDue() throws InterruptedException, ExecutionException {
     Erasures state = site.erasures().state();
     long now = System.nanoTime();
+    boolean rested = now - restUntilNanos >= 0;
     if (!state.unlisted()) {
       levelNanos = now;
-    } else if (now - restUntilNanos >= 0
+      if (rested && mayBeReplaced(state)) {
+        var lag = new Lag(state.list(), site.sources().behind(state.last()).keySet());
+        if (!lag.equals(noted)) {
+          run(job -> noteBacklogs(lag.behind(), job));
+          noted = lag;
+        }
+      }
+    } else if (rested
         && (state.last() - state.listedAt() > state.keys() / 8
             || now - levelNanos > patience.toNanos())) {
-      var job = new Job();
-      var folding = new FutureTask<>(() -> fold(state, job));
-      Urgency.BULK.threads("erasures-").newThread(folding).start();
-      try {
-        folding.get();
-      } finally {
-        job.cancel();
-      }
-      levelNanos = System.nanoTime();
-      restUntilNanos = levelNanos + Math.min(patience.toNanos(), REST_FACTOR * (levelNanos - now));
+      run(job -> fold(state, state.last(), job));
     }
   }
 
-  private ErasureList fold(Erasures state, Job job) throws IOException {
-    return store(
-        seek -> new StoredErasures(site, job).watched(state, state.last(), seek),
+  private boolean mayBeReplaced(Erasures state) {
+    Transfer list = state.list();
+    return list != null && state.last() > 0
+        && !site.versions().isLost(list.manifest()) && head.getAsLong() > state.listedAt();
+  }
+
+  private interface Work {
+    void run(Job job) throws IOException;
+  }
+
+  private void run(Work work) throws InterruptedException, ExecutionException {
+    long start = System.nanoTime();
+    var job = new Job();
+    var running = new FutureTask<>(() -> {
+      work.run(job);
+      return job;
+    });
+    Urgency.BULK.threads("erasures-").newThread(running).start();
+    try {
+      running.get();
+    } finally {
+      job.cancel();
+    }
+    levelNanos = System.nanoTime();
+    restUntilNanos = levelNanos + Math.min(patience.toNanos(), REST_FACTOR * (levelNanos - start));
+  }
+
+  /** At the head, as only a later list replaces the stored one. */
+  private void noteBacklogs(Set<String> behind, Job job) throws IOException {
+    long position = job.await(site.versions().sync());
+    Erasures state = site.erasures().state();
+    ErasureList list = new StoredErasures(site, job).at(state, 0, _ -> {});
+    if (!state.unlisted() && !list.erasureHistory().watches().isEmpty() && !list.erasureHistory().behind().equals(behind)) {
+      try (var _ = new LogLease(site, job)) {
+        fold(state, position, job);
+      }
+    }
+  }
+
+  private void fold(Erasures state, long position, Job job) throws IOException {
+    store(
+        seek -> new StoredErasures(site, job).watched(state, position, seek),
         /* repairs= */ false,
         job);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.publish.erasure;
 
+import io.tidemark.core.Batch;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
@@ -62,10 +63,12 @@ final class MissedErasures {
     }
     ErasureList all = new StoredErasures(site, new Job()).at(state, 0, _ -> {});
     long dropped = Math.max(site.log().after(), all.erasureHistory().since());
+    long followed = site.sources().followedFeedsPassed();
     long copied =
         all.erasureHistory().events().stream()
             .filter(event -> event.followed() != ErasureEvent.NOT_COPIED)
             .mapToLong(ErasureEvent::through)
+            .filter(through -> through <= followed)
             .reduce(after, Math::max);
     var found = new ArrayList<ErasureList.Entry>();
     all.entries()
@@ -99,13 +102,15 @@ final class MissedErasures {
                       new ErasureList.Entry(hasher.of(logged.change().key()), logged.position()));
                 }
               });
-          // A standby has no proofs of the feeds that it takes over, and would doubt all that it
-          // copied.
-          if (!erasures.isEmpty()
-              && StoredErasures.followed(batch.contents()) == ErasureEvent.NOT_COPIED) {
+          if (!erasures.isEmpty() && !wasPassedOnThePrimary(batch)) {
             found.addAll(erasures);
           }
         });
+  }
+
+  private boolean wasPassedOnThePrimary(Batch batch) {
+    return batch.through() <= site.sources().followedFeedsPassed()
+        && StoredErasures.followed(batch.contents()) != ErasureEvent.NOT_COPIED;
   }
 
   private boolean isOwn(Logged erasure, Set<String> ownSources) {

@@ -51,7 +51,7 @@ public final class Withholder {
 
   /**
    * @param list with no entries, as only its secret and what it withholds are needed
-   * @param keys all that it withholds
+   * @param keys those that were erased after the backup
    * @param lifted those of them whose erasure was lifted
    */
   private record Known(ErasureList list, Set<KeyHash> keys, Set<KeyHash> lifted) {}
@@ -74,6 +74,7 @@ public final class Withholder {
       ErasureList list = new StoredErasures(site, next.job()).at(next.state(), 0, _ -> {});
       Set<KeyHash> keys =
           list.erasureHistory().withheld().screens().stream()
+              .filter(screen -> !screen.isOfBacklog())
               .flatMap(screen -> screen.keys().keySet().stream())
               .collect(Collectors.toUnmodifiableSet());
       Set<KeyHash> lifted =
@@ -158,7 +159,9 @@ public final class Withholder {
     if (read == null) {
       return site.erasures().state().list() == null ? save : null;
     }
-    return read.keys().isEmpty() ? save : judge.apply(read);
+    boolean idle = save.claim() instanceof IdempotencyKey.Offsets
+        ? read.list().erasureHistory().withheld().screens().isEmpty() : read.keys().isEmpty();
+    return idle ? save : judge.apply(read);
   }
 
   /**

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** The ledger's sources, for publishing. */
-record ConsensusSources(Origin origin, boolean awaitsRestore) implements SourceLedger {
+record ConsensusSources(Origin origin, boolean awaitsRestore, FeedProgress feeds) implements SourceLedger {
   @Override
   public Cursors cursors() {
     return origin.consensus().cursors(1);
@@ -36,5 +36,15 @@ record ConsensusSources(Origin origin, boolean awaitsRestore) implements SourceL
   public Map<String, Long> offsets() {
     return origin.consensus().sources().stream()
         .collect(Collectors.toMap(Source::name, Source::offset));
+  }
+
+  @Override
+  public Map<String, Long> behind(long position) {
+    return feeds.behind(position);
+  }
+
+  @Override
+  public long followedFeedsPassed() {
+    return origin.consensus().proofs().followedFeedsPassed();
   }
 }

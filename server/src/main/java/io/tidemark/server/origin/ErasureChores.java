@@ -45,6 +45,7 @@ final class ErasureChores {
   static ListKeeper keeper(BuildSite site, Consensus consensus, Duration retention) {
     return new ListKeeper(
         site,
+        consensus::head,
         new ErasureTimes(retention).chore(),
         () -> consensus.sources().stream().flatMap(source -> source.kept().stream()).toList(),
         ids -> consensus.submit(new Proposal.Redact(ids), DEADLINE));

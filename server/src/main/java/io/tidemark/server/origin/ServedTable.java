@@ -119,7 +119,7 @@ final class ServedTable {
             origin.feed(),
             origin.tableChunks(),
             origin.tables()::liveView,
-            new ConsensusSources(origin, awaitsRestore),
+            new ConsensusSources(origin, awaitsRestore, new FeedProgress(consensus, state)),
             new ControlErasures(state, proposer),
             consensus::lastChanges,
             dir.resolve("scratch"),
@@ -135,6 +135,7 @@ final class ServedTable {
             publisher.site(),
             consensus.proofs()::feeds,
             consensus.proofs()::lagNanos,
+            new FeedProgress(consensus, state)::passed,
             withholder,
             new FeedRoutes(consensus)::catchUp);
     observer =

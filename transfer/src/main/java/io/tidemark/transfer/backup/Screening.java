@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.api.erasure.BacklogScreens;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
@@ -44,6 +45,7 @@ final class Screening {
           }
         });
     var screens = new ArrayList<>(erasureHistory.withheld().screens());
+    screens.addAll(BacklogScreens.of(list).screens());
     var through = new HashMap<String, Long>();
     for (Watch watch : erasureHistory.watches()) {
       through.putAll(watch.seen().through());

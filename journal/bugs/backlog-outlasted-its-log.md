@@ -1,0 +1,17 @@
+# A backlog brought an erased user back after a failover, an upgrade or a restore
+
+- **Found by** the author of [the first fix](backlog-brought-erased-user-back.md), and an independent test of it.
+- **How it showed:** A feed was behind at an erasure. After one of those events, its older record of that user was saved.
+
+| Event | Cause | Fix |
+|---|---|---|
+| Upgrade | A proof of 0.4.0 has no position, and such a feed was not screened | It counts by its age, to the hour. With no known age, it has passed no erasure |
+| Failover | Copied erasures were never doubted | A follower proves only after the primary's feeds have. So its last proof says which erasures they passed, and the ledger keeps that through a takeover, under `strict-rules` |
+| Restore, or a standby's seed | The list noted the sources' offsets when it took an erasure, not when they had passed it | A watch names the sources that are behind. The leader stores the list again once they have passed, and a backup notes how they stand. The backlog is screened even if the backup already has the erasure |
+
+- **Test:** `ErasedBacklogTest`. Its case for a failover required a record to be saved from a feed that had never caught up, which is this bug. It now has one erasure that the feed has passed and one that it has not.
+- **Cost:** The list may be written twice for an erasure. More right records of returning users are set aside, until their feed has caught up once:
+  - after the upgrade of a lone origin, for any erasure in its log
+  - after a failover, for the erasures since the primary's slowest feed proved, or for all that were copied if only `follow --until-end` ever ran
+  - after each later restore of a restored cluster, for the keys whose backlog was still open in the first backup.
+- **Not covered:** A subscriber's backup with `--forget-erasures`, and a list that 0.4.0 backed up, say nothing of backlogs.

@@ -1,8 +1,5 @@
 package io.tidemark.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -14,11 +11,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What waited in a feed during an erasure does not bring the row back, and all else is saved. */
@@ -109,6 +110,24 @@ class ErasedBacklogTest {
     send(put("ann"));
     send(put("cy"));
     assertThat(origin.rows()).singleElement().asString().contains("cy");
+  }
+
+  @Test
+  void onlyTheBadRecordThatNamesAnErasedKeyLosesItsCopy() {
+    erase("ann");
+    awaitFirstList();
+    var bad = new StringJoiner(",");
+    for (int at = 0; at < 40; at++) {
+      String value = "x,".repeat(1000) + (at == 0 ? "ann" : "cy");
+      bad.add("{'offset': %d, 'error': 'malformed', 'value': '%s'}".formatted(at, value));
+    }
+    origin.write(
+        json(
+            "{'source': 's-0', 'after': -1, 'through': 40, 'unusable': [%s], 'changes': [{%s, 'offset': 40}]}"
+                .formatted(bad, put("cy"))));
+    assertThat(origin.call(Call.get("/v1/set-aside")).path("records").findValuesAsString("error"))
+        .hasSize(40)
+        .containsOnlyOnce("erased");
   }
 
   @Test
@@ -264,15 +283,19 @@ class ErasedBacklogTest {
     Thread follower = Thread.startVirtualThread(() -> standby.run("follow", "--from", primary));
     try {
       standby.awaitStrictRules();
-      await().atMost(Duration.ofMinutes(1)).until(() -> {
-        prove(token());
-        return standby.call(Call.get("/v1/feeds")).at("/feeds/0/lag_ms").isNumber();
-      });
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> {
+            prove(token());
+            return standby.call(Call.get("/v1/feeds")).at("/feeds/0/lag_ms").isNumber();
+          });
     } finally {
-      await().atMost(Duration.ofMinutes(1)).until(() -> {
-        follower.interrupt();
-        return !follower.isAlive();
-      });
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> {
+            follower.interrupt();
+            return !follower.isAlive();
+          });
     }
   }
 

@@ -109,7 +109,8 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   private void copyErasures(UUID log) throws IOException {
     if (upstream.cursors().cursors().lastErasure() != null) {
       ErasureList list = ErasureTransfer.fetch(upstream.origins(), log, null);
-      Withheld withheld = list.erasureHistory().withheld().withoutNumbers().plus(BacklogScreens.of(list));
+      Withheld withheld =
+          list.erasureHistory().withheld().withoutNumbers().plus(BacklogScreens.of(list));
       ErasureTransfer.startRestore(origins, SEED, list.with(ErasureHistory.from(0, withheld)));
     }
   }

@@ -14,14 +14,18 @@ public final class BacklogScreens {
 
   public static Withheld of(ErasureList list) {
     var found = new HashMap<Reach, Map<KeyHash, Map<String, Long>>>();
-    list.entries().forEach(key -> {
-      Watch watch = list.erasureHistory().watchOn(key);
-      if (watch != null) {
-        Map<String, Long> later = watch.seen().keys().getOrDefault(key.hash(), Map.of());
-        ends(watch, key.position(), later).forEach((source, end) ->
-            found.computeIfAbsent(new Reach(source, end), _ -> new HashMap<>()).put(key.hash(), later));
-      }
-    });
+    list.entries()
+        .forEach(key -> {
+          Watch watch = list.erasureHistory().watchOn(key);
+          if (watch != null) {
+            Map<String, Long> later = watch.seen().keys().getOrDefault(key.hash(), Map.of());
+            ends(watch, key.position(), later)
+                .forEach((source, end) ->
+                    found
+                        .computeIfAbsent(new Reach(source, end), _ -> new HashMap<>())
+                        .put(key.hash(), later));
+          }
+        });
     return new Withheld(
         found.entrySet().stream()
             .map(each -> Screen.ofBacklog(each.getKey().source, each.getKey().end, each.getValue()))
@@ -33,11 +37,13 @@ public final class BacklogScreens {
     var ends = new HashMap<String, Long>();
     Screen.leftOutBy(later)
         .forEach(source -> ends.put(source, watch.seen().through().getOrDefault(source, -1L)));
-    watch.backlogs().forEach((source, backlog) -> {
-      if (erasedAt > backlog.passed()) {
-        ends.merge(source, backlog.end(), Math::max);
-      }
-    });
+    watch
+        .backlogs()
+        .forEach((source, backlog) -> {
+          if (erasedAt > backlog.passed()) {
+            ends.merge(source, backlog.end(), Math::max);
+          }
+        });
     return ends;
   }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.api.erasure;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -13,6 +11,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

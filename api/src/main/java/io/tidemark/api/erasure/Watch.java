@@ -85,14 +85,17 @@ public record Watch(
     Screen stored = Screen.decode(in);
     var offsets = new HashMap<String, Long>();
     var backlogs = new HashMap<String, Backlog>();
-    stored.through().forEach((name, value) -> {
-      if (name.startsWith(END)) {
-        String source = name.substring(END.length());
-        backlogs.put(source, new Backlog(stored.through().getOrDefault(PASSED + source, 0L), value));
-      } else if (!name.startsWith(PASSED)) {
-        offsets.put(name, value);
-      }
-    });
+    stored
+        .through()
+        .forEach((name, value) -> {
+          if (name.startsWith(END)) {
+            String source = name.substring(END.length());
+            backlogs.put(
+                source, new Backlog(stored.through().getOrDefault(PASSED + source, 0L), value));
+          } else if (!name.startsWith(PASSED)) {
+            offsets.put(name, value);
+          }
+        });
     return new Watch(after, through, read, new Screen(offsets, stored.keys()), backlogs);
   }
 }

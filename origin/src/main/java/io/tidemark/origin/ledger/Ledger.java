@@ -613,7 +613,9 @@ public final class Ledger {
    * waits for them before each proof. It outlasts a takeover.
    */
   public long followedFeedsPassed() {
-    return logId == null ? 0 : Math.max(handover.passed(), feeds.provedPosition(Copy.SOURCE, logId));
+    return logId == null
+        ? 0
+        : Math.max(handover.passed(), feeds.provedPosition(Copy.SOURCE, logId));
   }
 
   public List<Feeds.Feed> feeds() {

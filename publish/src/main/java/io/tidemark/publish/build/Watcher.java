@@ -30,7 +30,8 @@ record Watcher(BuildSite site, Job job) {
 
   /** The list, with a watch on its erasures after a position from which the log is held. */
   ErasureList watch(ErasureList list, long listedAt) {
-    // In this order, the offsets are past the erasures and proofs, and the head is past the offsets.
+    // In this order, the offsets are past the erasures and proofs, and the head is past the
+    // offsets.
     job.await(site.versions().sync());
     Map<String, Long> behind = behind(list);
     var offsets = new HashMap<>(site.sources().offsets());

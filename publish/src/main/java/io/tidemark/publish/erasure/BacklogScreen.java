@@ -5,6 +5,7 @@ import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
 import io.tidemark.core.Change;
+import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Feeds.Feed;
 import io.tidemark.origin.ledger.IdempotencyKey;
@@ -14,9 +15,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -37,6 +41,7 @@ public final class BacklogScreen {
   private final ToLongFunction<Feed> lagNanos;
   private final ToLongFunction<Feed> passed;
   private final Map<String, MissedErasures> byFeed = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Void>> lastInLine = new ConcurrentHashMap<>();
 
   /** {@code catchUp} blocks until this origin has applied all that was acknowledged. */
   public BacklogScreen(
@@ -54,11 +59,41 @@ public final class BacklogScreen {
     this.lagNanos = lagNanos;
   }
 
-  /** The proposal as it may be saved. It blocks only for a feed that is behind. */
-  public Proposal filter(Proposal proposal) {
-    return proposal instanceof Proposal.Save save && Write.count(save.parts()) > 0
-        ? feedOf(save.claim()).map(feed -> filter(save, feed)).orElse(save)
-        : proposal;
+  /**
+   * Hands on the proposal as it may be saved. It never blocks, as the caller may be a connection's
+   * loop: the writes of a feed that is behind are screened on other threads, each sender's in
+   * order.
+   */
+  public <T> CompletableFuture<T> pass(
+      Proposal proposal, Function<Proposal, CompletableFuture<T>> next) {
+    if (!(proposal instanceof Proposal.Save save)) {
+      return next.apply(proposal);
+    }
+    Feed feed = feedOf(save.claim()).orElse(null);
+    if (feed == null) {
+      return next.apply(save);
+    }
+    String sender =
+        save.claim() instanceof IdempotencyKey.Offsets claim ? claim.source() : feed.name();
+    boolean behind = Write.count(save.parts()) > 0 && lagNanos.applyAsLong(feed) > BEHIND.toNanos();
+    Supplier<CompletableFuture<T>> handOn = () -> next.apply(filter(save, feed, behind));
+    return behind || lastInLine.containsKey(sender) ? inTurn(sender, handOn) : handOn.get();
+  }
+
+  private <T> CompletableFuture<T> inTurn(String sender, Supplier<CompletableFuture<T>> handOn) {
+    var turn = new CompletableFuture<Void>();
+    return Objects.requireNonNullElse(
+            lastInLine.put(sender, turn), CompletableFuture.<Void>completedFuture(null))
+        .thenComposeAsync(
+            _ -> {
+              try {
+                return handOn.get();
+              } finally {
+                lastInLine.remove(sender, turn);
+                turn.complete(null);
+              }
+            },
+            Thread::startVirtualThread);
   }
 
   private Optional<Feed> feedOf(IdempotencyKey claim) {
@@ -73,10 +108,9 @@ public final class BacklogScreen {
     };
   }
 
-  private Proposal filter(Proposal.Save save, Feed feed) {
+  private Proposal filter(Proposal.Save save, Feed feed, boolean behind) {
     MissedErasures missed = missedBy(feed, passed.applyAsLong(feed));
     Proposal screened = save;
-    boolean behind = lagNanos.applyAsLong(feed) > BEHIND.toNanos();
     if (behind) {
       catchUp.run();
     }
@@ -85,7 +119,11 @@ public final class BacklogScreen {
       screened =
           erased.size() == 0
               ? save
-              : withhold(save, erased, key -> missed.after == 0 && restore.judges(key));
+              : withhold(
+                  save,
+                  erased,
+                  missed.namedBy(erased),
+                  key -> missed.after == 0 && restore.judges(key));
     }
     if (screened instanceof Proposal.Save && save.claim() instanceof IdempotencyKey.Marked) {
       save.parts().stream()
@@ -110,7 +148,10 @@ public final class BacklogScreen {
 
   /** {@code isResent} says whether a key's erasure is only a repeat, after a restore. */
   private static Proposal withhold(
-      Proposal.Save save, ErasureList erased, Predicate<byte[]> isResent) {
+      Proposal.Save save,
+      ErasureList erased,
+      Predicate<Unusable> redacts,
+      Predicate<byte[]> isResent) {
     KeyHash.Hasher hasher = erased.hasher();
     var parts = new ArrayList<Write>();
     var doubtful = new TreeSet<Long>();
@@ -135,7 +176,7 @@ public final class BacklogScreen {
     }
     IdempotencyKey claim =
         save.claim() instanceof IdempotencyKey.Offsets offsets
-            ? Withholding.settingAside(offsets, doubtful, new HashedMentions(erased)::mayName)
+            ? Withholding.settingAside(offsets, doubtful, redacts)
             : save.claim();
     return new Proposal.Save(claim, parts, save.separate(), save.faults());
   }

@@ -24,9 +24,14 @@ public final class HashedMentions {
 
   private final ErasureList list;
   private final KeyHash.Hasher hasher;
-  private long hashes;
+  private long hashesLeft;
 
   public HashedMentions(ErasureList list) {
+    this(list, MAX_HASHES);
+  }
+
+  HashedMentions(ErasureList list, long maxHashes) {
+    hashesLeft = maxHashes;
     this.list = list;
     hasher = list.hasher();
   }
@@ -59,6 +64,6 @@ public final class HashedMentions {
   }
 
   private boolean isKey(byte[] word) {
-    return ++hashes > MAX_HASHES || list.find(hasher.of(word)) != null;
+    return --hashesLeft < 0 || list.find(hasher.of(word)) != null;
   }
 }

@@ -1,26 +1,26 @@
 package io.tidemark.publish.erasure;
 
-import java.util.function.LongSupplier;
-import io.tidemark.publish.build.LogLease;
-import io.tidemark.core.Catalog.Transfer;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.ledger.SetAside;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.StoredErasures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's chore of folding the log's erasures into the stored list. For one thread. */
 public final class ListKeeper {
@@ -82,8 +82,10 @@ public final class ListKeeper {
 
   private boolean mayBeReplaced(Erasures state) {
     Transfer list = state.list();
-    return list != null && state.last() > 0
-        && !site.versions().isLost(list.manifest()) && head.getAsLong() > state.listedAt();
+    return list != null
+        && state.last() > 0
+        && !site.versions().isLost(list.manifest())
+        && head.getAsLong() > state.listedAt();
   }
 
   private interface Work {
@@ -93,10 +95,11 @@ public final class ListKeeper {
   private void run(Work work) throws InterruptedException, ExecutionException {
     long start = System.nanoTime();
     var job = new Job();
-    var running = new FutureTask<>(() -> {
-      work.run(job);
-      return job;
-    });
+    var running =
+        new FutureTask<>(() -> {
+          work.run(job);
+          return job;
+        });
     Urgency.BULK.threads("erasures-").newThread(running).start();
     try {
       running.get();
@@ -112,7 +115,9 @@ public final class ListKeeper {
     long position = job.await(site.versions().sync());
     Erasures state = site.erasures().state();
     ErasureList list = new StoredErasures(site, job).at(state, 0, _ -> {});
-    if (!state.unlisted() && !list.erasureHistory().watches().isEmpty() && !list.erasureHistory().behind().equals(behind)) {
+    if (!state.unlisted()
+        && !list.erasureHistory().watches().isEmpty()
+        && !list.erasureHistory().behind().equals(behind)) {
       try (var _ = new LogLease(site, job)) {
         fold(state, position, job);
       }

@@ -43,6 +43,11 @@ final class Mentions {
     anyCopy = records.anyMatch(Unusable::mayQuote);
   }
 
+  /** For records that are yet to come. */
+  Mentions() {
+    anyCopy = true;
+  }
+
   void seek(byte[] key) {
     if (anyCopy && key.length > 0) {
       for (String word : List.of(latin(key), Base64.getEncoder().encodeToString(key))) {

@@ -1,11 +1,12 @@
 package io.tidemark.publish.erasure;
 
-import io.tidemark.core.Batch;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
+import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Unusable;
 import io.tidemark.origin.control.Erasures;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Job;
@@ -16,10 +17,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that other senders have erased since one feed last proved. Safe on any thread. */
 final class MissedErasures {
+  /** Bounds the memory for the keys themselves. Each counts with {@link #KEY_OVERHEAD_BYTES}. */
+  private static final long MAX_KEY_BYTES = 2 << 20;
+
+  private static final int KEY_OVERHEAD_BYTES = 64;
+
+  /** Bounds what one write spends on keys that are known only by their hashes. */
+  private static final long MAX_HASHES = 200_000;
+
   /** The feed has saved all that it had when the log stood here. */
   final long after;
 
@@ -30,6 +40,9 @@ final class MissedErasures {
 
   private @Nullable ErasureList keys;
   private long read;
+  private final Mentions mentions = new Mentions();
+  private long keyBytes;
+  private boolean someOnlyHashed;
 
   MissedErasures(BuildSite site, long after) {
     this.site = site;
@@ -50,6 +63,27 @@ final class MissedErasures {
     read = Math.max(from, state.last());
     keys = found.isEmpty() ? known : known.with(found, read);
     return keys;
+  }
+
+  /** Tells, for one write, which of its unusable records may name one of the {@link #keys}. */
+  Predicate<Unusable> namedBy(ErasureList erased) {
+    var hashed = new HashedMentions(erased, MAX_HASHES);
+    return record -> {
+      synchronized (this) {
+        if (!someOnlyHashed) {
+          return mentions.names(record);
+        }
+      }
+      return hashed.mayName(record);
+    };
+  }
+
+  private void seek(byte[] key) {
+    keyBytes += key.length + KEY_OVERHEAD_BYTES;
+    someOnlyHashed |= keyBytes > MAX_KEY_BYTES;
+    if (!someOnlyHashed) {
+      mentions.seek(key);
+    }
   }
 
   /** Whether the log has dropped what it has yet to read. */
@@ -74,6 +108,7 @@ final class MissedErasures {
     all.entries()
         .filter(entry -> entry.position() > copied && entry.position() <= dropped)
         .forEach(found::add);
+    someOnlyHashed = !found.isEmpty();
     long from = Math.max(after, dropped);
     KeyHash.Hasher hasher = all.hasher();
     for (ErasureEvent event : all.erasureHistory().events()) {
@@ -91,19 +126,22 @@ final class MissedErasures {
     site.log()
         .range(from, through)
         .forEachRemaining(batch -> {
-          var erasures = new ArrayList<ErasureList.Entry>();
+          var erasures = new ArrayList<Logged>();
           Logged.forEach(
               batch,
               from,
               through,
               logged -> {
                 if (logged.change().op() == Change.Op.ERASE && !isOwn(logged, ownSources)) {
-                  erasures.add(
-                      new ErasureList.Entry(hasher.of(logged.change().key()), logged.position()));
+                  erasures.add(logged);
                 }
               });
           if (!erasures.isEmpty() && !wasPassedOnThePrimary(batch)) {
-            found.addAll(erasures);
+            for (Logged erasure : erasures) {
+              byte[] key = erasure.change().key();
+              found.add(new ErasureList.Entry(hasher.of(key), erasure.position()));
+              seek(key);
+            }
           }
         });
   }

@@ -159,8 +159,10 @@ public final class Withholder {
     if (read == null) {
       return site.erasures().state().list() == null ? save : null;
     }
-    boolean idle = save.claim() instanceof IdempotencyKey.Offsets
-        ? read.list().erasureHistory().withheld().screens().isEmpty() : read.keys().isEmpty();
+    boolean idle =
+        save.claim() instanceof IdempotencyKey.Offsets
+            ? read.list().erasureHistory().withheld().screens().isEmpty()
+            : read.keys().isEmpty();
     return idle ? save : judge.apply(read);
   }
 

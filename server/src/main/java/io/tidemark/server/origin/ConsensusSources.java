@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** The ledger's sources, for publishing. */
-record ConsensusSources(Origin origin, boolean awaitsRestore, FeedProgress feeds) implements SourceLedger {
+record ConsensusSources(Origin origin, boolean awaitsRestore, FeedProgress feeds)
+    implements SourceLedger {
   @Override
   public Cursors cursors() {
     return origin.consensus().cursors(1);

@@ -1,11 +1,11 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.origin.ledger.Moment;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Tick;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.ledger.Feeds.Feed;
+import io.tidemark.origin.ledger.Moment;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

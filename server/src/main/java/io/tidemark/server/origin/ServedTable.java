@@ -170,7 +170,8 @@ final class ServedTable {
     new WriteRoutes(
             consensus,
             () -> lacksEmptyVersion.getAsBoolean() ? "this new table to go live" : seeds.awaited(),
-            proposal -> withholder.filter(backlogs.filter(proposal)),
+            backlogs::pass,
+            withholder::filter,
             () -> state.control().adoptStep() > 0)
         .addTo(http);
     new FeedRoutes(consensus).addTo(http);

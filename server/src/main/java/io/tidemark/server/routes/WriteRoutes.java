@@ -60,6 +60,13 @@ public final class WriteRoutes {
   private final BooleanSupplier isAdopting;
   private final Function<Proposal, @Nullable Proposal> screen;
   private final Supplier<@Nullable String> awaited;
+  private final Interceptor first;
+
+  /** Sees each proposal before the screen does, and hands it on now or later. */
+  public interface Interceptor {
+    CompletableFuture<Outcome> pass(
+        Proposal proposal, Function<Proposal, CompletableFuture<Outcome>> next);
+  }
 
   /** The writes that come alike as a {@code POST} and on a line, by path. */
   private final Map<String, Kind> kinds =
@@ -86,7 +93,12 @@ public final class WriteRoutes {
   }
 
   public WriteRoutes(Consensus member) {
-    this(member, () -> null, proposal -> proposal, () -> false);
+    this(
+        member,
+        () -> null,
+        (proposal, next) -> next.apply(proposal),
+        proposal -> proposal,
+        () -> false);
   }
 
   /**
@@ -96,9 +108,11 @@ public final class WriteRoutes {
   public WriteRoutes(
       Consensus member,
       Supplier<@Nullable String> awaited,
+      Interceptor first,
       Function<Proposal, @Nullable Proposal> screen,
       BooleanSupplier isAdopting) {
     this.isAdopting = isAdopting;
+    this.first = first;
     this.screen = screen;
     this.awaited = awaited;
     this.member = member;
@@ -398,6 +412,10 @@ public final class WriteRoutes {
 
   CompletableFuture<Outcome> submit(Proposal proposal) {
     requireOpen();
+    return first.pass(proposal, this::submitScreened);
+  }
+
+  private CompletableFuture<Outcome> submitScreened(Proposal proposal) {
     Proposal screened = screen.apply(proposal);
     if (screened == null) {
       throw ApiException.unavailable("this origin is reading the list of erased keys; try another");

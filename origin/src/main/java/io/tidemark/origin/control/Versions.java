@@ -71,6 +71,11 @@ public interface Versions {
    */
   boolean canExtend(long version);
 
+  /** Whether there is no other origin to mend this one's chunks from. */
+  default boolean isAlone() {
+    return false;
+  }
+
   /** Whether a {@link #scan} of it need not wait for a load. A retired version may be kept too. */
   boolean isInMemory(long version);
 

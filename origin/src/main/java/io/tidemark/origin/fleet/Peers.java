@@ -84,6 +84,10 @@ public final class Peers {
     this.links = new ControlLinks(env, self, local::origins, this::receive);
   }
 
+  public boolean isAlone() {
+    return members.get().voters().size() == 1;
+  }
+
   /** Starts listening and dialling. */
   public void start() {
     env.loop()

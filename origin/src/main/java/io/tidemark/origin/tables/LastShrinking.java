@@ -19,6 +19,7 @@ final class LastShrinking {
   private final Disk disk;
   private long position;
   private long saved = -1;
+  private long unknownBefore;
 
   LastShrinking(Disk disk) {
     this.disk = disk;
@@ -28,8 +29,9 @@ final class LastShrinking {
    * Gives it, or 0 while it is past the head, as one of a former log may be.
    *
    * @param seen what the tables in memory say
+   * @param start of a chain in service. An origin with no record takes it that a peak came before
    */
-  long update(long seen, long head) {
+  long update(long seen, long start, long head) {
     try {
       position = Math.max(position, seen);
       if (saved < 0) {
@@ -37,6 +39,7 @@ final class LastShrinking {
         byte[] bytes = disk.load(FILE);
         saved = bytes == null ? 0 : new Decoder(bytes).varint();
         position = Math.max(position, saved);
+        unknownBefore = bytes == null ? start : 0;
       }
       position = position > head && seen > 0 ? seen : position;
       if (position != saved) {
@@ -46,6 +49,6 @@ final class LastShrinking {
     } catch (IOException | MalformedException e) {
       LOG.debug("Could not keep the position by which the table had shrunk", e);
     }
-    return position <= head ? position : 0;
+    return Math.max(position <= head ? position : 0, Math.min(unknownBefore, head));
   }
 }

@@ -164,6 +164,11 @@ public record OriginVersions(
   }
 
   @Override
+  public boolean isAlone() {
+    return peers.isAlone();
+  }
+
+  @Override
   public boolean isInMemory(long version) {
     return tables.hasLoaded(version);
   }

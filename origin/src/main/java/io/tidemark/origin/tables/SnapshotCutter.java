@@ -11,15 +11,18 @@ import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.SnapshotWriter;
+import io.tidemark.store.Shrinking;
 import io.tidemark.store.Table;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.history.LostLog;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +58,10 @@ public final class SnapshotCutter {
   private final Env env;
   private final ControlSettings settings;
   private final LastShrinking shrinking;
+
+  /** By version, the bytes of its rows when it was last in memory. */
+  private final Map<Long, Long> sizes = new HashMap<>();
+
   private volatile long restUntilNanos;
   private volatile @Nullable Due due;
 
@@ -82,6 +89,11 @@ public final class SnapshotCutter {
    * @param turn how many origins get their time to do it first: see {@link #turn}
    */
   public CompletableFuture<?> cutIfDue(int turn) {
+    versions
+        .tables()
+        .each(Table::rowBytes)
+        .forEach((number, size) -> sizes.put(Long.valueOf(number), size));
+    sizes.keySet().removeIf(number -> versions.history().get(number).isEmpty());
     long wallMillis = versions.wallMillis().getAsLong();
     // Changes that are lost from the log are still in the table, until the next restart.
     LostLog lost = feed.lost();
@@ -144,7 +156,7 @@ public final class SnapshotCutter {
             || versions.holdsErased(snapshot)
             || versions.hasLostChain(version.number());
     if (version.status() == Published.Status.LIVE || version.status() == Published.Status.ROLLING) {
-      return unfit || snapshot.position() < shrunkAt() || outgrown(chain);
+      return unfit || startsAtAPeak(version, chain) || outgrown(chain);
     }
     // No newcomer loads a queued or halted version, so the length of its replay does not count.
     return versions.tables().hasLoaded(version.number())
@@ -154,9 +166,18 @@ public final class SnapshotCutter {
   }
 
   /** Every version replays the same log, though a staged one does not notice its peak. */
-  private long shrunkAt() {
-    long seen = versions.tables().each(Table::shrunkAt).values().stream().reduce(0L, Math::max);
-    return shrinking.update(seen, feed.head());
+  private boolean startsAtAPeak(Published version, VersionChain chain) {
+    long size = sizes.getOrDefault(version.number(), version.rowBytes());
+    OptionalLong prunedAt =
+        chain.deltas().stream()
+            .filter(delta -> Shrinking.isMarked(sizes.getOrDefault(delta.base(), 0L), size))
+            .mapToLong(Transfer::position)
+            .max();
+    long seen =
+        versions.tables().each(Table::shrunkAt).values().stream()
+            .reduce(prunedAt.orElse(0), Math::max);
+    long start = chain.snapshot().position();
+    return start < shrinking.update(seen, start, feed.head()) || prunedAt.isPresent();
   }
 
   private boolean outgrown(VersionChain chain) {

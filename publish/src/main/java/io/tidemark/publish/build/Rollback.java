@@ -53,7 +53,7 @@ public final class Rollback {
             .filter(base -> !versions.hasLostChain(base))
             .toList();
     try (var stored = new StoredChain(site, chain, Chunks.Fetch.TABLE, job)) {
-      return versions.canExtend(terms.rollbackOf())
+      return versions.canExtend(terms.rollbackOf()) && !isDamagedBesideMemory(stored)
           ? extend(stored, bases)
           : withRows(
               stored,
@@ -63,6 +63,23 @@ public final class Rollback {
                 }
               });
     }
+  }
+
+  /** No scrub reads a retired version, and a lone origin's next start would need its only copy. */
+  private boolean isDamagedBesideMemory(StoredChain stored) {
+    try {
+      if (inMemory && site.versions().isAlone()) {
+        readBack(stored);
+      }
+      return false;
+    } catch (RefusedException damaged) {
+      return true;
+    }
+  }
+
+  private void readBack(StoredChain stored) {
+    job.report("reading the stored version back", 0);
+    stored.readBack();
   }
 
   /** Reads the restored version from memory while a majority keeps it, and otherwise from disk. */
@@ -109,8 +126,7 @@ public final class Rollback {
       }
       if (!inMemory) {
         // Nothing else has read a retired version lately, and no table could replace what is lost.
-        job.report("reading the stored version back", 0);
-        stored.readBack();
+        readBack(stored);
       }
       Manifest.Table link = emptyLink();
       empty.join(new RowChunk(0, Shards.COUNT, new byte[0]));

@@ -105,13 +105,13 @@ Waiting for that would keep the bad build served on every host, to spare one tha
 | No leader epochs | Holds only for changes that nobody watched | A stamp is now refused where the topic allows unclean elections. For one that an operator orders, a connector that runs could see that the new leader was not in sync |
 | A lost part | Holds for a first build and a small file | Nothing. An unknown number of parts now counts as one more, and a job that gave a count must give one to drop rows |
 | No ticket | Holds only while callers of 0.4.0 must work unchanged | A setting that refuses orders with no ticket |
-| A shared certificate | Holds for a host that lost its disk, and for new names. Not shown while the name's holder is running | Bind a name to a key in its folder. Refuse another key's reports and departure while the first still reports |
+| A shared certificate | Holds for a host that lost its disk, and for new names. Not shown while the name's holder is running | Another process's veto and departure are now [refused](bugs/second-process-spoke-for-a-subscriber.md) while the first still reports. Keep who was first through an origin's restart |
 | Two disks of three | **Rejected.** To refuse both costs only time, and to go on sets acknowledged writes aside. A disk can also record an `adopt` | Nothing. The origins [now wait](bugs/stray-disks-outvoted-the-good-one.md) for an operator |
 | `?table=` on 0.3.0 | Holds | |
 | A restored table that is dropped | Holds, and it takes the safe side | Let the operator name the old log in the drop |
 | A forgotten named load | **Rejected.** At its limit it can refuse a new name instead of forgetting an old one, as it does for named writers. A million hashes take 16 MB | Nothing. It is [fixed](bugs/forgotten-named-load-counted-twice.md) |
 | A disk that took no write | Holds | |
-| Killed at a switch back | **No proof,** as it says. No answer is wrong | Keep the version before where the disk has room for a third table |
+| Killed at a switch back | **No proof,** as it says. No answer is wrong | Keeping the version before was [tried](bugs/former-checkpoint-went-under-writes.md), and needs all the log since. Write fresh checkpoints of that version too |
 | [A paused machine](bugs/paused-machine-understated-staleness.md) | Holds if no clock outlasts the pause | Try the fix for the other machines on a real hypervisor |
 | [A slow path](bugs/slow-path-showed-expired-tags.md) | **Rejected.** The runs look alike, but only a read of a tag whose deadline lies between the two bounds need be refused | Refuse or delay those reads, at least for a caller that asks for it |
 | [A compacted epoch](bugs/compacted-epoch-looks-truncated.md) | Holds. It refuses both, which costs only time | |

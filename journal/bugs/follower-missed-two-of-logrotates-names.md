@@ -9,7 +9,9 @@
 
 **Cause.** Both files were judged by their endings: the first as an editor's backup, and the second as packed in an unknown way.
 
-**Fix.** The first name is a rotated one, and shows by itself that the file had the path. It is tracked even while empty. A file with the identity of a plain one is plain, whatever its ending.
+**Fix.** The first name is a rotated one, and is read unasked, even while empty, if the follower saw a second file come to the path. A file with the identity of a plain one is plain, whatever its ending.
+
+**Failed attempt.** The first fix trusted the name alone. An independent test of it had an operator's copy with such a name saved twice, and the file read out of turn among dated ones. It also lost lines with `addextension` and `olddir` together, as a search of subfolders passed over unknown endings. All three are mended.
 
 **Test.** `LogrotateNamesTest`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `LogrotateNamesTest.anUnseenRotationIntoASubfolderIsAQuestionThoughTheKnownFileIsBeside`.
 
-**Cost.** A spare copy that was made in a subfolder meanwhile is a question too.
+**Cost.** A spare copy that was made in a subfolder meanwhile is a question too, unless it is plainly a copy of the known file.

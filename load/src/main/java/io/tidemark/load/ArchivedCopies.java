@@ -57,12 +57,27 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
     return copies;
   }
 
-  /** The files there, other than the known ones, that were written since the record. */
-  List<LogFile> writtenAfter(FileOffset saved, List<TrackedFile> known) throws IOException {
-    return folder.archived(0).stream()
-        .filter(file -> isLater(file, saved))
-        .filter(file -> known.stream().noneMatch(each -> file.id().isSurely(each.saved().file())))
-        .toList();
+  /**
+   * The files there that were written since the record, but for the known ones and their copies.
+   */
+  List<LogFile> writtenAfter(FileOffset saved, List<TrackedFile> known)
+      throws IOException, Ambiguity {
+    var others = new ArrayList<LogFile>();
+    OpenFile current = known.getLast().content();
+    for (LogFile file : folder.archived(0)) {
+      if (isLater(file, saved)
+          && known.stream().noneMatch(each -> file.id().isSurely(each.saved().file()))) {
+        boolean spare =
+            current != null
+                && file.isReadable()
+                && open.of(file).repeats(saved)
+                && current.startsWithAllOf(open.of(file));
+        if (!spare) {
+          others.add(file);
+        }
+      }
+    }
+    return others;
   }
 
   /** Throws if a rotated file that is gone got more lines, and was then compressed there. */

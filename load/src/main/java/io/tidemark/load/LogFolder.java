@@ -222,9 +222,11 @@ public final class LogFolder {
             && !Files.exists(each.resolve(name.path.getFileName()))) {
           var there = new Listing(files(each, name::isRotated), null);
           for (LogFile file : there.rotated()) {
+            // An unknown ending is a checksum's only beside a file that it can be of.
             if (!file.isPacked()
-                || (file.isCompressed()
-                    && there.namesakes(file).stream().allMatch(LogFile::isPacked))) {
+                || there.namesakes(file).stream()
+                    .allMatch(other ->
+                        other.isPacked() && (file.isCompressed() || !other.isCompressed()))) {
               found.add(file);
             }
           }

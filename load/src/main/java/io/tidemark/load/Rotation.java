@@ -170,10 +170,10 @@ final class Rotation {
   private boolean recoverMoved(int index) throws IOException, Ambiguity {
     FileOffset old = files.get(index).saved();
     LogFile moved = old.copy() ? null : folder.findMoved(old.file());
-    if (moved == null || moved.isPacked()) {
+    if (moved == null || moved.isCompressed()) {
       return false;
     }
-    OpenFile content = open.of(moved);
+    OpenFile content = open.of(moved.asPlain());
     boolean same = moved.id().isSurely(old.file()) ? content.holds(old) : content.repeats(old);
     if (same) {
       files.set(index, TrackedFile.of(old, null, content));
@@ -418,7 +418,7 @@ final class Rotation {
   }
 
   /** A rotation that nobody saw may have gone to a subfolder, though the current file did not. */
-  private void doubtArchived() throws IOException {
+  private void doubtArchived() throws IOException, Ambiguity {
     if (files.getLast().file() != null && (!interval.recent || interval.events.arrivals() > 1)) {
       List<LogFile> later = archived.writtenAfter(saved, files);
       if (!later.isEmpty()) {
@@ -432,7 +432,7 @@ final class Rotation {
     List<LogFile> filled = withLines();
     var between = new ArrayList<>(fresh);
     // The producer that made a displaced file may have yet to write its line.
-    between.removeIf(file -> !filled.contains(file) && !file.wasDisplaced());
+    between.removeIf(file -> !filled.contains(file) && !wasSeenDisplaced(file));
     if (live != null
         && !between.isEmpty()
         && wasNeverLive(between.getLast())
@@ -465,9 +465,8 @@ final class Rotation {
     boolean rising = before != null && RotationOrder.isNext(before, current, true);
     var series = new ArrayList<>(List.of(current));
     for (LogFile file : fresh) {
-      boolean later = scan.isWatched() || file.id().bornMicros() > current.id().bornMicros();
       if ((file.size() == 0 && file.modifiedMillis() < current.modifiedMillis())
-          || (file.wasDisplaced() && later)) {
+          || wasSeenDisplaced(file)) {
         continue;
       } else if (!RotationOrder.isNext(series.getLast(), file, rising)
           || (file.isPacked() && !series.getLast().isPacked())
@@ -479,6 +478,11 @@ final class Rotation {
     }
     Stream.ofNullable(live).forEach(series::add);
     return scan.isWatched() || RotationOrder.wereCreatedInOrder(series);
+  }
+
+  /** A spare copy can have such a name too, but then no further file has come to the path. */
+  private boolean wasSeenDisplaced(LogFile file) {
+    return file.wasDisplaced() && interval.recent && interval.events.arrivals() > 1;
   }
 
   private boolean wasNeverLive(LogFile file) {

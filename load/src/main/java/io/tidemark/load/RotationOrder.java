@@ -29,7 +29,9 @@ final class RotationOrder {
   /** By dates; by falling numbers if the files were made in that order; otherwise by times. */
   static List<LogFile> sorted(List<LogFile> files) {
     var sorted = new ArrayList<>(files);
-    if (files.stream().allMatch(RotationOrder::isDated)) {
+    if (files.stream().anyMatch(LogFile::wasDisplaced)) {
+      return byTime(files); // Its date has another format than theirs.
+    } else if (files.stream().allMatch(RotationOrder::isDated)) {
       sorted.sort(RISING);
       return sorted;
     }

@@ -3,7 +3,10 @@ package io.tidemark.load;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The names that logrotate gives besides a number or a date. */
@@ -28,7 +31,8 @@ class LogrotateNamesTest extends FeedStory {
     stamp(Files.createFile(feed));
     if (when.equals("down")) {
       append(feed, "c");
-      answer(Choice.RESUME); // It asks unless times of birth give the order.
+      assertAsks(displaced.toString());
+      answer(Choice.RESUME);
     } else {
       follow();
       append(feed, "c");
@@ -43,9 +47,9 @@ class LogrotateNamesTest extends FeedStory {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anUnseenRotationIntoASubfolderIsAQuestionThoughTheKnownFileIsBeside(boolean down)
-      throws IOException {
+  @CsvSource({"false,1", "true,1", "true,1.log"})
+  void anUnseenRotationIntoASubfolderIsAQuestionThoughTheKnownFileIsBeside(
+      boolean down, String ending) throws IOException {
     append(feed, "a");
     follow();
     if (down) {
@@ -56,13 +60,64 @@ class LogrotateNamesTest extends FeedStory {
     Files.move(feed, rotated(1));
     append(feed, "b");
     Path archived =
-        Files.move(feed, Files.createDirectory(dir.resolve("old")).resolve("feed.jsonl.1"));
+        Files.move(feed, Files.createDirectory(dir.resolve("old")).resolve("feed.jsonl." + ending));
     append(feed, "c");
     assertAsks(archived.toString());
 
     Files.move(rotated(1), rotated(2));
     Files.move(archived, rotated(1));
     answer(Choice.RESUME);
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aSpareCopyWithSuchANameIsAQuestion() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    Path spare = copy(dir.resolve("feed.jsonl-2027010917.backup"));
+    Files.move(feed, rotated(1));
+    append(feed, "c");
+    assertAsks(spare.toString());
+
+    Files.delete(spare);
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aDisplacedFileKeepsItsTurnAmongDatedOnes() throws IOException {
+    append(feed, "a");
+    follow();
+    stop();
+    for (String ending : List.of("20270109", "2027010917.backup", "20270110")) {
+      Files.move(feed, dir.resolve("feed.jsonl-" + ending));
+      append(feed, "after " + ending);
+    }
+    answer(Choice.RESUME);
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aCopyOfTheRenamedFileInASubfolderIsNoQuestion() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    stop();
+    copy(Files.createDirectory(dir.resolve("archive")).resolve("feed.jsonl.1"));
+    Files.move(feed, rotated(1));
+    append(feed, "c");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void aFileWithAnExtensionInASubfolderIsFoundAgainAfterARestart() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    Path moved =
+        Files.move(feed, Files.createDirectory(dir.resolve("old")).resolve("feed.jsonl.1.log"));
+    append(feed, "c");
+    followFor(3);
+    stop();
+    follow();
+    append(moved, "late");
     assertAllSavedOnce();
   }
 

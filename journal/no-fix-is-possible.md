@@ -106,10 +106,10 @@ Waiting for that would keep the bad build served on every host, to spare one tha
 | A lost part | Holds for a first build and a small file | Nothing. An unknown number of parts now counts as one more, and a job that gave a count must give one to drop rows |
 | No ticket | Holds only while callers of 0.4.0 must work unchanged | A setting that refuses orders with no ticket |
 | A shared certificate | Holds for a host that lost its disk, and for new names. Not shown while the name's holder is running | Another process's veto and departure are now [refused](bugs/second-process-spoke-for-a-subscriber.md) while the first still reports. Keep who was first through an origin's restart |
-| Two disks of three | **Rejected.** To refuse both costs only time, and to go on sets acknowledged writes aside. A disk can also record an `adopt` | Nothing. The origins [now wait](bugs/stray-disks-outvoted-the-good-one.md) for an operator |
+| Two disks of three | **Rejected.** To refuse both costs only time, and to go on sets acknowledged writes aside. A disk can also record an `adopt` | The origins [now wait](bugs/stray-disks-outvoted-the-good-one.md) for an operator. For histories that parted under 0.3.0, compare the entries that are left by checksum |
 | `?table=` on 0.3.0 | Holds | |
 | A restored table that is dropped | Holds, and it takes the safe side | Let the operator name the old log in the drop |
-| A forgotten named load | **Rejected.** At its limit it can refuse a new name instead of forgetting an old one, as it does for named writers. A million hashes take 16 MB | Nothing. It is [fixed](bugs/forgotten-named-load-counted-twice.md) |
+| A forgotten named load | **Rejected.** At its limit it can refuse a new name instead of forgetting an old one, as it does for named writers. A million hashes take 16 MB | A retry is [now a question](bugs/forgotten-named-load-counted-twice.md), unless its load was evicted before `strict-rules`. Let the guards between loads and followers outlast an eviction too |
 | A disk that took no write | Holds | |
 | Killed at a switch back | **No proof,** as it says. No answer is wrong | Keeping the version before was [tried](bugs/former-checkpoint-went-under-writes.md), and needs all the log since. Write fresh checkpoints of that version too |
 | [A paused machine](bugs/paused-machine-understated-staleness.md) | Holds if no clock outlasts the pause | Try the fix for the other machines on a real hypervisor |
@@ -118,7 +118,7 @@ Waiting for that would keep the bad build served on every host, to spare one tha
 | [Sources that interleave anew](bugs/restore-interleaves-sources-anew.md) | Holds only for changes that no surviving node has. In the finder's run the fleet still had them | Repeat that run with the furthest subscriber's backup. Take the order from a log that a relay or host has kept |
 | [A backup of 0.2.0](bugs/what-old-releases-did-not-record.md) that lacks first records | Holds. Two real backups were alike | |
 | A corrected file that 0.2.0 saved | The runs look alike, but a refusal need not last for good | It now asks once, after an upgrade in place |
-| A rollback on 0.3.0 | **No proof.** It holds only until the three publishes are done, and nothing sees to it that they are | One command for the way back, which succeeds only once the old table is out of reach |
+| A rollback on 0.3.0 | **No proof.** It holds only until the three publishes are done, and nothing sees to it that they are | One command for the way back, which succeeds only once the old table is out of reach. [A trial](bugs/what-old-releases-did-not-record.md) showed that it needs a second publishing client |
 | [A left-out row](bugs/left-out-row-returned-behind-a-lagging-delete.md) | Holds only because no stamp says when its job judged expiry. It takes no fault | Nothing. Both are now refused, unless the job gives that time |
 | [A row that a second run leaves out](bugs/kept-edits-reached-too-far.md) | **No proof.** It gives no two runs | Nothing. The row is now read from the earlier version, or the build is refused |
 | [Old increments after a restore](bugs/restore-counts-old-increments-in-the-next-window.md) | Holds for a source that gives only deadlines, and not for Kafka | The third design there drops increments after an election or a sweep. Keep the log's time back until the feeds have caught up |

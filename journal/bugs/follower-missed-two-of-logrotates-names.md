@@ -11,7 +11,7 @@
 
 **Fix.** The first name is a rotated one, and is read unasked, even while empty, if the follower saw a second file come to the path. A file with the identity of a plain one is plain, whatever its ending.
 
-**Failed attempt.** The first fix trusted the name alone. An independent test of it had an operator's copy with such a name saved twice, and the file read out of turn among dated ones. It also lost lines with `addextension` and `olddir` together, as a search of subfolders passed over unknown endings. All three are mended.
+**Failed attempt.** The first fix trusted the name alone. An independent test of it had an operator's copy with such a name saved twice, and the file read out of turn among dated ones. It also lost lines with `addextension` and `olddir` together, as a search of subfolders passed over unknown endings. With `compress`, the ending `.log.gz` stopped it. All four are mended.
 
 **Test.** `LogrotateNamesTest`.
 

@@ -1,6 +1,6 @@
 # Fault tests that had been eased before 0.4.0
 
-A reading of the changes from 0.3.0 to 0.4.0 found 26 cases. This page answers all but the audit's excuses, scenarios and job, and the known issues with no test.
+A reading of the changes from 0.3.0 to 0.4.0 found 26 cases. This page answers each.
 
 ## Restored
 
@@ -22,6 +22,9 @@ A reading of the changes from 0.3.0 to 0.4.0 found 26 cases. This page answers a
 | `ErasedRestoreTest`, `RollingUpgradeNightsTest`, `random_rollouts.py` | Each also plays its old order, and accepts each right outcome | They pass. The script ran once, with no rounds |
 | `ExpiryWeekNightsTest` | It waits for the seventh build, and wants exactly version 8 | It passes |
 | Skipped tests, and scripts that cannot run | Both already fail CI | Nothing runs the soaks on a schedule |
+| The audit's `stays_ready`, `right_refusals` and `never_back` | The excuses for an agent, for `diverged` and for a halted version are gone. A host may be unready only while its table has outgrown the cap that every host of that scenario has | `watched-caps` 9108 and 9110 passed. 9109 found an empty row that a build had made absent, which is fixed |
+| The audit's job for a stamp by offsets | It drops expired counters again | `tables` 3 passes |
+| The audit's `watched-power` and `watched-regions` | The second is back | 9107 and 1 pass |
 
 **A stall in the storm.** Seed 2074 failed under the old limit too. A member that was removed and added again heard of its removal from a lagging peer, and stopped.
 The storm started it again in no time, without end, and neither caught up. We take the cause to be that each start makes the leader begin a new round.
@@ -42,3 +45,5 @@ No process starts in no time, so every twentieth such start now takes a second. 
 | `RegionsTest`, `SicknessTest` | Nothing | Their losses are still drawn by seed, not scripted |
 | `EntryBatcherTest` | Nothing | Two beats is the design, which [the internals](../../docs/internals/origin.md) state |
 | `AgentNightsTest` | Nothing | Short runs keep their 10 MiB. Files of 30 and 26 MiB were measured, so one more unit of 2 MiB would pass a fifth |
+| The audit's other scenarios | CI plays `power` and a rolling upgrade | Most were not run on this code, `regions` among them |
+| Known issues with no expected failure | Most now have one | Those about speed on full links or short cores name a command or nothing. A test of a small write behind a large one was dropped, as the simulator's model allows one write at a time |

@@ -16,6 +16,7 @@ A reader who did not write the changes compared each test with its form at af338
 | `ReleaseFourNightsTest`'s restore | The assertions are the same, and a tag would have expired in time. But it no longer restores an old backup at today's date, and is skipped without libfaketime, which CI has | Also restore it today, less the expired tags |
 
 Since then, `StormTest` has its five minutes again, and counts no start as progress. Its delayed starts stay, and their stall is untraced. `TablesTest` changes its cap, the script is back, and `ErasedBacklogTest` has a case for the wait.
+`random_rollouts.py` requires the halt, `ReleaseFourNightsTest` also restores today, and `NamedStandbyTest` has its refusal again.
 
 ## As strict, or stricter
 

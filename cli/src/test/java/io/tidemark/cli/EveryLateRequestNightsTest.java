@@ -114,6 +114,23 @@ class EveryLateRequestNightsTest {
   }
 
   @Test
+  void aFollowersRollbackHasATicketToo() throws IOException {
+    Path home = Files.createDirectory(dir.resolve("primary"));
+    Path bad = Files.writeString(home.resolve("bad.jsonl"), "{\"key\": \"bad\", \"tags\": {}}\n");
+    try (var primary = new OneOrigin(home, FIRST_ROW)) {
+      via = tap.url();
+      run("follow --until-end --from " + primary.url());
+      for (String order : List.of("publish --at 0 --force=size " + bad, "rollback")) {
+        via = primary.url();
+        run(order + " --wait");
+        via = tap.url();
+        run("follow --reload --until-end --from " + primary.url());
+      }
+    }
+    assertThat(proxy.last("/v1/rollback").target()).contains("undo-for-v3", "ticket=");
+  }
+
+  @Test
   @ExpectedToFail("a proof has no ticket, so a late one looks like a feed that has started again")
   void norDoesOneOfAProofOnceItsFeedIsRetired() throws IOException {
     Path home = Files.createDirectory(dir.resolve("fed"));

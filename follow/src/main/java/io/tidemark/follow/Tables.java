@@ -174,8 +174,8 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     }
     Call rollback =
         Call.post("/v1/rollback").query("to", to).query("id", "undo-for-v" + state.version());
-    try {
-      while (Replies.tree(origins.call(rollback)).path("building").asBoolean(false)) {
+    try (var ticket = new Ticket(origins, rollback)) {
+      while (ticket.call(rollback).path("building").asBoolean(false)) {
         progress.accept("rolling back to version " + to);
       }
     } catch (RefusedException e) {

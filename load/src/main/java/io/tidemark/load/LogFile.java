@@ -18,6 +18,14 @@ record LogFile(Path path, FileId id, long modifiedMillis, long size, String rank
   private static final Pattern COMPRESSED =
       Pattern.compile("\\.(gz|xz|zst|zstd|bz2|lz|lz4|lzma|lzo|Z|7z|zip|br|sz)");
 
+  /** A compressor's ending counts alone, as in {@code .log.gz}, unless another precedes it. */
+  static String packingOf(String endings) {
+    int last = Math.max(0, endings.lastIndexOf('.'));
+    String before = endings.substring(0, last);
+    boolean once = !before.endsWith(".tar") && !COMPRESSED.matcher(before).find();
+    return once && COMPRESSED.matcher(endings.substring(last)).matches() ? endings.substring(last) : endings;
+  }
+
   boolean isPacked() {
     return !packing.isEmpty();
   }

@@ -121,6 +121,19 @@ class LogrotateNamesTest extends FeedStory {
     assertAllSavedOnce();
   }
 
+  @Test
+  void suchAFileMayThenBeCompressed() throws IOException {
+    append(feed, "a");
+    follow();
+    Files.move(feed, rotated("1.log"));
+    append(feed, "b");
+    followFor(3);
+    pack(Files.move(rotated("1.log"), rotated("2.log")));
+    Files.move(feed, rotated("1.log"));
+    append(feed, "c");
+    assertAllSavedOnce();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 7})
   void lateLinesOfAFileThatWasRenamedWithAnExtensionAreSaved(int days) throws IOException {

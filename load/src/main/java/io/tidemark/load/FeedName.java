@@ -45,7 +45,9 @@ final class FeedName {
     Matcher name = rotated.matcher(file.getFileName().toString());
     return name.matches() && !LogFile.isBackup(file)
         ? Optional.of(
-            new Ending(name.group(name.group(1) != null ? 1 : 2).substring(1), LogFile.packingOf(name.group(3))))
+            new Ending(
+                name.group(name.group(1) != null ? 1 : 2).substring(1),
+                LogFile.packingOf(name.group(3))))
         : Optional.empty();
   }
 

@@ -23,7 +23,9 @@ record LogFile(Path path, FileId id, long modifiedMillis, long size, String rank
     int last = Math.max(0, endings.lastIndexOf('.'));
     String before = endings.substring(0, last);
     boolean once = !before.endsWith(".tar") && !COMPRESSED.matcher(before).find();
-    return once && COMPRESSED.matcher(endings.substring(last)).matches() ? endings.substring(last) : endings;
+    return once && COMPRESSED.matcher(endings.substring(last)).matches()
+        ? endings.substring(last)
+        : endings;
   }
 
   boolean isPacked() {

@@ -50,7 +50,8 @@ final class Tail implements Closeable {
     Saved save(TailState state, List<Change> changes);
   }
 
-  private record Look(long nanos, PathWatch.Counts events, FolderScan scan, Rotation.Plan plan) {
+  private record Look(
+      long nanos, long wallMillis, PathWatch.Counts events, FolderScan scan, Rotation.Plan plan) {
     List<FileId> ids() {
       return plan.files().stream().map(each -> each.saved().file()).toList();
     }
@@ -87,6 +88,7 @@ final class Tail implements Closeable {
   private Choice choice;
   private LogFolder.@Nullable Listing listing;
   private long listedNanos;
+  private long listedWallMillis;
   private PathWatch.Counts explained = PathWatch.Counts.NONE;
   private boolean copySeenToAppear;
   private boolean emptyIsNew;
@@ -215,6 +217,7 @@ final class Tail implements Closeable {
 
   private Look look() throws IOException, Ambiguity {
     long startNanos = nanos.getAsLong();
+    long startMillis = System.currentTimeMillis();
     LogFolder.Listing now = folder.list();
     long horizon = horizonFor(now);
     var scan = new FolderScan(files, horizon, now, listing, open);
@@ -223,7 +226,8 @@ final class Tail implements Closeable {
     var interval =
         new Rotation.Interval(recent, unexplained(events, scan.listing.live()), pending.hasBegun());
     var rotation = new Rotation(folder, open, scan, files.getLast().saved(), interval, choice);
-    return new Look(startNanos, events, scan, rotation.plan(horizon, accepted, emptyIsNew));
+    return new Look(
+        startNanos, startMillis, events, scan, rotation.plan(horizon, accepted, emptyIsNew));
   }
 
   /** Covers the files beside a link's new target that were rotated before it led there. */
@@ -235,7 +239,7 @@ final class Tail implements Closeable {
         || unseen.compareTo(RECENT) >= 0) {
       return horizonMillis;
     }
-    long listedMillis = System.currentTimeMillis() - unseen.plus(FILE_CLOCK_TICK).toMillis();
+    long listedMillis = listedWallMillis - FILE_CLOCK_TICK.toMillis();
     long horizon = horizonMillis;
     for (LogFile file : now.rotated()) {
       if (!listing.has(file.id())) {
@@ -370,6 +374,7 @@ final class Tail implements Closeable {
     choice = Choice.ASK;
     listing = look.scan.listing;
     listedNanos = look.nanos;
+    listedWallMillis = look.wallMillis;
     boolean settled = look.scan.isLive(files.getLast()) && look.plan.waiting().isEmpty();
     settledPaths = settled ? folder.paths() : List.of();
     LogFile live = listing.live();

@@ -171,11 +171,12 @@ class EveryLateRequestNightsTest {
       writer.write(Change.increment("a", "n", 1)).join();
       writer.write(Change.put("c", Map.of("n", "" + day))).join();
     }
-    String increment = "{\"op\": \"increment\", \"key\": \"a\", \"name\": \"n\", \"by\": %d}\n";
-    String put = "{\"op\": \"put\", \"key\": \"d\", \"tags\": {\"n\": \"%d\"}}\n";
-    Path counts = Files.writeString(dir.resolve("counts.jsonl"), increment.formatted(day));
+    String increment =
+        "{\"op\": \"increment\", \"key\": \"a\", \"name\": \"n\", \"by\": %d}\n".formatted(day);
+    String put = "{\"op\": \"put\", \"key\": \"d\", \"tags\": {\"n\": \"%d\"}}\n".formatted(day);
+    Path counts = Files.writeString(dir.resolve("counts.jsonl"), increment);
     run("write %s --name day-%d".formatted(counts, day));
-    run("write " + Files.writeString(dir.resolve("puts.jsonl"), put.formatted(day)));
+    run("write " + Files.writeString(dir.resolve("puts.jsonl"), put));
   }
 
   private Path backUpAnotherCluster() throws IOException {

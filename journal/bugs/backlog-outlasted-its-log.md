@@ -12,6 +12,13 @@
 - **Test:** `ErasedBacklogTest`. Its case for a failover required a record to be saved from a feed that had never caught up, which is this bug. It now has one erasure that the feed has passed and one that it has not.
 - **Cost:** The list may be written twice for an erasure. More right records of returning users are set aside, until their feed has caught up once:
   - after the upgrade of a lone origin, for any erasure in its log
-  - after a failover, for the erasures since the primary's slowest feed proved, or for all that were copied if only `follow --until-end` ever ran
-  - after each later restore of a restored cluster, for the keys whose backlog was still open in the first backup.
+  - after a failover, for the erasures since the primary's slowest feed proved, or for all that were copied if only `follow --until-end` ever ran.
 - **Not covered:** A subscriber's backup with `--forget-erasures`, and a list that 0.4.0 backed up, say nothing of backlogs.
+
+## Faults of the fix
+
+An independent test of restores and failovers found these.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Each later restore set aside a returning user's records | A seed's open backlog was handed on as open | A list that is handed out ends it at the source's offset, once the feed has proved there or on the primary. A restore goes by the backup's own list. A record that is saved between the backup's position and its list is still doubted | `ErasedBacklogTest` |

@@ -223,6 +223,50 @@ class ErasedBacklogTest {
     assertOnlyAnnWaitsForAProof();
   }
 
+  @ParameterizedTest(name = "with a newer list: {0}")
+  @ValueSource(booleans = {false, true})
+  void aBacklogThatHasEndedIsNoDoubtAtTheNextRestore(boolean newer) throws IOException {
+    erase("ann");
+    backUpAndRestore("second");
+    prove(token());
+    send(put("cy"));
+    if (newer) {
+      backUp();
+      send(RETURNS);
+      restoreWithANewList();
+      offset--;
+    } else {
+      backUpAndRestore("third");
+    }
+    send(RETURNS);
+    assertThat(origin.rows()).hasSize(2);
+  }
+
+  @Test
+  void norAtAFailover() throws IOException {
+    erase("ann");
+    var standby = new OneOrigin(dir.resolve("standby"));
+    try (OneOrigin primary = origin) {
+      TableStory.done(standby.run("follow", "--from", primary.url(), "--until-end"));
+      send(put("cy"));
+      TableStory.done(standby.run("follow", "--from", primary.url(), "--until-end"));
+      followUntilItProves(standby);
+    } finally {
+      origin = standby;
+    }
+    TableStory.done(origin.run("sources", "retire", "tidemark.followed"));
+    send(RETURNS);
+    assertThat(origin.rows()).hasSize(2);
+  }
+
+  private void backUpAndRestore(String heir) throws IOException {
+    Path backup = dir.resolve(heir + "-backup");
+    TableStory.done(origin.run("backup", "--to", backup));
+    origin.close();
+    origin = OneOrigin.awaitingRestore(dir.resolve(heir));
+    TableStory.done(origin.run("restore", "--from", backup));
+  }
+
   private void assertOnlyAnnWaitsForAProof() {
     send(put("ann"));
     send(put("bob"));

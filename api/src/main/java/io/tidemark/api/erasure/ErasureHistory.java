@@ -93,6 +93,10 @@ public record ErasureHistory(
         since, events, all, seeded, offsets, withheld, epochs, followedEpochs);
   }
 
+  public ErasureHistory with(Withheld other) {
+    return new ErasureHistory(since, events, watches, seeded, offsets, other, epochs, followedEpochs);
+  }
+
   public ErasureHistory plus(List<ErasureEvent> later) {
     List<ErasureEvent> all = Stream.concat(events.stream(), later.stream()).toList();
     return new ErasureHistory(

@@ -55,6 +55,16 @@ public record Screen(
     return new Screen(Map.of(BACKLOG, 0L, source, end), keys, /* dated= */ false);
   }
 
+  /** With an end to its backlog, if that has none and its source is one of these. */
+  Screen withBacklogEnded(Map<String, Long> ends) {
+    if (!isOfBacklog()) {
+      return this;
+    }
+    var ended = new HashMap<>(through);
+    ended.replaceAll((source, end) -> end == UNTIL_CAUGHT_UP ? ends.getOrDefault(source, end) : end);
+    return new Screen(ended, keys, dated);
+  }
+
   /** If so, its keys need not have been erased after the backup. */
   public boolean isOfBacklog() {
     return through.containsKey(BACKLOG);

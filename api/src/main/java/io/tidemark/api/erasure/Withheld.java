@@ -1,5 +1,6 @@
 package io.tidemark.api.erasure;
 
+import java.util.Map;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import java.util.List;
@@ -36,6 +37,17 @@ public record Withheld(List<Screen> screens) {
   /** For a source that is known to have sent again all that it will. */
   public Withheld withoutOpen() {
     return new Withheld(screens.stream().filter(screen -> !screen.isOpen()).toList());
+  }
+
+  /** Ends the open backlogs of these sources at these offsets. */
+  public Withheld withBacklogsEnded(Map<String, Long> ends) {
+    return new Withheld(screens.stream().map(screen -> screen.withBacklogEnded(ends)).toList());
+  }
+
+  /** With the backlogs as another list of the same log has them. */
+  public Withheld withBacklogsOf(Withheld other) {
+    return new Withheld(Stream.concat(screens.stream().filter(screen -> !screen.isOfBacklog()),
+        other.screens.stream().filter(Screen::isOfBacklog)).toList());
   }
 
   /** For a log in which named writers may count otherwise, as a standby's start at 1. */

@@ -19,6 +19,11 @@ public interface SourceLedger {
     return Map.of();
   }
 
+  /** The offsets of the sources whose feeds have caught up since this log began. */
+  default Map<String, Long> caughtUp() {
+    return Map.of();
+  }
+
   /** See {@link io.tidemark.origin.ledger.Ledger#followedFeedsPassed}. */
   default long followedFeedsPassed() {
     return 0;

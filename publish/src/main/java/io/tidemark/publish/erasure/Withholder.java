@@ -1,5 +1,6 @@
 package io.tidemark.publish.erasure;
 
+import java.util.Map;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.api.erasure.Screen;
@@ -205,6 +206,10 @@ public final class Withholder {
 
   private Proposal filter(Proposal.Save save, Known read, String sender, long first) {
     Withheld all = read.list().erasureHistory().withheld();
+    if (all.reaches(sender, first) && site.sources().followedFeedsPassed() > 0) {
+      // The primary's feeds have caught up since the seed, and their backlogs were copied.
+      all = all.withBacklogsEnded(Map.of(sender, -1L));
+    }
     Withheld withheld = all.reaches(sender, first) && hasCaughtUp(sender) ? all.withoutOpen() : all;
     if (!withheld.reaches(sender, first)) {
       return save;

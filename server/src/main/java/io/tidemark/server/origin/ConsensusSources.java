@@ -45,6 +45,11 @@ record ConsensusSources(Origin origin, boolean awaitsRestore, FeedProgress feeds
   }
 
   @Override
+  public Map<String, Long> caughtUp() {
+    return feeds.caughtUp();
+  }
+
+  @Override
   public long followedFeedsPassed() {
     return origin.consensus().proofs().followedFeedsPassed();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.server.origin;
 
+import java.util.HashSet;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Tick;
 import io.tidemark.origin.consensus.Consensus;
@@ -32,6 +33,24 @@ record FeedProgress(Consensus consensus, ControlState state) {
 
   /** The sources whose feeds have not passed a position, and how far each has come. */
   Map<String, Long> behind(long position) {
+    Map<String, Long> passed = passedBySource();
+    passed.values().removeIf(each -> each >= position);
+    return passed;
+  }
+
+  /** The offsets of the sources whose feeds have proved, here or on the followed cluster. */
+  Map<String, Long> caughtUp() {
+    var sources = new HashSet<String>();
+    if (consensus.proofs().followedFeedsPassed() > 0) {
+      sources.addAll(passedBySource().keySet());
+    }
+    consensus.proofs().feeds().stream()
+        .filter(feed -> !feed.proved().equals(Moment.NONE))
+        .forEach(feed -> sources.addAll(feed.sources()));
+    return consensus.proofs().offsets(sources);
+  }
+
+  private Map<String, Long> passedBySource() {
     var passed = new HashMap<String, Long>();
     long followed = consensus.proofs().followedFeedsPassed();
     consensus.proofs().standings().stream()
@@ -42,7 +61,6 @@ record FeedProgress(Consensus consensus, ControlState state) {
       feed.sources().forEach(source -> passed.put(source, own));
     }
     passed.remove(Copy.SOURCE);
-    passed.values().removeIf(each -> each >= position);
     return passed;
   }
 }

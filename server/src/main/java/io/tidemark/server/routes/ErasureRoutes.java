@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.core.MalformedException;
 import io.tidemark.formats.Json;
@@ -63,11 +64,17 @@ public final class ErasureRoutes {
         out ->
             work(job -> {
               try (var _ = new LogLease(site, job)) {
-                new StoredErasures(site, job)
-                    .watched(site.erasures().state(), position, _ -> {})
+                withBacklogsEnded(new StoredErasures(site, job)
+                    .watched(site.erasures().state(), position, _ -> {}))
                     .writeTo(out);
               }
             }));
+  }
+
+  /** The next log must not wait again for the seed's backlogs that have ended in this one. */
+  private ErasureList withBacklogsEnded(ErasureList list) {
+    ErasureHistory history = list.erasureHistory();
+    return list.with(history.with(history.withheld().withBacklogsEnded(site.sources().caughtUp())));
   }
 
   /** Until the leader has stored the first list, each one would draw a secret of its own. */

@@ -52,7 +52,7 @@ public record Restoration(
       return ofAnotherLog(id, checked, given, withoutList);
     }
     Overlap overlap = Overlap.of(given, backup, own);
-    ErasureList list = carried(given, overlap, backup);
+    ErasureList list = carried(withBacklogsOf(own, given), overlap, backup);
     if (!overlap.forked()) {
       if (own != null && given.position() < own.position()) {
         throw older(given.position());
@@ -62,6 +62,13 @@ public record Restoration(
       return with(id, checked, joined(carried(own, backup), list), "");
     }
     return with(id, checked, list, overlap.whole() ? "" : FORKED);
+  }
+
+  /** Of one log's lists, the earlier knows better where its seed's backlogs ended. */
+  private static ErasureList withBacklogsOf(@Nullable ErasureList own, ErasureList given) {
+    ErasureHistory history = given.erasureHistory();
+    return own == null || !own.sharesSecret(given) ? given
+        : given.with(history.with(history.withheld().withBacklogsOf(own.erasureHistory().withheld())));
   }
 
   /** How many keys lose the rows that the backup may have for them. */

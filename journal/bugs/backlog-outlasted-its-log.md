@@ -6,7 +6,7 @@
 | Event | Cause | Fix |
 |---|---|---|
 | Upgrade | A proof of 0.4.0 has no position, and such a feed was not screened | It counts by its age, to the hour. With no known age, it has passed no erasure |
-| Failover | Copied erasures were never doubted | A follower proves only after the primary's feeds have. So its last proof says which erasures they passed, and the ledger keeps that through a takeover, under `strict-rules` |
+| Failover | Copied erasures were never doubted | A follower proves only after the primary's feeds have. So its last proof says which erasures they passed, and the ledger keeps that through a takeover |
 | Restore, or a standby's seed | The list noted the sources' offsets when it took an erasure, not when they had passed it | A watch names the sources that are behind. The leader stores the list again once they have passed, and a backup notes how they stand. The backlog is screened even if the backup already has the erasure |
 
 - **Test:** `ErasedBacklogTest`. Its case for a failover required a record to be saved from a feed that had never caught up, which is this bug. It now has one erasure that the feed has passed and one that it has not.
@@ -22,3 +22,4 @@ An independent test of restores and failovers found these.
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | Each later restore set aside a returning user's records | A seed's open backlog was handed on as open | A list that is handed out ends it at the source's offset, once the feed has proved there or on the primary. A restore goes by the backup's own list. A record that is saved between the backup's position and its list is still doubted | `ErasedBacklogTest` |
+| A failover from 0.4.0 doubted every copied erasure | The takeover kept the follower's last proof only under `strict-rules`, which such a standby lacks | It always keeps it. No entry's outcome depends on that field, and 0.4.0 passes over it | `StandbyRulesTest` |

@@ -441,9 +441,8 @@ public final class Ledger {
     boolean isSource =
         sources.level().has(SENDER_HISTORY) && (sources.has(name) || !feeds.feedOf(name).isEmpty());
     List<DeclaredFeed> before = feeds.cursors();
-    if (isStrict()) {
-      handover.passed(followedFeedsPassed());
-    }
+    // Needs no feature: no entry's outcome depends on it, and an origin that lacks it doubts more.
+    handover.passed(followedFeedsPassed());
     var names = new ArrayList<>(feeds.retire(name, isSource));
     if (names.isEmpty() && !sources.has(name)) {
       return new Outcome.Refused(

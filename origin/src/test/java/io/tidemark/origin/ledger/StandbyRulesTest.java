@@ -71,6 +71,15 @@ class StandbyRulesTest {
         .containsExactly(990L, 995L, 995L, 996L, 1000L);
   }
 
+  @Test
+  void aTakeoverKeepsWhatThePrimarysFeedsHadPassedBeforeAnyFeatureIsEnabled() {
+    var standby = new TestLedger();
+    standby.apply(copy(0, 0, List.of(), List.of()),
+        new Proposal.Proof(Copy.SOURCE, List.of(Copy.SOURCE), Moment.NONE.withPosition(TestLedger.LOG, 1)));
+    standby.apply(new Proposal.Retire(Copy.SOURCE));
+    assertThat(standby.ledger.followedFeedsPassed()).isEqualTo(1);
+  }
+
   /** Three records whose windows end at 1010, 1100 and 1190, saved at these times. */
   private static Tags counter(long... savedAtSeconds) {
     var log = new TestLedger();

@@ -23,3 +23,4 @@ An independent test of restores and failovers found these.
 |---|---|---|---|
 | Each later restore set aside a returning user's records | A seed's open backlog was handed on as open | A list that is handed out ends it at the source's offset, once the feed has proved there or on the primary. A restore goes by the backup's own list. A record that is saved between the backup's position and its list is still doubted | `ErasedBacklogTest` |
 | A failover from 0.4.0 doubted every copied erasure | The takeover kept the follower's last proof only under `strict-rules`, which such a standby lacks | It always keeps it. No entry's outcome depends on that field, and 0.4.0 passes over it | `StandbyRulesTest` |
+| A backlog undid a second erasure of a key after a restore | Every erasure of a key that was erased since the backup counted as a repeat | Only one that its offset or number shows to be. A repeat from `write`, or one whose author the log does not show, looks like a new erasure. So the key's resent records are then set aside until their feed has proved | `ErasedBacklogTest` |

@@ -156,6 +156,18 @@ class ErasedBacklogTest {
   }
 
   @Test
+  void aSecondErasureAfterARestoreHoldsBackTheBacklog() throws IOException {
+    send(put("cy"));
+    backUp();
+    erase("ann");
+    prove(token());
+    restoreWithANewList();
+    erase("ann");
+    send(put("ann"));
+    assertThat(origin.rows()).singleElement().asString().contains("cy");
+  }
+
+  @Test
   void aRestoreLeavesOutWhatWasLeftOut() throws IOException {
     send(put("cy"));
     assertThat(origin.run("backup", "--to", dir.resolve("backup")).code()).isZero();

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Tells which of a batch's writes are named writers'. The log names no authors, but a batch states
  * the number and fingerprint of each one's last write.
  */
-final class Authors {
+public final class Authors {
   private final IdentityHashMap<Write, Cursors.Writer> known = new IdentityHashMap<>();
 
-  Authors(Batch.Contents batch) {
+  public Authors(Batch.Contents batch) {
     var alike = new HashMap<Long, List<Write>>();
     for (Write write : batch.writes()) {
       if (write.source().isEmpty()) {
@@ -64,7 +64,7 @@ final class Authors {
   }
 
   /** The writer whose stated number this very write has; null if none is shown to be. */
-  Cursors.@Nullable Writer of(Write write) {
+  public Cursors.@Nullable Writer of(Write write) {
     return known.get(write);
   }
 }

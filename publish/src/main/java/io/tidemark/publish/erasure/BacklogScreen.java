@@ -122,8 +122,7 @@ public final class BacklogScreen {
               : withhold(
                   save,
                   erased,
-                  missed.namedBy(erased),
-                  key -> missed.after == 0 && restore.judges(key));
+                  missed.namedBy(erased));
     }
     if (screened instanceof Proposal.Save && save.claim() instanceof IdempotencyKey.Marked) {
       save.parts().stream()
@@ -141,17 +140,15 @@ public final class BacklogScreen {
     } else if (old == null) {
       byFeed.keySet().retainAll(feeds.get().stream().map(Feed::name).toList());
     }
-    var missed = new MissedErasures(site, proved);
+    var missed = new MissedErasures(site, restore, proved);
     byFeed.put(feed.name(), missed);
     return missed;
   }
 
-  /** {@code isResent} says whether a key's erasure is only a repeat, after a restore. */
   private static Proposal withhold(
       Proposal.Save save,
       ErasureList erased,
-      Predicate<Unusable> redacts,
-      Predicate<byte[]> isResent) {
+      Predicate<Unusable> redacts) {
     KeyHash.Hasher hasher = erased.hasher();
     var parts = new ArrayList<Write>();
     var doubtful = new TreeSet<Long>();
@@ -160,8 +157,7 @@ public final class BacklogScreen {
       for (int i = 0; i < changes.size(); i++) {
         Change change = changes.get(i);
         if (!bringsData(change)
-            || erased.find(hasher.of(change.key())) == null
-            || isResent.test(change.key())) {
+            || erased.find(hasher.of(change.key())) == null) {
           continue;
         } else if (save.claim() instanceof IdempotencyKey.Offsets claim) {
           doubtful.add(write.offsets().isEmpty() ? claim.through() : write.offsets().get(i));

@@ -34,6 +34,7 @@ final class MissedErasures {
   final long after;
 
   private final BuildSite site;
+  private final Withholder restore;
 
   /** A followed file's changes have no source, so its own erasures are counted by their keys. */
   private final Map<ChunkId, Integer> own = new HashMap<>();
@@ -44,7 +45,8 @@ final class MissedErasures {
   private long keyBytes;
   private boolean someOnlyHashed;
 
-  MissedErasures(BuildSite site, long after) {
+  MissedErasures(BuildSite site, Withholder restore, long after) {
+    this.restore = restore;
     this.site = site;
     this.after = after;
   }
@@ -137,6 +139,8 @@ final class MissedErasures {
                 }
               });
           if (!erasures.isEmpty() && !wasPassedOnThePrimary(batch)) {
+            Set<Long> repeats = after == 0 ? restore.repeatsIn(batch) : Set.of();
+            erasures.removeIf(erasure -> repeats.contains(erasure.position()));
             for (Logged erasure : erasures) {
               byte[] key = erasure.change().key();
               found.add(new ErasureList.Entry(hasher.of(key), erasure.position()));

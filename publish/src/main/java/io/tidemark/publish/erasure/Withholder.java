@@ -1,5 +1,9 @@
 package io.tidemark.publish.erasure;
 
+import io.tidemark.publish.build.Authors;
+import io.tidemark.core.Cursors;
+import io.tidemark.core.Batch;
+import java.util.HashSet;
 import java.util.Map;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
@@ -96,12 +100,33 @@ public final class Withholder {
     }
   }
 
-  /** Whether it judges the resent changes to this key, which was erased after the backup. */
-  public boolean judges(byte[] key) {
+  /** The positions of a batch's erasures that are known to repeat one from before the restore. */
+  Set<Long> repeatsIn(Batch batch) {
     Known read = known;
-    return read != null
-        && !read.keys().isEmpty()
-        && read.keys().contains(read.list().hasher().of(key));
+    if (read == null || read.keys().isEmpty()) {
+      return Set.of();
+    }
+    Withheld withheld = read.list().erasureHistory().withheld();
+    KeyHash.Hasher hasher = read.list().hasher();
+    Batch.Contents contents = batch.contents();
+    var authors = new Authors(contents);
+    var repeats = new HashSet<Long>();
+    long position = batch.after();
+    for (Write write : contents.writes()) {
+      Cursors.Writer author = authors.of(write);
+      for (int i = 0; i < write.changes().size(); i++) {
+        position++;
+        Change change = write.changes().get(i);
+        if (change.op() == Change.Op.ERASE && (author != null || !write.source().isEmpty())) {
+          String sender = author == null ? write.source() : Screen.ofWriter(author.name());
+          long offset = author == null ? write.offsets().get(i) : author.seq();
+          if (withheld.isSure(hasher.of(change.key()), sender, offset)) {
+            repeats.add(position);
+          }
+        }
+      }
+    }
+    return repeats;
   }
 
   /** What writes wait for, in words, if {@link #load} cannot succeed; otherwise null. */

@@ -21,6 +21,7 @@ An independent test of restores and failovers found these.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| Each later restore set aside a returning user's records | A seed's open backlog was handed on as open | A list that is handed out ends it at the source's offset, once the feed has proved there or on the primary. A restore goes by the backup's own list. A record that is saved between the backup's position and its list is still doubted | `ErasedBacklogTest` |
+| Each later restore set aside a returning user's records | A seed's open backlog was handed on as open | A list that is handed out ends it at the source's offset, once the feed has proved there or on the primary. A restore goes by the backup's own list. A record that is saved between the backup's position and its list is still doubted. For a subscriber's backup, that is the list given | `ErasedBacklogTest` |
 | A failover from 0.4.0 doubted every copied erasure | The takeover kept the follower's last proof only under `strict-rules`, which such a standby lacks | It always keeps it. No entry's outcome depends on that field, and 0.4.0 passes over it | `StandbyRulesTest` |
 | A backlog undid a second erasure of a key after a restore | Every erasure of a key that was erased since the backup counted as a repeat | Only one that its offset or number shows to be. A repeat from `write`, or one whose author the log does not show, looks like a new erasure. So the key's resent records are then set aside until their feed has proved | `ErasedBacklogTest` |
+| A followed file's backlog was saved unasked after a restore | Only writes with offsets were held to a seed's backlogs | A file's lines are too, so its follower asks until it has proved. It may ask about its own erasure, if the backup came before its next proof | `ErasedBacklogTest` |

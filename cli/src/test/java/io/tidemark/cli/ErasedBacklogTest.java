@@ -162,7 +162,7 @@ class ErasedBacklogTest {
     erase("ann");
     prove(token());
     restoreWithANewList();
-    erase("ann");
+    origin.write(json("{'writer': 'other', 'seq': 1, 'changes': [{'op': 'erase', 'key': 'ann'}]}"));
     send(put("ann"));
     assertThat(origin.rows()).singleElement().asString().contains("cy");
   }
@@ -418,6 +418,33 @@ class ErasedBacklogTest {
     assertThat(origin.run("write", "--follow", file).err()).contains("line 4", "--erased skip");
     assertThat(origin.run("write", "--follow", file, "--erased", "skip").err()).contains("line 5");
     assertThat(origin.rows()).singleElement().asString().contains("bob");
+  }
+
+  @ParameterizedTest(name = "with a list from after it caught up: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFollowerAsksAfterARestoreOfABackupThatHasTheErasure(boolean newer) throws IOException {
+    String lines = "{" + put("cy") + "}\n";
+    Path file = Files.writeString(dir.resolve("feed"), json(lines + "bad\n"));
+    assertThat(origin.run("write", "--follow", file).err()).contains("line 2");
+    erase("ann");
+    if (newer) {
+      backUp();
+      for (var feed : origin.call(Call.get("/v1/feeds")).path("feeds")) {
+        if (feed.path("name").asString().contains("@")) {
+          String proof =
+              json("{'feed': %s, 'token': %s, 'ends': {%s: -1}}")
+                  .formatted(feed.path("name"), token(), feed.path("name"));
+          origin.call(Call.post("/v1/feeds/proof").json(proof.getBytes(UTF_8)));
+        }
+      }
+      restoreWithANewList();
+    } else {
+      backUpAndRestore("heir");
+    }
+    Files.writeString(file, json(lines + "{" + put("ann") + "}\n{" + put("bob") + "}\nbad\n"));
+    assertThat(origin.run("write", "--follow", file).err()).contains("line 2", "--erased skip");
+    assertThat(origin.run("write", "--follow", file, "--erased", "skip").err()).contains("line 4");
+    assertThat(origin.rows()).hasSize(2).noneMatch(row -> row.contains("ann"));
   }
 
   @Test

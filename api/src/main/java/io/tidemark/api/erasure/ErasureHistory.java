@@ -94,7 +94,8 @@ public record ErasureHistory(
   }
 
   public ErasureHistory with(Withheld other) {
-    return new ErasureHistory(since, events, watches, seeded, offsets, other, epochs, followedEpochs);
+    return new ErasureHistory(
+        since, events, watches, seeded, offsets, other, epochs, followedEpochs);
   }
 
   public ErasureHistory plus(List<ErasureEvent> later) {

@@ -61,7 +61,8 @@ public record Screen(
       return this;
     }
     var ended = new HashMap<>(through);
-    ended.replaceAll((source, end) -> end == UNTIL_CAUGHT_UP ? ends.getOrDefault(source, end) : end);
+    ended.replaceAll(
+        (source, end) -> end == UNTIL_CAUGHT_UP ? ends.getOrDefault(source, end) : end);
     return new Screen(ended, keys, dated);
   }
 
@@ -117,6 +118,11 @@ public record Screen(
    */
   public static String doubtOf(String sender) {
     return DOUBT + sender;
+  }
+
+  /** Whether it is named as a followed file's feed is, with the end of the file's bookmark. */
+  public static boolean isFile(String source) {
+    return source.matches("(?s).*@[0-9a-f]{8}");
   }
 
   public static boolean isWriter(String source) {

@@ -1,9 +1,10 @@
 package io.tidemark.api.erasure;
 
-import java.util.Map;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -46,8 +47,19 @@ public record Withheld(List<Screen> screens) {
 
   /** With the backlogs as another list of the same log has them. */
   public Withheld withBacklogsOf(Withheld other) {
-    return new Withheld(Stream.concat(screens.stream().filter(screen -> !screen.isOfBacklog()),
-        other.screens.stream().filter(Screen::isOfBacklog)).toList());
+    return new Withheld(
+        Stream.concat(
+                screens.stream().filter(screen -> !screen.isOfBacklog()),
+                other.screens.stream().filter(Screen::isOfBacklog))
+            .toList());
+  }
+
+  /** Only the screens that name some sources. */
+  public Withheld only(Predicate<String> sources) {
+    return new Withheld(
+        screens.stream()
+            .filter(screen -> screen.through().keySet().stream().anyMatch(sources))
+            .toList());
   }
 
   /** For a log in which named writers may count otherwise, as a standby's start at 1. */

@@ -74,8 +74,10 @@ class StandbyRulesTest {
   @Test
   void aTakeoverKeepsWhatThePrimarysFeedsHadPassedBeforeAnyFeatureIsEnabled() {
     var standby = new TestLedger();
-    standby.apply(copy(0, 0, List.of(), List.of()),
-        new Proposal.Proof(Copy.SOURCE, List.of(Copy.SOURCE), Moment.NONE.withPosition(TestLedger.LOG, 1)));
+    standby.apply(
+        copy(0, 0, List.of(), List.of()),
+        new Proposal.Proof(
+            Copy.SOURCE, List.of(Copy.SOURCE), Moment.NONE.withPosition(TestLedger.LOG, 1)));
     standby.apply(new Proposal.Retire(Copy.SOURCE));
     assertThat(standby.ledger.followedFeedsPassed()).isEqualTo(1);
   }

@@ -31,6 +31,8 @@ import java.util.function.ToLongFunction;
  * file's is refused. Safe on any thread.
  */
 public final class BacklogScreen {
+  static final String WHEN = "while this file had lines that were not saved";
+
   /** A feed that lags by less is taken to send each record as it is made. */
   private static final Duration BEHIND = Duration.ofSeconds(1);
 
@@ -116,13 +118,7 @@ public final class BacklogScreen {
     }
     if (behind && site.erasures().state().last() > missed.after) {
       ErasureList erased = missed.keys(feed.sources());
-      screened =
-          erased.size() == 0
-              ? save
-              : withhold(
-                  save,
-                  erased,
-                  missed.namedBy(erased));
+      screened = erased.size() == 0 ? save : withhold(save, erased, missed.namedBy(erased));
     }
     if (screened instanceof Proposal.Save && save.claim() instanceof IdempotencyKey.Marked) {
       save.parts().stream()
@@ -146,9 +142,7 @@ public final class BacklogScreen {
   }
 
   private static Proposal withhold(
-      Proposal.Save save,
-      ErasureList erased,
-      Predicate<Unusable> redacts) {
+      Proposal.Save save, ErasureList erased, Predicate<Unusable> redacts) {
     KeyHash.Hasher hasher = erased.hasher();
     var parts = new ArrayList<Write>();
     var doubtful = new TreeSet<Long>();
@@ -156,15 +150,14 @@ public final class BacklogScreen {
       var changes = new ArrayList<>(write.changes());
       for (int i = 0; i < changes.size(); i++) {
         Change change = changes.get(i);
-        if (!bringsData(change)
-            || erased.find(hasher.of(change.key())) == null) {
+        if (!bringsData(change) || erased.find(hasher.of(change.key())) == null) {
           continue;
         } else if (save.claim() instanceof IdempotencyKey.Offsets claim) {
           doubtful.add(write.offsets().isEmpty() ? claim.through() : write.offsets().get(i));
         } else if (save.erased() == Erased.SAVE) {
           return save;
         } else if (save.erased() == Erased.ASK) {
-          return Withholding.refused(save, i, "while this file had lines that were not saved");
+          return Withholding.refused(save, i, WHEN);
         }
         changes.set(i, Withholding.nothing(change));
       }
@@ -177,7 +170,7 @@ public final class BacklogScreen {
     return new Proposal.Save(claim, parts, save.separate(), save.faults());
   }
 
-  private static boolean bringsData(Change change) {
+  static boolean bringsData(Change change) {
     return switch (change.op()) {
       case DELETE, REMOVE_TAGS, ERASE -> false;
       default -> true;

@@ -1,10 +1,5 @@
 package io.tidemark.publish.erasure;
 
-import io.tidemark.publish.build.Authors;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Batch;
-import java.util.HashSet;
-import java.util.Map;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.api.erasure.Screen;
@@ -12,8 +7,10 @@ import io.tidemark.api.erasure.Withheld;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Receipt;
+import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Write;
 import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.ledger.Feeds;
@@ -21,15 +18,19 @@ import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.RestorePoint;
+import io.tidemark.publish.build.Authors;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.StoredErasures;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -156,10 +157,10 @@ public final class Withholder {
       case IdempotencyKey.Numbered claim when !claim.isGenerated() ->
           once(save, read -> filter(save, read, Screen.ofWriter(claim.writer()), claim.seq()));
       case IdempotencyKey.Marked claim when mayRepeat(claim) && Write.count(save.parts()) > 0 ->
-          once(save, read -> filterUndated(save, read, claim.erased()));
+          once(save, read -> filterUndated(save, read, claim.erased(), missedBy(claim, read)));
       case IdempotencyKey.Numbered _
           when save.erased() != Erased.SAVE && Write.count(save.parts()) > 0 ->
-          once(save, read -> filterUndated(save, read, save.erased()));
+          once(save, read -> filterUndated(save, read, save.erased(), _ -> false));
       case IdempotencyKey.Resolve _ -> {
         save.parts().forEach(replays::check);
         yield save;
@@ -186,9 +187,9 @@ public final class Withholder {
       return site.erasures().state().list() == null ? save : null;
     }
     boolean idle =
-        save.claim() instanceof IdempotencyKey.Offsets
-            ? read.list().erasureHistory().withheld().screens().isEmpty()
-            : read.keys().isEmpty();
+        save.claim() instanceof IdempotencyKey.Numbered
+            ? read.keys().isEmpty()
+            : read.list().erasureHistory().withheld().screens().isEmpty();
     return idle ? save : judge.apply(read);
   }
 
@@ -196,9 +197,11 @@ public final class Withholder {
    * A file is cut into other writes each time, and a program takes a new id, so none of their
    * changes can be dated.
    */
-  private static Proposal filterUndated(Proposal.Save save, Known read, Erased erased) {
+  private static Proposal filterUndated(
+      Proposal.Save save, Known read, Erased erased, Predicate<KeyHash> missed) {
     KeyHash.Hasher hasher = read.list().hasher();
     var parts = new ArrayList<Write>();
+    String when = WHEN;
     var faults = new ArrayList<Receipt.Fault>();
     for (Write part : save.parts()) {
       var changes = new ArrayList<>(part.changes());
@@ -208,9 +211,11 @@ public final class Withholder {
         boolean harmless =
             change.op() == Change.Op.DELETE
                 || (change.op() == Change.Op.ERASE && !read.lifted().contains(key));
-        if (!read.keys().contains(key) || harmless) {
+        boolean resent = read.keys().contains(key) && !harmless;
+        if (!resent && !(BacklogScreen.bringsData(change) && missed.test(key))) {
           continue;
         } else if (erased == Erased.ASK) {
+          when = faults.isEmpty() && !resent ? BacklogScreen.WHEN : when;
           faults.add(Receipt.Fault.keyErased(parts.size(), i));
           break;
         }
@@ -220,7 +225,22 @@ public final class Withholder {
     }
     return faults.isEmpty() || save.separate()
         ? new Proposal.Save(save.claim(), parts, save.separate(), save.faults()).without(faults)
-        : Withholding.refused(save, faults.getFirst().change(), WHEN);
+        : Withholding.refused(save, faults.getFirst().change(), when);
+  }
+
+  /** The keys whose erasure a followed file was behind in the former log, until it catches up. */
+  private Predicate<KeyHash> missedBy(IdempotencyKey.Marked claim, Known read) {
+    if (!claim.name().startsWith(Bookmark.OF_FILE) || site.sources().followedFeedsPassed() > 0) {
+      return _ -> false;
+    }
+    List<String> behind =
+        feeds.get().stream()
+            .filter(feed -> feed.name().endsWith(Bookmark.feedEnding(claim.name())))
+            .filter(feed -> feed.proved().equals(Moment.NONE))
+            .map(Feeds.Feed::name)
+            .toList();
+    Withheld withheld = read.list().erasureHistory().withheld();
+    return key -> behind.stream().anyMatch(feed -> withheld.covers(key, feed, 0));
   }
 
   /** Whether its feed has shown this log to hold all that the source had. */

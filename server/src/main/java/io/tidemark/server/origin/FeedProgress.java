@@ -1,6 +1,6 @@
 package io.tidemark.server.origin;
 
-import java.util.HashSet;
+import io.tidemark.api.erasure.Screen;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Tick;
 import io.tidemark.origin.consensus.Consensus;
@@ -8,8 +8,10 @@ import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.ledger.Feeds.Feed;
 import io.tidemark.origin.ledger.Moment;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Which erasures the continuous feeds have passed. A feed has passed one once it has saved all that
@@ -46,8 +48,15 @@ record FeedProgress(Consensus consensus, ControlState state) {
     }
     consensus.proofs().feeds().stream()
         .filter(feed -> !feed.proved().equals(Moment.NONE))
-        .forEach(feed -> sources.addAll(feed.sources()));
+        .forEach(feed -> sources.addAll(senders(feed)));
     return consensus.proofs().offsets(sources);
+  }
+
+  /** A followed file's feed names itself as its source, but only with its first proof. */
+  private static Set<String> senders(Feed feed) {
+    return feed.sources().isEmpty() && Screen.isFile(feed.name())
+        ? Set.of(feed.name())
+        : feed.sources();
   }
 
   private Map<String, Long> passedBySource() {
@@ -58,7 +67,7 @@ record FeedProgress(Consensus consensus, ControlState state) {
         .forEach(there -> passed.put(there.source(), followed));
     for (Feed feed : consensus.proofs().feeds()) {
       long own = feed.proved().equals(Moment.NONE) ? followed : passed(feed);
-      feed.sources().forEach(source -> passed.put(source, own));
+      senders(feed).forEach(source -> passed.put(source, own));
     }
     passed.remove(Copy.SOURCE);
     return passed;

@@ -64,8 +64,9 @@ public final class ErasureRoutes {
         out ->
             work(job -> {
               try (var _ = new LogLease(site, job)) {
-                withBacklogsEnded(new StoredErasures(site, job)
-                    .watched(site.erasures().state(), position, _ -> {}))
+                withBacklogsEnded(
+                        new StoredErasures(site, job)
+                            .watched(site.erasures().state(), position, _ -> {}))
                     .writeTo(out);
               }
             }));

@@ -1,7 +1,9 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.api.erasure.BacklogScreens;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.Screen;
 import io.tidemark.api.erasure.Withheld;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Unusable;
@@ -64,11 +66,20 @@ public record Restoration(
     return with(id, checked, list, overlap.whole() ? "" : FORKED);
   }
 
-  /** Of one log's lists, the earlier knows better where its seed's backlogs ended. */
+  /**
+   * Of one log's lists, the earlier knows better where its seed's backlogs ended, and which
+   * followed files were behind then.
+   */
   private static ErasureList withBacklogsOf(@Nullable ErasureList own, ErasureList given) {
     ErasureHistory history = given.erasureHistory();
-    return own == null || !own.sharesSecret(given) ? given
-        : given.with(history.with(history.withheld().withBacklogsOf(own.erasureHistory().withheld())));
+    return own == null || !own.sharesSecret(given)
+        ? given
+        : given.with(
+            history.with(
+                history
+                    .withheld()
+                    .withBacklogsOf(own.erasureHistory().withheld())
+                    .plus(BacklogScreens.of(own).only(Screen::isFile))));
   }
 
   /** How many keys lose the rows that the backup may have for them. */

@@ -65,7 +65,8 @@ final class HttpWatch {
           try (Watch watch = HttpReads.served(() -> subscriber.watch(options))) {
             copy(watch, request, stream);
             if (stream instanceof BodyOutput body) {
-              body.finish(); // The port may close as soon as the place is free.
+              body.finish();
+              body.awaitSent(); // The port may close as soon as the place is free.
             }
           } finally {
             places.giveBack();

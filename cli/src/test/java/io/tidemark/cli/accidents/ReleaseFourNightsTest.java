@@ -2,6 +2,8 @@ package io.tidemark.cli.accidents;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -60,6 +62,10 @@ class ReleaseFourNightsTest extends ReleaseThreeSite {
     try (var cluster = (today ? empty : backThen(empty)).start()) {
       cluster.run("restore", "--from", dir.resolve("all-tables"));
       assertThat(rows(cluster)).containsExactlyInAnyOrderElementsOf(fact("backed_up"));
+      // An export goes by the time of its position.
+      Path change =
+          Files.writeString(dir.resolve("now.jsonl"), "{\"op\": \"delete\", \"key\": \"none\"}\n");
+      cluster.run("write", change, "--table=spend");
       boolean expired = today && Instant.now().isAfter(DEADLINE);
       requireNamedTable(cluster, expired ? 1 : 2);
       requireWriter(cluster, 3);

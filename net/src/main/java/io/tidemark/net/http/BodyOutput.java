@@ -66,4 +66,9 @@ public class BodyOutput extends OutputStream {
     connection.write(new DefaultLastHttpContent(content), patience);
     finished = true;
   }
+
+  /** Waits until all that was sent has left, as {@link #finish} does not. */
+  public final void awaitSent() throws IOException {
+    connection.flush(patience);
+  }
 }

@@ -63,7 +63,8 @@ class StoredChainsTest {
       publish(origin, 500, 1);
       Path snapshot;
       try (var files = Files.find(folder, 9, (file, _) -> file.toString().endsWith(".chunks"))) {
-        snapshot = files.max(Comparator.comparing(file -> file.toFile().length())).orElseThrow();
+        snapshot =
+            files.max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
       }
       publish(origin, 1, 2);
       try (var file = new RandomAccessFile(snapshot.toFile(), "rw")) {

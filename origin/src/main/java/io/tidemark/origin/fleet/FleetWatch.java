@@ -35,7 +35,7 @@ public final class FleetWatch {
   private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
   private final Map<String, Namesakes> byName = new HashMap<>();
   private final Map<String, Sighting> outranked = new ConcurrentHashMap<>();
-  private final Set<String> departing = ConcurrentHashMap.newKeySet();
+  private final Set<String> unsettled = ConcurrentHashMap.newKeySet();
   private final HeadTimes headTimes = new HeadTimes();
   private volatile @Nullable Contact contact;
 
@@ -89,8 +89,8 @@ public final class FleetWatch {
     Namesakes processes = byName.computeIfAbsent(node.name(), Namesakes::new);
     processes.hear(report, now);
     processes.show(sightings, now);
-    if (processes.hasDeparting()) {
-      departing.add(node.name());
+    if (processes.isUnsettled()) {
+      unsettled.add(node.name());
     }
     if (Survey.answers(report)) {
       answeredIn.put(node.name(), rolling.getAsLong());
@@ -99,15 +99,15 @@ public final class FleetWatch {
         node.name(), (_, other) -> other.report().node().role() == node.role() ? null : other);
   }
 
-  private synchronized void settleDepartures(String name) {
+  private synchronized void settle(String name) {
     Namesakes processes = byName.get(name);
     if (processes != null) {
       long now = clock.nanos();
-      processes.settleDepartures(now);
+      processes.settle(now);
       processes.show(sightings, now);
     }
-    if (processes == null || !processes.hasDeparting()) {
-      departing.remove(name);
+    if (processes == null || !processes.isUnsettled()) {
+      unsettled.remove(name);
     }
   }
 
@@ -141,7 +141,7 @@ public final class FleetWatch {
 
   /** Takes this origin's newest applied tick. For one thread. */
   public void tick(Tick tick) {
-    departing.forEach(this::settleDepartures);
+    unsettled.forEach(this::settle);
     Contact was = contact;
     if (was == null || tick.atNanos() > was.lastNanos()) {
       headTimes.add(tick);

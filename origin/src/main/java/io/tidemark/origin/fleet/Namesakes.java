@@ -51,6 +51,9 @@ public final class Namesakes {
   /** Departures that wait until it is known whether an earlier process runs, by incarnation. */
   private final Map<Long, Sighting> departing = new LinkedHashMap<>(2);
 
+  /** The last report of each process whose veto waits likewise, as it may send no other. */
+  private final Map<Long, Sighting> vetoing = new LinkedHashMap<>(2);
+
   private int shown;
 
   Namesakes(String name) {
@@ -79,14 +82,41 @@ public final class Namesakes {
     } else if (departing.size() < MAX) {
       departing.putIfAbsent(report.incarnation(), new Sighting(allowed, now));
     }
+    if (allowed.health().rejected() != report.health().rejected() && vetoing.size() < MAX) {
+      vetoing.merge(
+          report.incarnation(),
+          new Sighting(report, now),
+          (old, next) -> report.supersedes(old.report()) ? next : old);
+    }
   }
 
-  boolean hasDeparting() {
-    return !departing.isEmpty();
+  boolean isUnsettled() {
+    return !departing.isEmpty() || !vetoing.isEmpty();
+  }
+
+  void settle(long now) {
+    settleDepartures(now);
+    settleVetoes(now);
+  }
+
+  /** Gives a last report its veto back, if no earlier process has been heard since. */
+  private void settleVetoes(long now) {
+    for (Sighting word : List.copyOf(vetoing.values())) {
+      Report report = word.report();
+      if (now - word.heardNanos() >= CLAIM_NANOS) {
+        vetoing.remove(report.incarnation());
+        if (runningBefore(report, word.heardNanos()).findAny().isEmpty()) {
+          counted.replaceAll(each ->
+              isOf(each, report) && each.report().sequence() <= report.sequence()
+                  ? updated(each, report, each.heardNanos())
+                  : each);
+        }
+      }
+    }
   }
 
   /** Takes the departures that have waited. One that was never counted replaces none that runs. */
-  void settleDepartures(long now) {
+  private void settleDepartures(long now) {
     for (Sighting word : List.copyOf(departing.values())) {
       Report report = word.report();
       if (now - word.heardNanos() >= CLAIM_NANOS) {
@@ -126,13 +156,7 @@ public final class Namesakes {
       Report known = counted.get(i).report();
       if (known.incarnation() == report.incarnation()) {
         if (report.supersedes(known)) {
-          counted.set(
-              i,
-              new Sighting(
-                  report.with(report.health().recalling(known.health())),
-                  now,
-                  counted.get(i).firstHeardNanos(),
-                  counted.get(i).restarts()));
+          counted.set(i, updated(counted.get(i), report, now));
         }
         return;
       }
@@ -145,6 +169,14 @@ public final class Namesakes {
     } else if (report.sequence() > former.last().report().sequence() && !report.leaving()) {
       hearAgain(former.echo(), new Sighting(report, now, former.last().firstHeardNanos(), null));
     }
+  }
+
+  private static Sighting updated(Sighting old, Report report, long heardNanos) {
+    return new Sighting(
+        report.with(report.health().recalling(old.report().health())),
+        heardNanos,
+        old.firstHeardNanos(),
+        old.restarts());
   }
 
   private Optional<Sighting> predecessor(Report report, long now) {

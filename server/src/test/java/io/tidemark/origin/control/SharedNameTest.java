@@ -66,6 +66,27 @@ class SharedNameTest {
     assertThat(isCounted()).isEqualTo(runs);
   }
 
+  @ParameterizedTest(name = "place {0}, it stops cleanly: {1}, the first runs: {2}")
+  @CsvSource({
+    "0,true,false", "1,true,false", "0,false,false", "1,false,false",
+    "0,true,true", "1,true,true", "0,false,true", "1,false,true"
+  })
+  void aVetoInItsLastReportCountsOnlyIfTheFirstIsGone(long place, boolean leaves, boolean runs) {
+    story.actors.values().forEach(each -> each.stuck = true);
+    story.publish();
+    story.run(ofSeconds(5));
+    first.silent = !runs;
+    Story.Actor second = second(place);
+    second.rejected = 2;
+    second.leaving = leaves;
+    story.run(ofSeconds(1));
+    second.silent = true;
+    story.run(ofSeconds(4));
+    story.actors.values().forEach(each -> each.stuck = false);
+    story.run(ofMinutes(30));
+    assertThat(story.version(2).status()).isEqualTo(runs ? Status.LIVE : Status.HALTED);
+  }
+
   private boolean isCounted() {
     return story.control().roster().nodes().containsKey("sub-0");
   }

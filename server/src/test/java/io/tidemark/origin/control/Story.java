@@ -67,7 +67,7 @@ public final class Story implements Clock {
     public boolean leaving;
     public State state = State.LIVE;
     public final Set<Long> served = new TreeSet<>();
-    private long rejected = Health.NONE;
+    long rejected = Health.NONE;
 
     /** How long it takes to stage a version, and how long it has been at the one going out. */
     Duration staging = Duration.ZERO;

@@ -80,6 +80,36 @@ class EvictedLoadsTest {
     assertThat(standby.head()).isOne();
   }
 
+  @Test
+  void aFollowerAsksAboutThePathAndTheNameOfAnEvictedLoad() throws IOException {
+    // The bad line ends a follower that does not ask.
+    Path file = Files.writeString(dir.resolve("old.jsonl"), ADD + "bad\n").toRealPath();
+    Path copy = Files.copy(file, dir.resolve("copy.jsonl"));
+    String pointer =
+        Bookmark.OF_LOAD + ChunkId.of(new Encoder().string(file.toString()).string("").toBytes());
+    OneOrigin cluster =
+        seeded(
+            Stream.concat(
+                Stream.of(new Cursors.Bookmark(pointer, 1, bookmarkOf("job-2") + Bookmark.LOADED)),
+                IntStream.rangeClosed(2, 20_000)
+                    .mapToObj(load -> new Cursors.Bookmark(bookmarkOf("job-" + load), load, LOADED))));
+    ok(load(cluster, "newer"));
+    long head = cluster.head();
+
+    for (Outcome asked :
+        List.of(
+            cluster.run("write", "--follow", file),
+            cluster.run("write", "--follow", file, "--name", "other", "--resume"),
+            cluster.run("write", "--follow", copy, "--name", "job-2"))) {
+      assertThat(asked.err()).contains("so many loads ago", "--again");
+    }
+    assertThat(cluster.head()).isEqualTo(head);
+
+    cluster.run("write", "--follow", copy, "--name", "new");
+    cluster.run("write", "--follow", file, "--again");
+    assertThat(cluster.head()).isEqualTo(head + 2);
+  }
+
   private static String bookmarkOf(String name) {
     return Bookmark.OF_LOAD + ChunkId.of(new Encoder().bytes(new byte[0]).string(name).toBytes());
   }

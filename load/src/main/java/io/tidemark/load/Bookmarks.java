@@ -3,9 +3,11 @@ package io.tidemark.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.EvictedNames;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
+import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +36,24 @@ public record Bookmarks(
 
   List<Bookmarks> andUnnamed() {
     return name.isEmpty() ? List.of(this) : List.of(this, unnamed());
+  }
+
+  /**
+   * Whether a load's bookmark, or a pointer to one, existed before it was just seen to be unknown.
+   * Throws if the origins cannot tell.
+   *
+   * @param subject the name or path by which the user knows it
+   */
+  boolean wasEvicted(BookmarkClient unknown, String subject) {
+    var evicted = EvictedNames.parse(open(EvictedNames.bucketOf(unknown.name())).read().note());
+    if (evicted.contains(unknown.name())) {
+      return true;
+    } else if (evicted.isFull() && !forgetsOldest) {
+      throw new Failure(
+          "nothing was saved: this table has had about a million named loads or more, and the origins cannot tell whether '%s' was among the oldest. If no job can retry a load that old, add --forget-oldest, which may stay in the command line"
+              .formatted(subject));
+    }
+    return false;
   }
 
   BookmarkClient ofLoad() {

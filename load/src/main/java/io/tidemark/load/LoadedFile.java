@@ -63,7 +63,7 @@ final class LoadedFile {
     }
   }
 
-  /** What each load of the file has saved, and whether it has finished. */
+  /** What each load of the file has saved, and whether it has finished. Throws if one was evicted. */
   private static Map<Prefix, Boolean> loads(Path file, byte[] first, Bookmarks bookmarks)
       throws IOException {
     var loads = new HashMap<Prefix, Boolean>();
@@ -71,12 +71,21 @@ final class LoadedFile {
       loads.put(run.saved(), run.finished());
     }
     var named = new ArrayList<>(List.of(bookmarks.ofLoad()));
-    bookmarks.ofLoadedFile(file).target().map(bookmarks::open).ifPresent(named::add);
+    BookmarkClient pointer = bookmarks.ofLoadedFile(file);
+    var unknown = new ArrayList<BookmarkClient>();
+    pointer.target().map(bookmarks::open).ifPresentOrElse(named::add, () -> unknown.add(pointer));
     for (BookmarkClient load : named) {
       LoadNote note = LoadNote.of(load.read());
       if (note != null) {
         loads.put(note.saved(), note.finished());
+      } else {
+        unknown.add(load);
       }
+    }
+    if (unknown.stream().anyMatch(each -> bookmarks.wasEvicted(each, file.toString()))) {
+      throw new Failure(
+          "nothing was saved: a load of %s, or one with this --name, ran so many loads ago that the origins no longer know which lines it saved. Remove any such lines from the file, and then follow once with --again to save all that it holds"
+              .formatted(file));
     }
     return loads;
   }

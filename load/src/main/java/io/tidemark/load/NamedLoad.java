@@ -1,7 +1,6 @@
 package io.tidemark.load;
 
 import io.tidemark.api.write.Bookmark;
-import io.tidemark.api.write.EvictedNames;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
@@ -124,18 +123,9 @@ public final class NamedLoad {
 
   /** For a name that has just been seen to have no bookmark. */
   static void requireNotEvicted(Bookmarks bookmarks, Choice choice) {
-    if (choice == Choice.AGAIN) {
-      return;
-    }
-    String load = bookmarks.ofLoad().name();
-    var evicted = EvictedNames.parse(bookmarks.open(EvictedNames.bucketOf(load)).read().note());
-    if (evicted.contains(load)) {
+    if (choice != Choice.AGAIN && bookmarks.wasEvicted(bookmarks.ofLoad(), bookmarks.name())) {
       throw new Failure(
           "nothing was saved: a load named '%s' ran so many loads ago that the origins no longer know which lines it saved. If this is new work, give it another --name. To save all of it under this name, use --again"
-              .formatted(bookmarks.name()));
-    } else if (evicted.isFull() && !bookmarks.forgetsOldest()) {
-      throw new Failure(
-          "nothing was saved: this table has had about two million named loads or more, and the origins cannot tell whether '%s' was among the oldest. If no job can retry a load that old, add --forget-oldest, which may stay in the command line"
               .formatted(bookmarks.name()));
     }
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * How far clients have come with their inputs. No clock expires a bookmark; only the idlest of too
  * many is forgotten. A name that is unknown starts above every number that was forgotten, so a late
  * retry is never taken for a first write. Under the strict rules, a named load that is forgotten
- * joins the {@link EvictedNames}.
+ * joins the {@link EvictedNames}, and so does the pointer from its file.
  */
 final class Bookmarks {
   static final int UNFINISHED_CAP = 20_000;
@@ -31,6 +31,9 @@ final class Bookmarks {
 
   /** Named loads keep their notes once they have finished, and push out only each other. */
   static final int LOADED_CAP = 20_000;
+
+  /** So many of those may be pointers to followers that outlast later loads. */
+  private static final int PINNED_CAP = LOADED_CAP / 2;
 
   /** For the claims of release 0.2.0, which must forget the same names when applied again. */
   private static final int OLD_FINISHED_CAP = 1000;
@@ -52,6 +55,11 @@ final class Bookmarks {
 
     boolean isLoaded() {
       return Bookmark.isLoaded(last.name(), last.note());
+    }
+
+    /** Whether its note is the name of another bookmark, with that prefix. */
+    boolean pointsTo(String prefix) {
+      return last.note().startsWith(prefix) && isLoaded();
     }
 
     boolean isOfRun() {
@@ -164,10 +172,15 @@ final class Bookmarks {
     Optional<Kept> idlest = Optional.empty();
     if (loaded > LOADED_CAP) {
       loaded--;
+      // A follower writes its pointers only when it starts, and may run for years.
+      boolean pins =
+          strict
+              && own.values().stream().filter(kept -> kept.pointsTo(Bookmark.OF_FILE)).count()
+                  <= PINNED_CAP;
       // A backup lists them by name, so those from one go in the order of their numbers.
       idlest =
           own.values().stream()
-              .filter(Kept::isLoaded)
+              .filter(kept -> kept.isLoaded() && !(pins && kept.pointsTo(Bookmark.OF_FILE)))
               .reduce((first, next) ->
                   next.last.fingerprint() == SEEDED
                           && first.last.fingerprint() == SEEDED
@@ -182,14 +195,15 @@ final class Bookmarks {
               .filter(kept -> !kept.isLoaded() && !(strict && kept.isBucket()))
               .findFirst();
     }
-    return idlest.map(kept -> evict(kept.last, strict)).orElse(List.of());
+    return idlest.map(kept -> evict(kept, strict)).orElse(List.of());
   }
 
-  private List<String> evict(IdempotencyKey.Marked last, boolean strict) {
+  private List<String> evict(Kept kept, boolean strict) {
+    IdempotencyKey.Marked last = kept.last;
     unfinished.remove(last.name());
     finished.remove(last.name());
     highestForgotten = Math.max(highestForgotten, last.seq());
-    if (!strict || !Bookmark.isOfNamedLoad(last.name(), last.note())) {
+    if (!strict || !(Bookmark.isOfNamedLoad(last.name(), last.note()) || kept.pointsTo(Bookmark.OF_LOAD))) {
       return List.of(last.name());
     }
     String bucket = EvictedNames.bucketOf(last.name());

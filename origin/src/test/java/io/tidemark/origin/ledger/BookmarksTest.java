@@ -15,6 +15,7 @@ import io.tidemark.core.FieldWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BookmarksTest {
   private static final Receipt RECEIPT = new Receipt(7, 2, List.of());
@@ -210,6 +211,40 @@ class BookmarksTest {
       bookmarks.move(next("load/" + load, LOAD + Bookmark.LOADED), RECEIPT, false);
     }
     assertThat(bookmarks.all()).hasSize(Bookmarks.LOADED_CAP);
+  }
+
+  @Test
+  void loadsDoNotPushOutThePointerToAFollower() {
+    move("load/followed", "follow/f" + Bookmark.LOADED);
+    move("load/path", "load/0" + Bookmark.LOADED);
+    for (int load = 0; load < Bookmarks.LOADED_CAP; load++) {
+      move("load/" + load, LOAD + Bookmark.LOADED);
+    }
+    assertThat(read("load/followed").note()).isNotNull();
+    assertThat(isEvicted("load/path")).isTrue();
+  }
+
+  @Test
+  void pointersToFollowersLeaveRoomForLoads() {
+    followManyFiles();
+    move("load/first", LOAD + Bookmark.LOADED);
+    move("load/second", LOAD + Bookmark.LOADED);
+    assertThat(read("load/first").note()).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail("the oldest of over 10,000 pointers to followers is evicted without a trace")
+  void aFollowerIsFoundAfterThousandsOfOthersHaveStarted() {
+    move("follow/f", "10");
+    move("load/followed", "follow/f" + Bookmark.LOADED);
+    followManyFiles();
+    assertThat(read("load/followed").note() != null || isEvicted("load/followed")).isTrue();
+  }
+
+  private void followManyFiles() {
+    for (int file = 0; file < Bookmarks.LOADED_CAP; file++) {
+      move("load/" + file, "follow/" + file + Bookmark.LOADED);
+    }
   }
 
   private boolean isEvicted(String load) {

@@ -78,6 +78,27 @@ class AddressesTest {
   @CartesianTest
   void membersAreFoundAtTheAddressesGivenIfThoseInTheLogAreOutOfDate(
       @Values(ints = {1, 3}) int carried, @Values(booleans = {false, true}) boolean released) {
+    carryToNewMachines(carried);
+    fleet.origins.getFirst().greetsAsReleased = released;
+    fleet.origins.forEach(Origin::start);
+    long target = fleet.saved() + 1;
+    fleet.sim.runUntil(
+        () -> fleet.origins.stream().allMatch(origin -> origin.lastWrite >= target), ofSeconds(3));
+    assertThat(fleet.origins).allMatch(origin -> origin.status().members().version() == 1);
+  }
+
+  @Test
+  @ExpectedToFail("the empty one looks like a former member that was emptied")
+  void theyAreFoundThereIfOneHasLostItsDisk() {
+    carryToNewMachines(3);
+    Origin emptied = fleet.origins.getLast();
+    emptied.host.disk().wipe();
+    fleet.origins.forEach(Origin::start);
+    awaitCaughtUp(emptied);
+  }
+
+  /** Stops all, once their addresses are in the log. */
+  private void carryToNewMachines(int carried) {
     fleet.settle();
     change(members -> members.with("a", members.addresses().get("a")));
     fleet.origins.forEach(origin -> origin.host.kill());
@@ -88,12 +109,6 @@ class AddressesTest {
       fleet.origins.set(i, after);
       fleet.machines.put(after.name, after.host.name());
     }
-    fleet.origins.getFirst().greetsAsReleased = released;
-    fleet.origins.forEach(Origin::start);
-    long target = fleet.saved() + 1;
-    fleet.sim.runUntil(
-        () -> fleet.origins.stream().allMatch(origin -> origin.lastWrite >= target), ofSeconds(3));
-    assertThat(fleet.origins).allMatch(origin -> origin.status().members().version() == 1);
   }
 
   /** Leaves the leader with the former member alone. The other two could be a majority. */

@@ -37,7 +37,8 @@ final class Introductions {
       return;
     }
     dueAt = self.time.now() + EVERY;
-    var introduction = new Introduction(logId, members, self.hasCommittedMembers());
+    History history = History.of(self.log, self.storage.committed());
+    var introduction = new Introduction(logId, members, self.hasCommittedMembers(), history);
     for (String name : self.contacts.addresses().keySet()) {
       if (members.removed().containsKey(name)
           || (members.names().contains(name) && health.silence(name) > EVERY)) {
@@ -46,9 +47,14 @@ final class Introductions {
     }
   }
 
-  void onIntroduction(String from, Introduction said, boolean leads) {
+  void onIntroduction(String from, Introduction said, boolean leads, boolean hasLeader) {
     Members members = said.members();
+    boolean forked = isOfAnotherHistory(said);
+    if (forked && hasLeader) {
+      return;
+    }
     if (said.committed()
+        && !(forked && self.hasJoined())
         && ((self.isEmpty() && said.logId().equals(toJoin)) || isForThisMember(said))) {
       self.heardCommitted(members);
     }
@@ -56,6 +62,7 @@ final class Introductions {
       return;
     }
     if (said.committed()
+        && !forked
         && !self.isEmpty()
         && members.version() >= Math.max(self.contacts.newest().version(), self.membersVersion())) {
       if (members.removed().containsKey(self.name)) {
@@ -70,6 +77,17 @@ final class Introductions {
       }
     }
     self.contacts.onIntroduction(from, members);
+  }
+
+  /**
+   * Such a word removes nobody, though a member that is starting still waits because of it. An only
+   * voter heeds it all the same, as nobody else vouches for its history.
+   */
+  private boolean isOfAnotherHistory(Introduction said) {
+    History history = said.history();
+    return history != null
+        && !self.members().isOnlyVoter(self.name)
+        && history.forksFrom(self.log, self.storage.committed());
   }
 
   /** One that was told of no peers would otherwise found a cluster of its own. */

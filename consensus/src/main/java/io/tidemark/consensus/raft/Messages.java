@@ -111,7 +111,13 @@ final class Messages {
       case Message.Introduction m ->
           out.message(
               20,
-              to -> to.uuid(1, m.logId()).message(2, m.members()::write).bool(3, m.committed()));
+              to -> {
+                to.uuid(1, m.logId()).message(2, m.members()::write).bool(3, m.committed());
+                History history = m.history();
+                if (history != null) {
+                  to.message(4, history::write);
+                }
+              });
     };
   }
 
@@ -175,7 +181,7 @@ final class Messages {
               in.message(3, EntryId::read),
               in.message(4, EntryId::read),
               in.messages(5, LogEntry::read));
-      case 20 -> new Message.Introduction(in.uuid(1), in.message(2, Members::read), in.bool(3));
+      case 20 -> new Message.Introduction(in.uuid(1), in.message(2, Members::read), in.bool(3), in.optionalMessage(4, History::read));
       default -> null;
     };
   }

@@ -3,8 +3,10 @@ package io.tidemark.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,6 +112,90 @@ class AbandonedHistoryScriptsTest {
     s.await("it catches up", () -> stray.isUp() && Script.log(stray).holds(saved));
     s.pass(2000);
     assertThat(others).noneMatch(site -> site.events.contains(Event.DISOWNED_ITS_JOURNAL));
+  }
+
+  /** Freezes d in a history in which it has replaced a. The founders go on from older copies. */
+  private static Script goBackBeforeAReplacement(int laterWrites, Consumer<Script> beforeGoingBack) {
+    var s = Script.withSpares(3);
+    var copies = s.sites.stream().map(Site::backUp).toList();
+    MembersScriptsTest.add(s, s.d);
+    s.favour(null);
+    MembersScriptsTest.remove(s, s.a);
+    s.await("a stops", () -> !s.a.isUp());
+    s.saveEverywhere();
+    write(s, 10);
+    beforeGoingBack.accept(s);
+    s.d.pause();
+    s.sites.forEach(site -> site.foreign = true);
+    List.of(s.b, s.c).forEach(Site::kill);
+    s.pass(100);
+    s.a.joins = false;
+    give(copies, s.a, s.b, s.c);
+    s.favour(s.b);
+    s.await("the founders have a leader", () -> s.b.raft.isLeading());
+    write(s, laterWrites);
+    return s;
+  }
+
+  @CartesianTest
+  void aRemovalInTheAbandonedHistoryStopsNobody(
+      @Values(ints = {3, 60}) int laterWrites, @Values(booleans = {false, true}) boolean restarts) {
+    Script s = goBackBeforeAReplacement(laterWrites, _ -> {});
+    s.d.resume();
+    if (restarts) {
+      restartAndHearTheStrayFirst(s);
+    }
+    s.pass(3000);
+    assertThat(s.a.isUp()).as("a runs").isTrue();
+    if (restarts) {
+      s.d.kill();
+      s.pass(100);
+      restartAndAwait(s, List.of(s.a));
+    }
+    long before = s.b.applied.index();
+    write(s, 30);
+    assertThat(s.a.applied.index()).isGreaterThan(before);
+  }
+
+  @Test
+  @ExpectedToFail("a member that is starting waits for later members of any history")
+  void aMemberRestartsBesideOneThatRunsOnWithAbandonedMembers() {
+    Script s = goBackBeforeAReplacement(3, _ -> {});
+    s.d.resume();
+    restartAndHearTheStrayFirst(s);
+    s.await("a starts", () -> s.a.raft.isStarted());
+  }
+
+  private static void restartAndHearTheStrayFirst(Script s) {
+    Wires.Cut apart = s.isolate(s.a, s.d);
+    s.restart(s.a);
+    s.pass(200);
+    apart.lift();
+  }
+
+  @Test
+  @ExpectedToFail("it counts the majority among the abandoned members")
+  void aDiskWithAbandonedMembersIsSetAside() {
+    var disk = new HashMap<String, byte[]>();
+    Script s = goBackBeforeAReplacement(3, before -> disk.putAll(before.c.backUp()));
+    s.d.kill();
+    s.c.swapDisk(disk);
+    s.c.start();
+    s.await("c sets its journal aside", () -> s.c.events.contains(Event.DISOWNED_ITS_JOURNAL));
+  }
+
+  @Test
+  @ExpectedToFail("they look like four wrong disks that have lost touch with the right one")
+  void fourOfFiveStartOnceTheStrayOneIsDead() {
+    var s = new Script(5);
+    var disks = s.abandon(3, 3);
+    s.sites.forEach(Site::start);
+    s.saveEverywhere();
+    s.restart(s.a, s.b, s.c, s.d);
+    give(disks, s.e);
+    s.pass(1000);
+    s.e.kill();
+    s.await("the four have a leader", () -> s.leader() != null);
   }
 
   private static void write(Script s, int count) {

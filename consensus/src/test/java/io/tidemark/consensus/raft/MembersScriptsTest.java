@@ -21,7 +21,7 @@ class MembersScriptsTest {
         () -> s.invariants.members().version() > before && !s.invariants.members().joint());
   }
 
-  private static void add(Script s, Site... sites) {
+  static void add(Script s, Site... sites) {
     for (Site site : sites) {
       site.start();
       change(s, members -> members.with(site.name, site.name));
@@ -29,7 +29,7 @@ class MembersScriptsTest {
     }
   }
 
-  private static void remove(Script s, Site... sites) {
+  static void remove(Script s, Site... sites) {
     for (Site site : sites) {
       change(s, members -> members.without(site.name));
     }

@@ -119,6 +119,42 @@ class UnreadRecordsTest {
     assertPublishedAs(publish(row("no", "a"), stamp.formatted(3), "--wait"), row("no", "a"));
   }
 
+  /** Gives a stamp with no epoch, just past the election. */
+  private String optOutAfterAnUncleanElection() {
+    origin.awaitStrictRules();
+    feed(0, "consent", "yes");
+    String optOut = set("user", "consent", "no", ", \"offset\": 1");
+    move(0, 1, "\"mark\": \"0@0,03@1\", \"changes\": [" + optOut + "]");
+    return "{\"next_offsets\": {\"t\": 2}, \"position\": 2}";
+  }
+
+  @Test
+  void aBuildOfChangedRowsAnswersThatForNoWholeOne() throws IOException {
+    String stamp = optOutAfterAnUncleanElection();
+    assertPublishedAs(
+        publish(row("no", "a"), stamp, "--changed-only", "--force", "--wait"), row("no", "a"));
+    assertPublishedAs(
+        publish(row("no", "b"), stamp, "--changed-only", "--force=older", "--wait"),
+        row("no", "b"));
+
+    assertThat(publish(row("yes", "lost"), stamp, "--force=seam,size,older").err())
+        .contains("unclean", "--force=reused");
+    assertPublishedAs(
+        publish(row("no", "c"), stamp, "--force=older,reused", "--wait"), row("no", "c"));
+    assertPublishedAs(publish(row("no", "d"), stamp, "--force=older", "--wait"), row("no", "d"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the first whole build past an election is asked",
+      withExceptions = AssertionError.class)
+  void norDoesAWholeOneForAJobThatReadBeforeIt() throws IOException {
+    String stamp = optOutAfterAnUncleanElection();
+    publish(row("no", "a"), stamp, "--force", "--wait");
+
+    assertThat(publish(row("yes", "lost"), stamp, "--force=seam,size").code()).isNotZero();
+  }
+
   @Test
   @ExpectedToFail("this stamp has only offsets, and nothing here ever saw the lost record")
   void aStampFromALostTailThatTheFeedNeverSawDropsNothing() throws IOException {

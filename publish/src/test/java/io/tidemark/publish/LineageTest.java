@@ -1,6 +1,7 @@
 package io.tidemark.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.publish.Guess;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other versions are published between a nightly job's cut and its publish. */
 class LineageTest {
@@ -415,6 +417,20 @@ class LineageTest {
     nightly.rows().remove("u1");
     assertThatThrownBy(() -> origin.publish(nightly, request))
         .hasMessageContainingAll("the row \"u1\"", "version 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing records that the first night left the row out too",
+      withExceptions = AssertionError.class)
+  void butNotIfEveryNightLeftItOut() throws IOException {
+    var request = TestOrigin.request(new Stamp(origin.log.head(), feed()), Set.of());
+    Model nightly = idleHourly();
+    nightly.rows().remove("u1");
+    nightly.rows().values().forEach(row -> row.put("v", "" + random.nextLong()));
+    origin.publish(nightly, request);
+    origin.lost = origin.history().get(2).orElseThrow().chain().snapshot().manifest()::equals;
+    assertThatCode(() -> origin.publish(nightly, request)).doesNotThrowAnyException();
   }
 
   @Test

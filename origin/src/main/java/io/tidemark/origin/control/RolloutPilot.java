@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Picks canaries, starts each wave when the last has gone well, and halts on a rejection. */
-final class RolloutPilot implements Decider {
+public final class RolloutPilot implements Decider {
   private static final Logger log = LoggerFactory.getLogger(RolloutPilot.class);
   private static final int SUBSCRIBERS_PER_CANARY = 100;
 
@@ -195,6 +195,35 @@ final class RolloutPilot implements Decider {
     return wave.held()
         && canaries.serving(wave.version()).size() + unable(canaries, wave)
             < wave.canaries().size();
+  }
+
+  /**
+   * Replaces the canaries of a held build that are about to be forgotten. Afterwards the roster
+   * cannot tell them from those that stopped cleanly for a restart, and must be waited for.
+   */
+  public static Optional<Command> replacing(
+      List<String> forgotten, Control control, UUID logId, Survey survey) {
+    Wave wave = control.releases().wave();
+    if (wave == null || !wave.held() || wave.paused()) {
+      return Optional.empty();
+    }
+    Point commit = control.releases().rolling().orElseThrow().commit();
+    if (rejection(wave, commit, logId, survey).isPresent()) {
+      return Optional.empty();
+    }
+    var places =
+        drafted(wave, control.roster())
+            .filter(node -> forgotten.contains(node.name()))
+            .collect(Collectors.groupingBy(Node::slice, TreeMap::new, Collectors.counting()));
+    Roster rest = control.roster().apply(new Command.Enrol(List.of(), forgotten, List.of()));
+    var successors = new ArrayList<String>();
+    places.forEach((slice, count) -> {
+      Audience hosts = Audience.of(survey, logId).where(host -> host.node().slice().equals(slice));
+      recruits(wave, rest, hosts, false).stream().limit(count).forEach(successors::add);
+    });
+    return successors.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Command.Draft(wave.version(), successors));
   }
 
   /** One that says why it cannot switch, and goes on serving, was not harmed. */

@@ -47,7 +47,8 @@ public record AdminRoutes(
         http,
         "/v1/forget",
         request ->
-            new Forgetting(state.control().roster(), watch.survey(), sender(request))
+            new Forgetting(
+                    state.control(), state.applied().catalog(), watch.survey(), sender(request))
                 .answer(request));
     post(http, "/v1/adopt", this::adopt);
     http.get("/v1/adopt", Permission.OBSERVE, _ -> weighAdoption());

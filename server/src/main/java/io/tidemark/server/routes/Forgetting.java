@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
@@ -9,20 +10,25 @@ import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
+import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.RolloutPilot;
 import io.tidemark.origin.control.Roster;
 import io.tidemark.origin.fleet.Survey;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** One {@code POST /v1/forget}. It is refused whole if any node that it names is not silent. */
-record Forgetting(Roster roster, Survey survey, CommandSender proposer) {
+record Forgetting(
+    Control control, @Nullable Catalog catalog, Survey survey, CommandSender proposer) {
   private static final int BODY_BYTES = 4 << 20;
 
   Response answer(Request request) throws IOException {
@@ -59,9 +65,10 @@ record Forgetting(Roster roster, Survey survey, CommandSender proposer) {
    * slice that has no host can be named too.
    */
   private List<String> silentAmong(List<String> names) {
-    List<Node> nodes = names.stream().map(roster.nodes()::get).filter(Objects::nonNull).toList();
+    List<Node> nodes =
+        names.stream().map(control.roster().nodes()::get).filter(Objects::nonNull).toList();
     List<String> slices =
-        roster.slices().stream().map(Slice::toString).filter(names::contains).toList();
+        control.roster().slices().stream().map(Slice::toString).filter(names::contains).toList();
     if (nodes.isEmpty() && slices.isEmpty()) {
       String more = names.size() > 1 ? ", nor is any of the others" : "";
       throw new ApiException(
@@ -80,7 +87,7 @@ record Forgetting(Roster roster, Survey survey, CommandSender proposer) {
                 .formatted(node.name()));
       }
     }
-    for (Node node : roster.nodes().values()) {
+    for (Node node : control.roster().nodes().values()) {
       if (slices.contains(node.slice().toString()) && !nodes.contains(node)) {
         throw new RefusedException(
             "not_silent",
@@ -93,7 +100,9 @@ record Forgetting(Roster roster, Survey survey, CommandSender proposer) {
 
   private List<String> silentFor(Duration least) {
     List<Node> nodes =
-        roster.nodes().values().stream().filter(node -> node.role() != Role.ORIGIN).toList();
+        control.roster().nodes().values().stream()
+            .filter(node -> node.role() != Role.ORIGIN)
+            .toList();
     requireSettled(nodes);
     return nodes.stream()
         .map(Node::name)
@@ -108,6 +117,9 @@ record Forgetting(Roster roster, Survey survey, CommandSender proposer) {
   }
 
   private void drop(List<String> names) {
+    Optional.ofNullable(catalog)
+        .flatMap(own -> RolloutPilot.replacing(names, control, own.logId(), survey))
+        .ifPresent(draft -> ControlAnswers.await(proposer.propose(draft)));
     names.stream()
         .gather(Gatherers.windowFixed(Roster.MAX_PER_ENTRY))
         .forEach(some ->

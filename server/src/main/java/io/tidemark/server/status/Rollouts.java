@@ -27,7 +27,7 @@ public final class Rollouts {
       "went silent, left or restarted during the rollout: roll back if the build did that";
 
   private static final String AWAY =
-      "the rollout is held for this canary, which is away: restart it, resume or roll back";
+      "the rollout is held for this canary, which is away: restart or forget it, resume or roll back";
 
   private Rollouts() {}
 
@@ -76,7 +76,11 @@ public final class Rollouts {
       Audience canaries = audience.reachedBy(rollout);
       if (wave.held()) {
         var here = canaries.members().stream().map(report -> report.node().name()).toList();
-        awaited = wave.canaries().stream().filter(name -> !here.contains(name)).toList();
+        awaited =
+            wave.canaries().stream()
+                .filter(name -> !here.contains(name))
+                .filter(name -> here.isEmpty() || control.roster().nodes().containsKey(name))
+                .toList();
       }
       held =
           wave.held()

@@ -941,6 +941,28 @@ class RolloutTest {
   }
 
   @Test
+  void aForgottenCanaryOfAHeldBuildGetsOneSuccessor() {
+    Story story = serving(5);
+    story.publish(new Terms("", 0, true, false));
+    story.run(LONG);
+    List<String> dead = canaries(story);
+    story.actors.get(dead.getFirst()).silent = true;
+    story.run(LONG);
+    var survey = story.watch.survey();
+    assertThat(RolloutPilot.replacing(List.of("other"), story.control(), Story.LOG, survey))
+        .isEmpty();
+
+    story.apply(RolloutPilot.replacing(dead, story.control(), Story.LOG, survey).orElseThrow());
+    assertThat(RolloutPilot.replacing(dead, story.control(), Story.LOG, survey)).isEmpty();
+    story.apply(new Command.Enrol(List.of(), dead, List.of()));
+    story.run(LONG);
+
+    assertThat(story.everServed(2)).hasSize(2);
+    assertThat(statusOf(story, 2).state()).isEqualTo("held");
+    assertThat(statusOf(story, 2).waitingFor()).isEmpty();
+  }
+
+  @Test
   void aHeldBuildWaitsForItsCanaryUntilItIsResumed() {
     Story story = serving(5);
     story.publish(new Terms("", 0, true, false));

@@ -7,3 +7,8 @@
 - **First attempt:** Any follower did so, and looked only at the retirement and direct writes. An independent test of that change lost a live table: an old `follow` service had returned after a failover. It also lost a renamed copy.
 - **Test:** `DroppedTableBackupsTest.aStandbyDropsItsCopyUnlessItHasTakenOver`.
 - **Cost:** A standby is no protection from a mistaken drop. A backup is.
+
+A later independent test found two gaps.
+
+- **A rollback that `follow` had repeated counted as the standby's own build,** so the table stayed. It is now known by its id. Test: `aFollowedRollbackIsNoUseOfTheStandby`.
+- **Open:** a snapshot in the form of 0.4.0 does not say whether the standby took a source's records of its own, so such a table is dropped. `UnnotedOwnChangesTest` shows it. Left to try: count a table with any source as used if it had that source before the strict rules were enabled.

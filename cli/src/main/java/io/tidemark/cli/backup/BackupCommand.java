@@ -128,7 +128,7 @@ public final class BackupCommand extends TablesAction {
   }
 
   private Drops withRestores(Drops drops, List<TableName> tables) throws IOException {
-    if (drops.logs().isEmpty()) {
+    if (subscriber != null) {
       return drops;
     }
     var restoredFrom = new LinkedHashMap<String, UUID>();

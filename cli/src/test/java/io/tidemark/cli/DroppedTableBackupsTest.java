@@ -204,7 +204,9 @@ class DroppedTableBackupsTest extends TableStory {
     run("table", "create", "ids");
     try (var standby = OneOrigin.awaitingRestore(dir.resolve("standby"))) {
       done(standby.run("table", "create", "ids", "--await-restore"));
-      Object[] follow = {"follow", "--from", origin.url(), "--table", "ids", "--reload", "--until-end"};
+      Object[] follow = {
+        "follow", "--from", origin.url(), "--table", "ids", "--reload", "--until-end"
+      };
       for (String value : List.of("good", "bad")) {
         run("publish", build(value), "--at", 0, "--wait", "--table", "ids");
         done(standby.run(follow));

@@ -92,7 +92,8 @@ class EvictedLoadsTest {
             Stream.concat(
                 Stream.of(new Cursors.Bookmark(pointer, 1, bookmarkOf("job-2") + Bookmark.LOADED)),
                 IntStream.rangeClosed(2, 20_000)
-                    .mapToObj(load -> new Cursors.Bookmark(bookmarkOf("job-" + load), load, LOADED))));
+                    .mapToObj(
+                        load -> new Cursors.Bookmark(bookmarkOf("job-" + load), load, LOADED))));
     ok(load(cluster, "newer"));
     long head = cluster.head();
 

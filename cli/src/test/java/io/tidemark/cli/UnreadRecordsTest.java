@@ -129,26 +129,10 @@ class UnreadRecordsTest {
   }
 
   @Test
-  void aBuildOfChangedRowsAnswersThatForNoWholeOne() throws IOException {
-    String stamp = optOutAfterAnUncleanElection();
-    assertPublishedAs(
-        publish(row("no", "a"), stamp, "--changed-only", "--force", "--wait"), row("no", "a"));
-    assertPublishedAs(
-        publish(row("no", "b"), stamp, "--changed-only", "--force=older", "--wait"),
-        row("no", "b"));
-
-    assertThat(publish(row("yes", "lost"), stamp, "--force=seam,size,older").err())
-        .contains("unclean", "--force=reused");
-    assertPublishedAs(
-        publish(row("no", "c"), stamp, "--force=older,reused", "--wait"), row("no", "c"));
-    assertPublishedAs(publish(row("no", "d"), stamp, "--force=older", "--wait"), row("no", "d"));
-  }
-
-  @Test
   @ExpectedToFail(
-      value = "only the first whole build past an election is asked",
+      value = "only the first build past an election is asked",
       withExceptions = AssertionError.class)
-  void norDoesAWholeOneForAJobThatReadBeforeIt() throws IOException {
+  void oneBuildsAnswerDoesNotCoverAJobThatReadBeforeIt() throws IOException {
     String stamp = optOutAfterAnUncleanElection();
     publish(row("no", "a"), stamp, "--force", "--wait");
 

@@ -63,7 +63,9 @@ final class LoadedFile {
     }
   }
 
-  /** What each load of the file has saved, and whether it has finished. Throws if one was evicted. */
+  /**
+   * What each load of the file has saved, and whether it has finished. Throws if one was evicted.
+   */
   private static Map<Prefix, Boolean> loads(Path file, byte[] first, Bookmarks bookmarks)
       throws IOException {
     var loads = new HashMap<Prefix, Boolean>();

@@ -11,9 +11,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One bucket of a hash set of the named loads and loaded paths whose bookmarks were evicted. Each bucket is the note
- * of a bookmark, so snapshots, backups and standbys carry it. The hashes are stored, and must not
- * change.
+ * One bucket of a hash set of the named loads and loaded paths whose bookmarks were evicted. Each
+ * bucket is the note of a bookmark, so snapshots, backups and standbys carry it. The hashes are
+ * stored, and must not change.
  *
  * @param hashes oldest first
  */

@@ -193,7 +193,9 @@ public final class RestoreCommand extends TablesAction {
 
   /** The drop of a restored table names its new log, so only the name ties it to the backup. */
   private boolean heirWasDropped(TableName table, UUID log, Drops since) throws IOException {
-    if (erasures == null || table.isDefault() || BackupSet.dropsIn(from).logs().containsAll(since.logs())) {
+    if (erasures == null
+        || table.isDefault()
+        || BackupSet.dropsIn(from).logs().containsAll(since.logs())) {
       return false;
     } else if (since.names().contains(table.value())) {
       return true;
@@ -209,7 +211,8 @@ public final class RestoreCommand extends TablesAction {
   }
 
   private void restoreDrops(Drops drops) throws IOException {
-    if (dryRun || (drops.logs().isEmpty() && drops.names().isEmpty() && drops.features().isEmpty())) {
+    if (dryRun
+        || (drops.logs().isEmpty() && drops.names().isEmpty() && drops.features().isEmpty())) {
       return;
     }
     try (Origins origins = cluster.connectToCluster()) {

@@ -24,7 +24,8 @@ public record History(EntryId committed, Ancestry recent) {
     if (committed.index() <= itsCommitted.index()) {
       return !log.holds(committed);
     }
-    return !recent.through(itsCommitted.index()).firsts().isEmpty() && !recent.includes(itsCommitted);
+    return !recent.through(itsCommitted.index()).firsts().isEmpty()
+        && !recent.includes(itsCommitted);
   }
 
   void write(FieldWriter out) {

@@ -49,11 +49,13 @@ public sealed interface Message {
     }
   }
 
-  /** Who the members are, and whether that is known to be committed: see {@link Introductions}.
+  /**
+   * Who the members are, and whether that is known to be committed: see {@link Introductions}.
    *
    * @param history the sender's. Release 0.4.0 sends none
    */
-  record Introduction(UUID logId, Members members, boolean committed, @Nullable History history) implements Message {}
+  record Introduction(UUID logId, Members members, boolean committed, @Nullable History history)
+      implements Message {}
 
   /**
    * Goes from each member to each, to measure links.

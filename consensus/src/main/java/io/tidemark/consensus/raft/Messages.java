@@ -181,7 +181,12 @@ final class Messages {
               in.message(3, EntryId::read),
               in.message(4, EntryId::read),
               in.messages(5, LogEntry::read));
-      case 20 -> new Message.Introduction(in.uuid(1), in.message(2, Members::read), in.bool(3), in.optionalMessage(4, History::read));
+      case 20 ->
+          new Message.Introduction(
+              in.uuid(1),
+              in.message(2, Members::read),
+              in.bool(3),
+              in.optionalMessage(4, History::read));
       default -> null;
     };
   }

@@ -176,7 +176,8 @@ public final class Raft {
         start.onAnswer(from, answer);
         stepBackIfStartedOver();
       }
-      case Introduction said -> introductions.onIntroduction(from, said, role instanceof Leader, isLed());
+      case Introduction said ->
+          introductions.onIntroduction(from, said, role instanceof Leader, isLed());
       case Pulse pulse -> health.onPulse(from, pulse);
       case PreVote ask -> onPreVote(from, ask);
       case PreVoteGranted granted -> onGranted(from, granted);

@@ -115,7 +115,8 @@ class AbandonedHistoryScriptsTest {
   }
 
   /** Freezes d in a history in which it has replaced a. The founders go on from older copies. */
-  private static Script goBackBeforeAReplacement(int laterWrites, Consumer<Script> beforeGoingBack) {
+  private static Script goBackBeforeAReplacement(
+      int laterWrites, Consumer<Script> beforeGoingBack) {
     var s = Script.withSpares(3);
     var copies = s.sites.stream().map(Site::backUp).toList();
     MembersScriptsTest.add(s, s.d);

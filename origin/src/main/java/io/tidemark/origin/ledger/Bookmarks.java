@@ -203,7 +203,8 @@ final class Bookmarks {
     unfinished.remove(last.name());
     finished.remove(last.name());
     highestForgotten = Math.max(highestForgotten, last.seq());
-    if (!strict || !(Bookmark.isOfNamedLoad(last.name(), last.note()) || kept.pointsTo(Bookmark.OF_LOAD))) {
+    if (!strict
+        || !(Bookmark.isOfNamedLoad(last.name(), last.note()) || kept.pointsTo(Bookmark.OF_LOAD))) {
       return List.of(last.name());
     }
     String bucket = EvictedNames.bucketOf(last.name());

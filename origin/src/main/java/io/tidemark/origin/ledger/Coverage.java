@@ -26,10 +26,6 @@ final class Coverage {
 
   private Holders holders = Holders.ALL;
   private long built = -1;
-
-  /** How many of the offsets up to {@link #built} only partial builds have passed. */
-  private long partlyBuilt;
-
   private @Nullable Span replayed;
 
   /** The replays that builds have passed, and the latest version to do so, for a rollback. */
@@ -116,18 +112,8 @@ final class Coverage {
     return built;
   }
 
-  long whollyBuilt() {
-    return built - partlyBuilt;
-  }
-
   void stamped(long offset) {
-    stamped(offset, false);
-  }
-
-  private void stamped(long offset, boolean partial) {
-    long whole = partial ? whollyBuilt() : Math.max(whollyBuilt(), offset);
     built = Math.max(built, offset);
-    partlyBuilt = built - whole;
   }
 
   /** Takes over what the followed cluster says, for a source that stands at this offset here. */
@@ -150,7 +136,7 @@ final class Coverage {
     if (!partial || offset >= floor) {
       reach(offset, version);
     }
-    stamped(offset, partial);
+    stamped(offset);
     if (!partial) {
       passReplays(offset, version);
     }
@@ -272,7 +258,7 @@ final class Coverage {
     out.uint(1, floor, -1).uint(2, waivedBy).message(3, holders, Holders::write).uint(4, built, -1);
     out.message(5, replayed, Span::write).uint(6, replayedAt);
     out.message(7, passed, Span::write).uint(8, passedBy).bool(9, replayedThere);
-    out.message(10, readHere, Span::write).messages(11, holes, Span::write).uint(12, partlyBuilt);
+    out.message(10, readHere, Span::write).messages(11, holes, Span::write);
   }
 
   static Coverage read(FieldReader in) {
@@ -288,7 +274,6 @@ final class Coverage {
     coverage.replayedThere = in.bool(9);
     coverage.readHere = in.optionalMessage(10, Span::read);
     coverage.holes.addAll(in.messages(11, Span::read));
-    coverage.partlyBuilt = in.uint(12);
     return coverage;
   }
 

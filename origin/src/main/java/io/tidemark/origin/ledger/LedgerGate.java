@@ -161,9 +161,7 @@ record LedgerGate(
           "the build ends at offset %d of the source %s, and the log passed the records up to %d unread, or an earlier release left no note that it read them, so the table may lack those between. Build again from later input, or if the log has them, or to go without them, add %s"
               .formatted(offset, name, coverage.floor(), Guess.GAP.flag()));
     }
-    // An hourly job's answer says nothing of what a nightly one read before it.
-    long answered = build.changedOnly() ? coverage.built() : coverage.whollyBuilt();
-    Optional<Epochs.Start> election = epochs.uncleanBetween(answered, offset);
+    Optional<Epochs.Start> election = epochs.uncleanBetween(coverage.built(), offset);
     if (strict
         && read == null
         && election.isPresent()

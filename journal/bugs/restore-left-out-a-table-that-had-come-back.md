@@ -6,7 +6,5 @@
 - **Fix:** `drops.json` names the log that each table was restored from. If that is the backup's log, the table is restored. If it is another, as after two drops, `restore` refuses until the tables are named.
 - **Test:** `DroppedTableBackupsTest.aTableThatWasDroppedAndRestoredSinceComesBackWithoutItsErasedKeys` and `oneThatWasRestoredFromAnotherLogMustBeNamed`.
 
-An independent test of that change found two gaps.
-
-- **A table that was dropped after a restore came back,** as the drop named its new log. If the newer backup has drops that the older lacks, `restore` now leaves out a table whose name is dropped, and refuses if the name belongs to a table that was created anew. Test: `aTableThatWasDroppedAfterARestoreDoesNotComeBackUnasked`.
-- **A restored cluster's full backup was refused as `--erasures`,** as it named the former logs only if some table had been dropped. It now always does. Test: `anHeirsFullBackupServesAsErasuresThoughNothingWasDropped`.
+An independent test of that change found two gaps, which are open. A table that was dropped after a restore comes back, as the drop names its new log. A restored cluster's full backup is refused as `--erasures`, as it names the former logs only if some table was dropped.
+A fix of both was taken out: with it, a backup of an earlier release lost its clear refusal (`TableBackupsTest`).

@@ -164,63 +164,6 @@ class DroppedTableBackupsTest extends TableStory {
     run("restore", "--dry-run", "--from", nightly, "--erasures", list, "--table", "spend");
   }
 
-  @Test
-  void aTableThatWasDroppedAfterARestoreDoesNotComeBackUnasked() throws Exception {
-    create("spend", "ids");
-    Path nightly = dir.resolve("nightly");
-    run("backup", "--all-tables", "--to", nightly);
-    try (var heir = OneOrigin.awaitingRestore(dir.resolve("heir"))) {
-      done(heir.run("restore", "--from", nightly));
-      done(heir.run("table", "drop", "ids", "--yes"));
-      Path list = dir.resolve("list");
-      done(heir.run("backup", "--all-tables", "--only-erasures", "--to", list));
-      assertThat(run("restore", "--dry-run", "--from", nightly, "--erasures", list).err())
-          .contains("leaving out the table ids")
-          .doesNotContain("leaving out the table spend");
-
-      done(heir.run("table", "create", "ids", "--no-builds"));
-      Path reused = dir.resolve("reused");
-      done(heir.run("backup", "--all-tables", "--only-erasures", "--to", reused));
-      Outcome refused = origin.run("restore", "--dry-run", "--from", nightly, "--erasures", reused);
-      assertThat(refused.code()).isOne();
-      assertThat(refused.err()).contains("ids was created anew");
-    }
-  }
-
-  @Test
-  void anHeirsFullBackupServesAsErasuresThoughNothingWasDropped() throws Exception {
-    create("spend");
-    Path nightly = dir.resolve("nightly");
-    run("backup", "--all-tables", "--to", nightly);
-    try (var heir = OneOrigin.awaitingRestore(dir.resolve("heir"))) {
-      done(heir.run("restore", "--from", nightly));
-      done(heir.run("backup", "--all-tables", "--to", dir.resolve("full")));
-    }
-    run("restore", "--dry-run", "--from", nightly, "--erasures", dir.resolve("full"));
-  }
-
-  @Test
-  void aFollowedRollbackIsNoUseOfTheStandby() throws Exception {
-    run("table", "create", "ids");
-    try (var standby = OneOrigin.awaitingRestore(dir.resolve("standby"))) {
-      done(standby.run("table", "create", "ids", "--await-restore"));
-      Object[] follow = {
-        "follow", "--from", origin.url(), "--table", "ids", "--reload", "--until-end"
-      };
-      for (String value : List.of("good", "bad")) {
-        run("publish", build(value), "--at", 0, "--wait", "--table", "ids");
-        done(standby.run(follow));
-      }
-      run("rollback", "--table", "ids");
-      done(standby.run(follow));
-      assertThat(standby.call(Call.get("/v1/versions").query("table", "ids")).toString())
-          .contains("undo-for-v");
-      run("table", "drop", "ids", "--yes");
-      assertThat(standby.run("follow", "--from", origin.url(), "--table", "ids").err())
-          .contains("dropped the table ids, as");
-    }
-  }
-
   private Path dropAndRestore(String folder, String... tables) {
     Path backup = dir.resolve(folder);
     run("backup", "--all-tables", "--to", backup);

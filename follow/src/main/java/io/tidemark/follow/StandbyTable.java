@@ -53,7 +53,6 @@ record StandbyTable(Origins origins) {
     return get("/v1/versions")
         .path("versions")
         .valueStream()
-        .filter(version -> !version.path("id").asString("").startsWith(Taken.UNDO_PREFIX))
         .anyMatch(version -> version.path("version").asLong() > 1 && !Taken.isFollowed(version));
   }
 

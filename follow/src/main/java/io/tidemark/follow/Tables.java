@@ -173,7 +173,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       return;
     }
     Call rollback =
-        Call.post("/v1/rollback").query("to", to).query("id", Taken.UNDO_PREFIX + state.version());
+        Call.post("/v1/rollback").query("to", to).query("id", "undo-for-v" + state.version());
     try (var ticket = new Ticket(origins, rollback)) {
       while (ticket.call(rollback).path("building").asBoolean(false)) {
         progress.accept("rolling back to version " + to);

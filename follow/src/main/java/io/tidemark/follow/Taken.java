@@ -34,9 +34,6 @@ record Taken(
   /** As a rule this many of a cluster's newest versions say all. */
   static final int RECENT = 16;
 
-  /** Starts the id of a rollback that repeats one of the followed cluster. */
-  static final String UNDO_PREFIX = "undo-for-v";
-
   /** The id under which a table is published here. */
   static String id(Baseline state, String identity, long settled) {
     return "%s-v%s-at-%s-of-%s-here-%s"

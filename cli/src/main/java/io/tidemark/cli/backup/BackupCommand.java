@@ -128,7 +128,7 @@ public final class BackupCommand extends TablesAction {
   }
 
   private Drops withRestores(Drops drops, List<TableName> tables) throws IOException {
-    if (subscriber != null) {
+    if (drops.logs().isEmpty()) {
       return drops;
     }
     var restoredFrom = new LinkedHashMap<String, UUID>();

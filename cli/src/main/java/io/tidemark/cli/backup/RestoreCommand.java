@@ -179,10 +179,8 @@ public final class RestoreCommand extends TablesAction {
   private boolean staysDropped(TableName table, Drops since) throws IOException {
     UUID log = BackupFolder.check(from.resolve(table.value())).backup().logId();
     UUID restored = since.restoredFrom().get(table.value());
-    if (log.equals(restored)) {
+    if (!since.logs().contains(log) || log.equals(restored)) {
       return false;
-    } else if (!since.logs().contains(log)) {
-      return restored == null && heirWasDropped(table, log, since);
     } else if (restored == null) {
       return true;
     }
@@ -191,28 +189,8 @@ public final class RestoreCommand extends TablesAction {
             .formatted(table));
   }
 
-  /** The drop of a restored table names its new log, so only the name ties it to the backup. */
-  private boolean heirWasDropped(TableName table, UUID log, Drops since) throws IOException {
-    if (erasures == null
-        || table.isDefault()
-        || BackupSet.dropsIn(from).logs().containsAll(since.logs())) {
-      return false;
-    } else if (since.names().contains(table.value())) {
-      return true;
-    }
-    boolean unused = BackupSet.in(erasures).orElseThrow().get(table).unused();
-    ErasureList given = givenList(table.value(), log, /* hasOwn= */ false);
-    if (given == null ? unused : !given.logId().equals(log)) {
-      throw new Failure(
-          "the table %s was created anew after this backup, whose rows may be those of a dropped table: name each table to restore with --table"
-              .formatted(table));
-    }
-    return false;
-  }
-
   private void restoreDrops(Drops drops) throws IOException {
-    if (dryRun
-        || (drops.logs().isEmpty() && drops.names().isEmpty() && drops.features().isEmpty())) {
+    if (dryRun || drops.equals(Drops.NONE)) {
       return;
     }
     try (Origins origins = cluster.connectToCluster()) {

@@ -21,6 +21,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Adopting only what differs](adoption.md) | A snapshot states each chunk's digest, and a host makes the equal ones from its rows. It helps only a quiet table |
 | [Changing the origins](members.md) | The members are in the log. A change of voters needs both majorities, as the safe start is unsafe without that |
 | [Several tables in one Raft group](tables.md) | Each table has its own ledger, loops and links, and large entries go in pieces. A group for each is an experiment. The targets for idle tables are missed |
+| [Table servers](table-servers.md) | A placed table has 16 parts, each on three servers that run the origin's own table code. Origins ask, and add the answers up |
 | [One loop for the log](origin-loop.md) | Routing, Raft and light applying share a thread. Its beat of 4 ms is replaced |
 | [The origin's speed](origin-speed.md) | Each origin rehearses a leader's code. Its beat and its patience are replaced |
 | [Waiting only under load](waiting-under-load.md) | A token bucket whose gap doubles while that fills batches. What an origin really writes to disk |

@@ -1,0 +1,65 @@
+# Table servers
+
+## The problem
+
+Every origin holds every table, and one of them does a whole build. At the harder target that is 135 GB on each, on the machines that
+must also commit writes. A prototype built a table in 62, 37 and 18 s on one, two and four workers, with digests that added up. So the
+work divides by group. What was missing is everything around it: who holds a group, who vouches for it, and what happens when they fail.
+
+## What others do
+
+Aurora cuts a volume into segments of a fixed size, each with its own set of copies, and repairs by adding a copy before it drops one,
+so a member that was only slow costs nothing ([its authors' account](https://aws.amazon.com/blogs/database/amazon-aurora-under-the-hood-quorum-membership/)).
+Neon's pageservers follow a log that others order. Its change log shows where the danger is: a pageserver may delete nothing
+until it has checked that it holds the latest generation. Both lessons are taken: fixed parts, and no deletion on an old word.
+
+## The design
+
+A table server is the origin's own table code (`OriginTables`, `ChunkKeeper`), run for a range of groups, on a feed from the tree.
+It decides nothing. The origins ask it questions, and put the answers together. The ledger does not change.
+
+| Question | Answer |
+|---|---|
+| The unit | A placed table has 16 **parts** of four groups. A server runs one store for each part that it holds |
+| Placement | In the table's control state: for each part three servers, and perhaps a fourth that is joining. The catalog lists them, so hosts and relays know where chunks are |
+| Links | Each server dials every origin, for each placed table. The origin sends its control state, and asks. The server answers, and says what it has stored |
+| The log | A server follows the tree as a host does, but reports nothing to it, so no rollout counts it |
+| Votes | Each origin asks for the parts' digests at its marks. Where a majority of each part's servers agrees, it adds them up, and casts the sum in its own tick, as it would its own table's |
+| One position for all parts | The origin has the servers pause, takes the highest position, and has each go to exactly there, pin its state and go on. Snapshots, shard digests for a host's repair, and reads of keys in several parts all use this |
+| Snapshots | One server of each part writes its chunks from the pinned state. The origin joins their lists into one ordinary manifest. Hosts and relays see no difference |
+| Chunks | Origins keep the manifests, and servers the chunks of their parts. Servers are the roots of the swarm |
+| Checks | The leader asks a server for the rows that a write needs, each with its position, and lays over each row the recent writes after that position |
+| Sweeps | The leader asks a server of the part whether some shards hold an expired tag |
+| Repair of memory | As on a host: by the agreed digest, the other servers' shard digests, and the chain |
+| A lost server | After a minute of silence the leader has another join each of its parts. The same step evens out the load |
+
+### Options that lost
+
+| Option | Why not |
+|---|---|
+| One store for all of a server's groups | A move would reload the whole server, or need a store that can gain and lose groups while it votes. Fixed parts cost each batch being read once for each part |
+| 64 parts | Four times that cost, for more than 48 servers to a table, which nothing needs |
+| Servers' votes as Raft entries | Thirty more tickers in the log, and a change of the ledger. Origins already vote, so they can vote for the sum |
+| Each part cut at its own position | Every reader of a manifest would have to learn that |
+| Origins keep the chunks | No change to the swarm, but each snapshot would cross the links and disks that commit writes |
+| Checks run on the servers | A write spans parts, and the recent writes are at the leader |
+
+## Invariants
+
+1. **Applying an entry never reads a table,** and never waits for a server.
+2. **A server's state is a function of hashed chunks and the chained log.** So an old or empty disk makes it late, never wrong, and it needs no safe start.
+3. **One history.** A server answers only while its stream's catalog is in the epoch of the question, and its rows have not forked from that catalog. Rows that have are dropped and loaded again.
+4. **A digest goes out only if, for every part, a majority of its three servers gave the same** for that version and position, and then a majority of origins cast the sum. A joining server has no vote.
+5. **A snapshot is one state.** All its parts are at one position, and each part's digest there was given by a majority of its servers before its chunks were written.
+6. **A manifest is committed only once its chunks are durable on a majority of each part's servers,** and it is itself durable on a majority of origins. The hold that carries it is taken before they are counted.
+7. **A part changes one server at a time, and only to one that has everything.** The command that swaps names the manifests that the newcomer has stored, and is refused unless those cover all that is retained, holds included. So a count under 6 cannot be undone by a swap.
+8. **A server deletes nothing on an old word.** An origin sends its control state on a link only after a round through Raft that began after the link opened. A server never goes back to an earlier state of one history, and deletes nothing while it lacks a committed manifest.
+9. **A check sees the head.** A row from a server at position p counts only if the leader still has every write after p, and has noted where every write up to p was saved. Otherwise it asks again.
+10. **Silence costs time alone.** With no answer from a part, only writes with an `increment` or `set_tags` in that part are refused, as `table_behind`. With no majority in some part, no digest is agreed and no snapshot is cut, hosts go on following the log, and `check` says so.
+11. **A read at an origin is one state, at or past the head when it was asked.**
+12. **What does not work for a placed table is refused,** with `table_placed`.
+
+## Known limits of the design
+
+- If all origins go back to old disks, the snapshot that they name may be one that the servers have deleted. The servers then keep what they have, and the table must be restored from a host's backup.
+- A row's check trusts one server, as it trusts the leader's one table today.

@@ -26,6 +26,9 @@ public final class Limits {
   /** A chunk before compression. A chunk holds at least one whole shard. */
   public static final int CHUNK_BYTES = 256 << 20;
 
+  /** A table's keys, names and values. That leaves each shard a tenth of its chunk to spare. */
+  public static final long TABLE_BYTES = 1_000_000_000_000L;
+
   private static final int ID_BYTES = 200;
 
   private Limits() {}

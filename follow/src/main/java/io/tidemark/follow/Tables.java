@@ -37,8 +37,6 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   private static final String SEED = Copy.SEED;
   private static final List<String> PLACES = List.of("the followed table's line");
 
-  private static final Duration TIMEOUT = Duration.ofHours(6);
-
   /** The refusals that a later try, with a later state, need not meet. */
   private static final Set<String> PASSING =
       Set.of(
@@ -196,7 +194,8 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
 
   private void upload(PublishRequest request, List<TableFile> table) throws IOException {
     try {
-      new Upload(origins, TIMEOUT, "The table is copied again unless it was saved", progress)
+      new Upload(
+              origins, Upload.NO_TIMEOUT, "The table is copied again unless it was saved", progress)
           .publish(request, table, TableOptions.DEFAULTS);
     } catch (Failure outcomeUnknown) {
       throw new IOException(outcomeUnknown.getMessage(), outcomeUnknown);

@@ -82,7 +82,7 @@ final class Groundwork implements Closeable {
       try {
         printEarlier();
         if (baseline != null) {
-          printing.await(baseline.done());
+          printing.awaitWork(baseline.done());
         }
       } catch (CancellationException e) {
         // The upload has ended first.
@@ -142,10 +142,10 @@ final class Groundwork implements Closeable {
     printing.cancel();
     Optional.ofNullable(baseline).ifPresent(Baseline::stop);
     job.report("reading the log", 0);
-    job.await(done);
+    job.awaitWork(done);
     if (baseline != null) {
       baseline.stop();
-      job.await(baseline.done());
+      job.awaitWork(baseline.done());
     }
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
+import io.tidemark.core.Limits;
 import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
@@ -150,6 +151,12 @@ public final class Publication implements Closeable {
       throw new IOException("this origin's disk has too little room for the build");
     }
     take(slice, received.spill()::append);
+    if (received.spill().rawBytes() > Limits.TABLE_BYTES) {
+      throw new RefusedException(
+          "table_too_large",
+          "a table's rows may take at most %d GB: split it into several tables"
+              .formatted(Limits.TABLE_BYTES / 1_000_000_000));
+    }
   }
 
   /** Takes the next list of {@link UploadNames}. Safe on any thread. */
@@ -360,7 +367,7 @@ public final class Publication implements Closeable {
         likeness.checkNames(rows, site.live(), job);
       }
       job.report("auditing the seam", 0);
-      String verdict = job.await(audit);
+      String verdict = job.awaitWork(audit);
       if (!request.changedOnly() && request.checksParts()) {
         likeness.checkParts(basis.parts(), history, draft.findings().lapsed());
       }

@@ -2,6 +2,7 @@ package io.tidemark.publish;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Batch;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.VersionChain;
 import io.tidemark.net.FileTrees;
 import io.tidemark.origin.control.Consent;
@@ -24,14 +25,20 @@ import io.tidemark.publish.build.Workers;
 import io.tidemark.store.TableView;
 import io.tidemark.stream.OriginFeed;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An origin's side of the nightly pipeline: cuts, exports, publishes and rollbacks. */
 public final class Publisher implements Rebuilder, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
+
   private final BuildSite site;
 
   /**
@@ -90,6 +97,14 @@ public final class Publisher implements Rebuilder, AutoCloseable {
             || attempt == Publication.ATTEMPTS) {
           throw e;
         }
+      } catch (CancellationException e) {
+        throw e;
+      } catch (IOException | UncheckedIOException | MalformedException | IllegalStateException e) {
+        if (job.progress().step().equals(Job.COMMITTING)) {
+          throw e;
+        }
+        LOG.warn("the rollback failed while {}: {}", job.progress().step(), e.toString());
+        throw new FailedException(e);
       }
     }
   }

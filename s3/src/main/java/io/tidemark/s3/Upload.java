@@ -1,6 +1,5 @@
 package io.tidemark.s3;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -17,9 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
-import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * An object on its way up, in parts that are sent while the next is written. Nothing of it can be
@@ -35,10 +32,11 @@ public final class Upload extends OutputStream {
   private final Bucket bucket;
   private final String key;
   private final @Nullable String ifNoneMatch;
-  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+
   private final List<Future<CompletedPart>> parts = new ArrayList<>();
   private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
   private final String mark = UUID.randomUUID().toString();
+  private Part buffer = new Part();
   private @Nullable String id;
 
   Upload(Bucket bucket, String key, boolean replace) {
@@ -55,10 +53,22 @@ public final class Upload extends OutputStream {
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     buffer.write(bytes, offset, length);
-    // An object has at most 10,000 parts, which this stretches to 1.6 TB.
-    if (buffer.size() >= PART_BYTES * (1 + parts.size() / 250)) {
+    if (buffer.size() >= partBytes()) {
       sendPart();
+      // The part that is being written counts too. With no room for two, each is sent in turn.
+      int underWay =
+          Math.clamp(Runtime.getRuntime().maxMemory() / 2 / partBytes() - 1, 0, PARTS_AT_ONCE);
+      for (int i = Math.max(0, parts.size() - PARTS_AT_ONCE - 1);
+          i < parts.size() - underWay;
+          i++) {
+        var _ = await(parts.get(i));
+      }
     }
+  }
+
+  /** An object has at most 10,000 parts, which this stretches to 1.7 TB. */
+  private int partBytes() {
+    return PART_BYTES * (1 + parts.size() / 250);
   }
 
   private void sendPart() throws IOException {
@@ -73,13 +83,10 @@ public final class Upload extends OutputStream {
                   it -> it.uploadId() != null)
               .uploadId();
     }
-    if (parts.size() >= PARTS_AT_ONCE) {
-      var _ = await(parts.get(parts.size() - PARTS_AT_ONCE));
-    }
     String upload = id;
     int number = parts.size() + 1;
-    byte[] part = buffer.toByteArray();
-    buffer.reset();
+    Part part = buffer;
+    buffer = new Part();
     var deadline = deadline(part);
     parts.add(
         senders.submit(() -> {
@@ -94,8 +101,8 @@ public final class Upload extends OutputStream {
                                   .uploadId(upload)
                                   .partNumber(number)
                                   .overrideConfiguration(deadline)
-                                  .contentMD5(Md5Utils.md5AsBase64(part)),
-                          RequestBody.fromBytes(part)),
+                                  .contentMD5(part.md5()),
+                          part.body()),
                   it -> it.eTag() != null);
           return CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build();
         }));
@@ -105,8 +112,8 @@ public final class Upload extends OutputStream {
    * Limits each attempt to send the bytes, to twice as long each time, so that a slow link gets
    * through. The limit ends a stalled write only on a virtual thread, such as a sender's.
    */
-  private static Consumer<AwsRequestOverrideConfiguration.Builder> deadline(byte[] bytes) {
-    Duration first = PART_TIME.multipliedBy(1 + bytes.length / PART_BYTES);
+  private static Consumer<AwsRequestOverrideConfiguration.Builder> deadline(Part part) {
+    Duration first = PART_TIME.multipliedBy(1 + part.size() / PART_BYTES);
     var attempts = new AtomicInteger();
     return limits -> limits.apiCallTimeout(first.multipliedBy(1L << attempts.getAndIncrement()));
   }
@@ -141,7 +148,7 @@ public final class Upload extends OutputStream {
   }
 
   private void sendWhole() throws IOException {
-    byte[] all = buffer.toByteArray();
+    Part all = buffer;
     var deadline = deadline(all);
     var _ =
         await(
@@ -156,8 +163,8 @@ public final class Upload extends OutputStream {
                                     .ifNoneMatch(ifNoneMatch)
                                     .metadata(Map.of(MARK, mark))
                                     .overrideConfiguration(deadline)
-                                    .contentMD5(Md5Utils.md5AsBase64(all)),
-                            RequestBody.fromBytes(all)),
+                                    .contentMD5(all.md5()),
+                            all.body()),
                     it -> it.eTag() != null)));
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
@@ -32,6 +33,18 @@ public final class Fingerprints {
 
   /** For each partition, a table with a third of its places empty, which is 0. */
   private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(Partitions.COUNT);
+
+  private final AtomicLong roomBytes;
+
+  /** Keeps prints in up to half of the heap. */
+  public Fingerprints() {
+    this(Runtime.getRuntime().maxMemory() / 2);
+  }
+
+  /** Prints only save time, so a partition whose prints do not fit has its rows sent whole. */
+  Fingerprints(long roomBytes) {
+    this.roomBytes = new AtomicLong(roomBytes);
+  }
 
   /** The hash of a row as it is uploaded. */
   public static Digest hash(byte[] row, int offset, int length) {
@@ -66,13 +79,20 @@ public final class Fingerprints {
     return out.toBytes();
   }
 
-  /** Takes the partitions from this one on, as {@link #encode} wrote them, and returns the next. */
+  /**
+   * Takes the partitions from this one on, as {@link #encode} wrote them, and returns the next; or
+   * {@link Partitions#COUNT} once it has no room for more.
+   */
   public int add(int first, byte[] encoded) {
     int partition = first;
     for (var in = new Decoder(encoded); in.hasMore(); ) {
       Decoder.require(partition < Partitions.COUNT, "too many partitions");
       int count = in.count();
-      var table = new long[count + count / 2 + 1];
+      int places = count + count / 2 + 1;
+      if (roomBytes.addAndGet(-(long) Long.BYTES * places) < 0) {
+        return Partitions.COUNT;
+      }
+      var table = new long[places];
       for (int i = 0; i < count; i++) {
         long print = in.i64();
         table[place(table, print)] = print;

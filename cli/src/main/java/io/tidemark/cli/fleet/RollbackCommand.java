@@ -2,11 +2,14 @@ package io.tidemark.cli.fleet;
 
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.transfer.Ticket;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,15 +67,29 @@ public final class RollbackCommand extends Action {
   private JsonNode rollBack(Origins origins) {
     UUID id = UUID.randomUUID();
     try (var ticket = new Ticket(origins, call(id, to))) {
-      JsonNode answer = ticket.call(call(id, to));
-      if (!answer.has("version")) {
-        progress("rolling the earlier table forward: leave this running until it has a version");
+      Long target = to;
+      boolean told = false;
+      for (int failures = 0; ; ) {
+        try {
+          JsonNode answer = ticket.call(call(id, target));
+          if (answer.has("version")) {
+            return answer;
+          } else if (!told) {
+            progress(
+                "rolling the earlier table forward: leave this running until it has a version");
+            told = true;
+          }
+          // Another origin may get the call, and must not work the default out anew.
+          target = answer.path("rollback_of").asLong();
+        } catch (RefusedException e) {
+          List<URI> urls = origins.urls();
+          if (!e.code().equals("rollback_failed") || failures == urls.size() || urls.size() == 1) {
+            throw e;
+          }
+          progress("starting again, after an origin said: " + e.getMessage());
+          origins.prefer(urls.get(++failures % urls.size()).toString());
+        }
       }
-      while (!answer.has("version")) {
-        // Another origin may get the call, and must not work the default out anew.
-        answer = ticket.call(call(id, answer.path("rollback_of").asLong()));
-      }
-      return answer;
     }
   }
 

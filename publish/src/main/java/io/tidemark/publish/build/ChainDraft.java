@@ -150,7 +150,7 @@ final class ChainDraft implements Draft {
   private Versions.Staged awaitStaged(NewVersion version) {
     var staged = site.versions().staged(version.number(), version.link());
     try {
-      return job.await(staged);
+      return job.awaitTable(staged, version.rowBytes());
     } finally {
       staged.cancel(false);
     }

@@ -65,7 +65,8 @@ final class Committer implements AutoCloseable {
   /** Returns once a majority has the version's whole chain, and its deltas. */
   void replicate(NewVersion version) {
     job.report("copying it to a majority", 0);
-    job.await(told.thenCompose(_ -> versions.replicate(shipment, version)));
+    job.awaitTable(
+        told.thenCompose(_ -> versions.replicate(shipment, version)), version.rowBytes());
     stranded = true;
   }
 
@@ -76,7 +77,7 @@ final class Committer implements AutoCloseable {
 
   /** Publishes a replicated version on its caller's word. */
   Published commit(NewVersion version, @Nullable Premises premises) {
-    job.report("committing", 0);
+    job.report(Job.COMMITTING, 0);
     while (true) {
       String ticket = job.awaitConsent();
       // The origins may have changed during the wait, and with them what a majority is.

@@ -5,6 +5,7 @@ import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Versions;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -24,8 +25,14 @@ import org.jspecify.annotations.Nullable;
  * as that would close the file channels that they share with the log.
  */
 public final class Job {
-  /** The longest that any one step may take, such as copying the largest table to a peer. */
+  /** From this step on, a failure may leave the version committed. */
+  public static final String COMMITTING = "committing";
+
+  /** The longest wait for other origins or the disk, such as for a peer to copy a table. */
   private static final Duration PATIENCE = Duration.ofMinutes(30);
+
+  /** A wait for a whole table is longer by what the table takes at this speed. */
+  private static final long SLOWEST_BYTES_PER_SECOND = 10 << 20;
 
   /** What the job is doing, and how much of that is done, from 0 to 1. */
   public record Progress(String step, double share) {}
@@ -109,13 +116,24 @@ public final class Job {
 
   /** Waits for a result, and throws the failure's own exception where that is unchecked. */
   public <T> T await(Future<T> future) {
-    return awaitChecking(future, () -> {});
+    return awaitChecking(future, PATIENCE, () -> {});
+  }
+
+  /** The same for something that takes the longer, the more bytes of rows a table has. */
+  <T> T awaitTable(Future<T> future, long bytes) {
+    return awaitChecking(future, PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND), () -> {});
+  }
+
+  /** The same for work in this process, which may take any time, as each of its own waits ends. */
+  public <T> T awaitWork(Future<T> future) {
+    return awaitChecking(future, ChronoUnit.FOREVER.getDuration(), () -> {});
   }
 
   /** The same for part of a manifest. It is refused once no origin has that whole. */
   <T> T awaitPartOf(ChunkId manifest, Versions versions, Future<T> future) {
     return awaitChecking(
         future,
+        PATIENCE,
         () -> {
           if (versions.isLost(manifest)) {
             throw new RefusedException(
@@ -125,15 +143,15 @@ public final class Job {
         });
   }
 
-  private <T> T awaitChecking(Future<T> future, Runnable checkHope) {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
+  private <T> T awaitChecking(Future<T> future, Duration patience, Runnable checkHope) {
+    long start = System.nanoTime();
     while (true) {
       try {
         return future.get(100, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
         check();
         checkHope.run();
-        if (System.nanoTime() - deadline > 0) {
+        if (Duration.ofNanos(System.nanoTime() - start).compareTo(patience) > 0) {
           throw new CompletionException("no progress while " + progress.step(), e);
         }
       } catch (ExecutionException e) {

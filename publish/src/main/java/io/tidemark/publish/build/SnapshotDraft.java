@@ -137,7 +137,7 @@ final class SnapshotDraft implements Draft {
     room.keep();
     committer.replicate(version);
     job.report("loading it at the leader", 0);
-    job.await(site.versions().preload(number, position));
+    job.awaitTable(site.versions().preload(number, position), totals.bytes());
     return committer.commit(version, premises);
   }
 

@@ -24,12 +24,13 @@ import java.util.function.Consumer;
 
 /**
  * The slices of {@link Block}s in one file, to be read back by partition. No spill outlives its
- * process. Several threads may append, and read what has been appended.
+ * process. Several threads may append, and read what has been appended. Its index goes into the
+ * file too, a page at a time, so only the disk limits its size.
  */
 public final class Spill implements Closeable {
 
-  /** Enough for 256 GB of full blocks, whose index then takes about 150 MB of the heap. */
-  private static final int MAX_SEGMENTS = 1 << 24;
+  /** About 500 segments. */
+  private static final int PAGE_BYTES = 4000;
 
   private static final int FLUSH_BYTES = 4 << 20;
   private static final int SEGMENT_BYTES = 1 << 20;
@@ -39,15 +40,17 @@ public final class Spill implements Closeable {
   private final FileChannel file;
   private final ReentrantLock lock = new ReentrantLock();
 
-  /** For each partition, the position and the length of each of its segments. */
-  private final Encoder[] index = new Encoder[Partitions.COUNT];
+  /** For each partition, the position and the length of each segment since its last page. */
+  private final Encoder[] recent = new Encoder[Partitions.COUNT];
 
-  /** For each partition, how much of its index belongs to earlier attempts at an upload. */
+  /** For each partition, the position and the length of each page of older ones. */
+  private final Encoder[] pages = new Encoder[Partitions.COUNT];
+
+  /** For each partition, how much of {@link #pages} belongs to earlier attempts at an upload. */
   private final int[] earlier = new int[Partitions.COUNT];
 
   private long earlierRawBytes;
-  private int segments;
-  private long rawBytes;
+  private volatile long rawBytes;
   private volatile long end;
   private long flushedEnd;
 
@@ -57,28 +60,43 @@ public final class Spill implements Closeable {
     scratch = new FileDisk(folder);
 
     file = FileChannel.open(path, READ, WRITE);
-    Arrays.setAll(index, _ -> new Encoder());
+    Arrays.setAll(recent, _ -> new Encoder());
+    Arrays.setAll(pages, _ -> new Encoder());
   }
 
   public void append(byte[] slice) throws IOException {
     List<Block.Segment> parts = Block.segments(slice);
     lock.lock();
     try {
-      if (segments + parts.size() > MAX_SEGMENTS) {
-        throw new IOException("this is more than an origin can spill");
-      }
-      long start = end;
-      for (var bytes = ByteBuffer.wrap(slice); bytes.hasRemaining(); ) {
-        file.write(bytes, start + bytes.position());
-      }
+      long start = write(slice);
+      long raw = rawBytes;
       for (Block.Segment part : parts) {
-        index[part.partition()].varint(start + part.offset()).varint(part.length());
-        rawBytes += part.rawBytes();
+        recent[part.partition()].varint(start + part.offset()).varint(part.length());
+        raw += part.rawBytes();
+        if (recent[part.partition()].length() >= PAGE_BYTES) {
+          endPage(part.partition());
+        }
       }
-      segments += parts.size();
-      end = start + slice.length;
+      rawBytes = raw;
     } finally {
       lock.unlock();
+    }
+  }
+
+  private long write(byte[] more) throws IOException {
+    long start = end;
+    for (var bytes = ByteBuffer.wrap(more); bytes.hasRemaining(); ) {
+      file.write(bytes, start + bytes.position());
+    }
+    end = start + more.length;
+    return start;
+  }
+
+  private void endPage(int partition) throws IOException {
+    byte[] page = recent[partition].toBytes();
+    if (page.length > 0) {
+      pages[partition].varint(write(page)).varint(page.length);
+      recent[partition].length(0);
     }
   }
 
@@ -133,12 +151,15 @@ public final class Spill implements Closeable {
   }
 
   /** Starts another attempt: all that is here so far is from now on read only as earlier. */
-  public void startAgain() {
-    Arrays.setAll(earlier, partition -> index[partition].length());
+  public void startAgain() throws IOException {
+    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+      endPage(partition);
+      earlier[partition] = pages[partition].length();
+    }
     earlierRawBytes = rawBytes;
   }
 
-  long rawBytes() {
+  public long rawBytes() {
     return rawBytes - earlierRawBytes;
   }
 
@@ -148,25 +169,37 @@ public final class Spill implements Closeable {
 
   /** Gives a partition's records, a segment at a time, in the order they were appended. */
   void read(int partition, Consumer<byte[]> reader) {
-    byte[] places = places(partition);
-    read(new Decoder(places, earlier[partition], places.length - earlier[partition]), reader);
+    byte[] paged;
+    byte[] rest;
+    lock.lock();
+    try {
+      paged = pages[partition].toBytes();
+      rest = recent[partition].toBytes();
+    } finally {
+      lock.unlock();
+    }
+    int from = earlier[partition];
+    forEachAt(new Decoder(paged, from, paged.length - from), page -> unpack(page, reader));
+    unpack(new Decoder(rest), reader);
   }
 
   /** As {@link #read}, for what came before {@link #startAgain}. */
   void readEarlier(int partition, Consumer<byte[]> reader) {
-    read(new Decoder(places(partition), 0, earlier[partition]), reader);
-  }
-
-  private byte[] places(int partition) {
+    byte[] paged;
     lock.lock();
     try {
-      return index[partition].toBytes();
+      paged = pages[partition].toBytes();
     } finally {
       lock.unlock();
     }
+    forEachAt(new Decoder(paged, 0, earlier[partition]), page -> unpack(page, reader));
   }
 
-  private void read(Decoder places, Consumer<byte[]> reader) {
+  private void unpack(Decoder places, Consumer<byte[]> reader) {
+    forEachAt(places, segment -> reader.accept(Block.unpack(segment)));
+  }
+
+  private void forEachAt(Decoder places, Consumer<Decoder> reader) {
     var buffer = new Encoder();
     try {
       while (places.hasMore()) {
@@ -176,7 +209,7 @@ public final class Spill implements Closeable {
             bytes.hasRemaining(); ) {
           Decoder.require(file.read(bytes, start + bytes.position()) > 0, "a spill is cut off");
         }
-        reader.accept(Block.unpack(new Decoder(buffer.array(), 0, length)));
+        reader.accept(new Decoder(buffer.array(), 0, length));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -120,7 +120,7 @@ public final class Workers implements AutoCloseable {
   }
 
   private static <T> void takeFirst(Job job, Deque<Running<T>> running, Consumer<T> results) {
-    T result = job.await(running.getFirst().result());
+    T result = job.awaitWork(running.getFirst().result());
     running.removeFirst();
     results.accept(result);
   }

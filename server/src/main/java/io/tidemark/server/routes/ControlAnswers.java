@@ -3,6 +3,7 @@ package io.tidemark.server.routes;
 import io.tidemark.core.Failures;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.origin.consensus.DeclinedException;
+import io.tidemark.origin.control.Rebuilder;
 import io.tidemark.origin.control.RefusedException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,6 +21,9 @@ public final class ControlAnswers {
         case RefusedException refusal -> refused(refusal);
         case DeclinedException declined -> WriteRoutes.error(declined.refusal());
         case ApiException error -> error;
+        case Rebuilder.FailedException failed ->
+            new ApiException(
+                409, "rollback_failed", "nothing was rolled back: " + failed.getMessage());
         default ->
             ApiException.unavailable("the origins could not finish this: " + Failures.describe(e));
       };

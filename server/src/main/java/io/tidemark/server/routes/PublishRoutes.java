@@ -369,7 +369,7 @@ public final class PublishRoutes {
     } catch (MalformedException e) {
       throw ApiException.badRequest(
           "these are not rows as this release sends them: " + e.getMessage());
-    } catch (IOException e) {
+    } catch (IOException | RefusedException e) {
       upload.sentRows().completeExceptionally(e);
       throw Errors.explain(e);
     }

@@ -30,8 +30,6 @@ public final class Seeding {
   /** Keeps a Raft entry near half a megabyte, with a thousand fingerprints for each writer. */
   private static final int CURSORS_A_CALL = 64;
 
-  private static final Duration TIMEOUT = Duration.ofHours(6);
-
   /** Rides out a cluster that is still starting. */
   private static final Duration RETRY = Duration.ofSeconds(30);
 
@@ -62,7 +60,11 @@ public final class Seeding {
     var request =
         PublishRequest.trusted(
             id, 0, null, places, backup.rows(), /* oneWave= */ true, backup.ageNowMillis());
-    new Upload(origins, TIMEOUT, "The cluster takes no writes until this is run again", progress)
+    new Upload(
+            origins,
+            Upload.NO_TIMEOUT,
+            "The cluster takes no writes until this is run again",
+            progress)
         .publish(request, table, TableOptions.DEFAULTS);
     origins.call(Call.post("/v1/seed/finish").query("id", id).retryFor(RETRY));
     return true;

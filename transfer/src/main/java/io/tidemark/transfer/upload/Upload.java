@@ -26,6 +26,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Publishes a table's files, trying again when a connection or an origin fails. */
 public final class Upload {
+  /** For a table that must be copied however large it is. Each step still notices a stall. */
+  public static final Duration NO_TIMEOUT = Duration.ofDays(365);
+
   private static final int ATTEMPTS = 5;
 
   /** Time enough for a supervisor to restart an origin. */

@@ -1,10 +1,7 @@
 package io.tidemark.core;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.BiConsumer;
 
 /**
  * The writes that one Raft entry saved: at least one change, at the positions after {@code after}.
@@ -12,8 +9,11 @@ import java.util.function.BiConsumer;
  * <p>Every origin makes the same batches, so their ends are the only positions at which any node
  * ever rests, and no batch overlaps another. The chain runs over the writes before compression.
  *
+ * <p>An <b>excerpt</b> is a batch with the same positions and chain that holds only a {@link
+ * Selection}, and proves that it has all of that. {@link BatchIndex} reads either by group.
+ *
  * @param savedAtMillis the leader's wall clock, for retention and for people; never for staleness
- * @param packed the encoded writes, as {@link Compression} packs them
+ * @param packed a {@link GroupedLayout} or {@link PlainLayout}, as {@link Compression} packs it
  */
 public record Batch(
     long after, int count, long chainBefore, long chain, long savedAtMillis, byte[] packed) {
@@ -22,11 +22,7 @@ public record Batch(
 
   private static final long MARK_MILLIS = 250;
 
-  /**
-   * Begins the numbered fields that may follow the writes. Field 2 has the writes' times. Lower
-   * formats are those of {@link PositionalCursors}.
-   */
-  private static final int TRAILER_FORMAT = 3;
+  static final String LACKS_GROUPS = "an excerpt lacks part of what is needed";
 
   /**
    * The period of the log's clock that a time falls in. Origins state digests only where the log
@@ -48,41 +44,15 @@ public record Batch(
   }
 
   public static Batch of(long after, long chainBefore, long savedAtMillis, Contents contents) {
-    var raw = new Encoder().list(contents.writes(), Write::encodeSaved);
-    List<Long> times = Write.timeSteps(contents.writes());
-    if (statesAny(contents) || !times.isEmpty()) {
-      new FieldWriter(raw.u8(TRAILER_FORMAT))
-          .message(1, statesAny(contents) ? contents.stated() : null, Cursors::write)
-          .uints(2, times);
-    }
-    return packed(after, chainBefore, savedAtMillis, contents.writes(), raw);
+    int count = Write.count(contents.writes());
+    return packed(after, count, chainBefore, savedAtMillis, GroupedLayout.encode(contents));
   }
 
-  private static boolean statesAny(Contents contents) {
-    return contents.stated().count() > 0 || !contents.stated().epochs().isEmpty();
-  }
-
-  /** The same with the cursors in an earlier release's layout, for an entry that it wrote. */
-  public static Batch of(
-      long after,
-      long chainBefore,
-      long savedAtMillis,
-      Contents contents,
-      BiConsumer<Cursors, Encoder> trailer) {
-    List<Write> writes = contents.writes();
-    var raw = new Encoder().list(writes, Write::encode);
-    if (statesAny(contents)) {
-      trailer.accept(contents.stated(), raw);
-    }
-    return packed(after, chainBefore, savedAtMillis, writes, raw);
-  }
-
-  private static Batch packed(
-      long after, long chainBefore, long savedAtMillis, List<Write> writes, Encoder raw) {
+  static Batch packed(long after, int count, long chainBefore, long savedAtMillis, Encoder raw) {
     var packed = new Encoder();
     Compression.pack(raw.array(), raw.length(), packed);
-    long chain = link(after, chainBefore, raw.array(), raw.length());
-    return new Batch(after, count(writes), chainBefore, chain, savedAtMillis, packed.toBytes());
+    long chain = link(after, chainBefore, hash(raw.array(), raw.length(), count));
+    return new Batch(after, count, chainBefore, chain, savedAtMillis, packed.toBytes());
   }
 
   /**
@@ -91,9 +61,9 @@ public record Batch(
    */
   public static Batch ofRaw(
       long after, int count, long chainBefore, long savedAtMillis, byte[] raw) {
-    long chain = link(after, chainBefore, raw, raw.length);
-    return checked(
-        new Batch(after, count, chainBefore, chain, savedAtMillis, Compression.asIs(raw)));
+    long chain = link(after, chainBefore, hash(raw, raw.length, count));
+    byte[] packed = Compression.asIs(raw, raw.length);
+    return checked(new Batch(after, count, chainBefore, chain, savedAtMillis, packed));
   }
 
   /** The same batch in the bytes that {@link #of} gave it, by whichever way it came here. */
@@ -104,21 +74,30 @@ public record Batch(
     byte[] raw = raw();
     var out = new Encoder(packed.length);
     Compression.pack(raw, raw.length, out);
-    return new Batch(after, count, chainBefore, chain, savedAtMillis, out.toBytes());
+    return withPacked(out.toBytes());
   }
 
-  private static int count(List<Write> writes) {
-    int count = 0;
-    for (Write write : writes) {
-      count += write.changes().size();
-    }
-    return count;
+  public Batch withPacked(byte[] bytes) {
+    return new Batch(after, count, chainBefore, chain, savedAtMillis, bytes);
   }
 
-  private static long link(long after, long chainBefore, byte[] raw, int length) {
-    var hasher = Hashing.xxh3_64();
-    return hasher.hashLongLongLongToLong(
-        after, chainBefore, hasher.hashBytesToLong(raw, 0, length));
+  static boolean isGrouped(byte[] raw, int length) {
+    return length > 0 && GroupedLayout.beginsWith(raw[0]);
+  }
+
+  /** What the chain takes in. */
+  private static long hash(byte[] raw, int length, int count) {
+    return isGrouped(raw, length)
+        ? new GroupedLayout(new Decoder(raw, 0, length), count).hash
+        : Hashing.xxh3_64().hashBytesToLong(raw, 0, length);
+  }
+
+  private static long link(long after, long chainBefore, long hash) {
+    return Hashing.xxh3_64().hashLongLongLongToLong(after, chainBefore, hash);
+  }
+
+  void requireChain(long hash) {
+    Decoder.require(link(after, chainBefore, hash) == chain, "batch fails its chain");
   }
 
   /** The position of the last change. */
@@ -129,7 +108,8 @@ public record Batch(
   /**
    * Unpacks the writes.
    *
-   * @throws MalformedException if they are not the ones that the chain was made from
+   * @throws MalformedException if they are not the ones that the chain was made from, or this is an
+   *     excerpt
    */
   public List<Write> writes() {
     return contents().writes();
@@ -137,29 +117,46 @@ public record Batch(
 
   /** Unpacks it all, and throws as {@link #writes} does. */
   public Contents contents() {
-    Contents contents = Decoder.whole(unpack(), in -> contents(in.list(Write::decode), in));
-    Decoder.require(count(contents.writes()) == count, "batch has the wrong count");
+    byte[] raw = raw();
+    return isGrouped(raw, raw.length) ? BatchIndex.of(this, raw).contents() : plainContents(raw);
+  }
+
+  Contents plainContents(byte[] raw) {
+    requireChain(hash(raw, raw.length, count));
+    Contents contents = Decoder.whole(raw, in -> PlainLayout.decode(in, through()));
+    Decoder.require(Write.count(contents.writes()) == count, "batch has the wrong count");
     return contents;
   }
 
-  private Contents contents(List<Write> writes, Decoder trailer) {
-    if (!trailer.hasMore()) {
-      return new Contents(writes, Cursors.none(through()));
-    }
-    int format = trailer.format("batch", 1, TRAILER_FORMAT);
-    if (format != TRAILER_FORMAT) {
-      return new Contents(writes, PositionalCursors.decode(trailer, format));
-    }
-    FieldReader fields = Features.checked(trailer.fields());
-    return new Contents(
-        Write.timed(writes, fields.uints(2)),
-        Objects.requireNonNullElseGet(
-            fields.optionalMessage(1, Cursors::read), () -> Cursors.none(through())));
+  /** The changes of all {@link #writes()}, in order. */
+  public List<Change> changes() {
+    return changes(Groups.ALL);
   }
 
-  /** Throws {@link MalformedException} unless the writes are those that the chain was made from. */
+  /** See {@link BatchIndex#changes}. */
+  public List<Change> changes(Groups groups) {
+    return BatchIndex.of(this).changes(groups);
+  }
+
+  /** Throws {@link MalformedException} unless it is whole, and passes its chain. */
   public void verify() {
-    unpack();
+    verify(Selection.WHOLE);
+  }
+
+  /** The same where only this part is needed. */
+  public void verify(Selection needed) {
+    byte[] raw = raw();
+    requireChain(hash(raw, raw.length, count));
+    Decoder.require(selection(raw).covers(needed), LACKS_GROUPS);
+  }
+
+  /** What it says that it holds. That is not checked against the chain. */
+  public Selection selection() {
+    return selection(raw());
+  }
+
+  private static Selection selection(byte[] raw) {
+    return isGrouped(raw, raw.length) ? GroupedLayout.selection(new Decoder(raw)) : Selection.WHOLE;
   }
 
   /** The encoded writes, over which the chain runs. They are not checked against it. */
@@ -170,19 +167,6 @@ public record Batch(
   /** The length of {@link #raw}. */
   public int rawLength() {
     return new Decoder(packed).upTo(Limits.BATCH_BYTES);
-  }
-
-  private byte[] unpack() {
-    byte[] raw = raw();
-    Decoder.require(link(after, chainBefore, raw, raw.length) == chain, "batch fails its chain");
-    return raw;
-  }
-
-  /** The changes of all {@link #writes()}, in order. */
-  public List<Change> changes() {
-    var changes = new ArrayList<Change>();
-    writes().forEach(write -> changes.addAll(write.changes()));
-    return changes;
   }
 
   public void encode(Encoder out) {

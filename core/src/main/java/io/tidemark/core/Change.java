@@ -66,6 +66,9 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl,
     }
   }
 
+  /** The least that an encoded change takes. */
+  static final int MIN_BYTES = 3;
+
   private static final Op[] OPS = Op.values();
   private static final byte[] NO_VALUE = {};
 
@@ -315,7 +318,27 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl,
     }
   }
 
+  /** From the first byte of a saved change. */
+  static Op opOfSaved(int code) {
+    int ordinal = code & ~EXACT;
+    Decoder.require(ordinal < OPS.length, "an unknown operation");
+    return OPS[ordinal];
+  }
+
+  /** Steps over the rest of a saved change. */
+  static void skipAfterKey(Op op, Decoder in) {
+    in.skip(in.count());
+    if (op.hasNumber()) {
+      in.varint();
+    }
+  }
+
   public static Change decode(Decoder in) {
+    return decodeAt(0, in);
+  }
+
+  /** One of a write that was saved at this Unix second. */
+  public static Change decodeAt(long time, Decoder in) {
     int code = in.u8();
     int ordinal = code & ~(WITH_TTL | EXACT);
     boolean exact = (code & EXACT) != 0;
@@ -336,7 +359,7 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl,
         code < WITH_TTL
             || (ttlProblem(op, tags, ttl) == null && savedBytes(tags, ttl) <= Limits.ROW_BYTES),
         "a ttl that its change cannot have");
-    return new Change(op, key, tags, by, 0, ttl, exact);
+    return new Change(op, key, tags, by, time, ttl, exact);
   }
 
   @Override

@@ -84,8 +84,8 @@ public final class Compression {
   }
 
   /** These bytes as {@link #pack} leaves those that it does not compress. */
-  static byte[] asIs(byte[] raw) {
-    return new Encoder(raw.length + 20).varint(raw.length).bytes(raw).toBytes();
+  static byte[] asIs(byte[] raw, int length) {
+    return new Encoder(length + 20).varint(length).bytes(raw, 0, length).toBytes();
   }
 
   public static byte[] unpack(Decoder in, int maxBytes) {

@@ -17,6 +17,10 @@ public record CursorMove(
     boolean hasDeadlines,
     boolean sourceless,
     boolean erases) {
+  private static final int DEADLINES = 1;
+  private static final int SOURCELESS = 2;
+  private static final int ERASES = 4;
+
   public static CursorMove of(Batch.Contents batch) {
     var offsets = new LinkedHashMap<String, @Nullable Long>();
     long time = 0;
@@ -34,6 +38,43 @@ public record CursorMove(
     }
     return new CursorMove(
         batch.stated(), offsets, time, hasDeadlines, sourceless, Write.anyErasure(batch.writes()));
+  }
+
+  /** As a batch holds it. Numbered fields may follow the offsets. */
+  void encode(Encoder out) {
+    out.varint(time);
+    out.u8((hasDeadlines ? DEADLINES : 0) | (sourceless ? SOURCELESS : 0) | (erases ? ERASES : 0));
+    out.list(
+        offsets.entrySet(),
+        (each, to) ->
+            to.string(each.getKey()).optional(each.getValue(), (last, _) -> to.varint(last)));
+    new FieldWriter(out).message(1, stated.statesAny() ? stated : null, Cursors::write);
+  }
+
+  /** Reads only the start of what {@link #encode} wrote. */
+  static long decodeTime(Decoder in) {
+    long time = in.varint();
+    Decoder.require(time >= 0 && time <= Long.MAX_VALUE / 1000, "a write's time is out of range");
+    return time;
+  }
+
+  /** That of a batch which ends at this position. */
+  static CursorMove decode(Decoder in, long through) {
+    long time = decodeTime(in);
+    int flags = in.u8();
+    var offsets = new LinkedHashMap<String, @Nullable Long>(2);
+    for (int left = in.count(); left > 0; left--) {
+      offsets.put(in.string(), in.optional(Decoder::varint));
+    }
+    Cursors stated =
+        in.hasMore() ? Features.checked(in.fields()).optionalMessage(1, Cursors::read) : null;
+    return new CursorMove(
+        stated == null ? Cursors.none(through) : stated,
+        offsets,
+        time,
+        (flags & DEADLINES) != 0,
+        (flags & SOURCELESS) != 0,
+        (flags & ERASES) != 0);
   }
 
   public void write(FieldWriter out) {

@@ -396,6 +396,11 @@ public record Cursors(
     return sources.size() + writers.size() + bookmarks.size() + feeds.size() + standings.size();
   }
 
+  /** Whether a batch that states these has anything to say. */
+  boolean statesAny() {
+    return count() > 0 || !epochs.isEmpty();
+  }
+
   /** The same in one part or more, each with at most this many of a kind. */
   public List<Cursors> split(int most) {
     var parts = new ArrayList<Cursors>();

@@ -112,6 +112,15 @@ public final class Decoder {
     return count;
   }
 
+  public long signed() {
+    long value = varint();
+    return value >>> 1 ^ -(value & 1);
+  }
+
+  public int i32() {
+    return u8() << 24 | u8() << 16 | u8() << 8 | u8();
+  }
+
   public long i64() {
     int start = skip(8);
     long value = 0;

@@ -44,6 +44,16 @@ public final class Encoder {
     return this;
   }
 
+  /** A varint that is short for a small number of either sign. */
+  public Encoder signed(long value) {
+    return varint(value << 1 ^ value >> 63);
+  }
+
+  /** Four bytes, most significant first. */
+  public Encoder i32(int value) {
+    return u8(value >>> 24).u8(value >>> 16).u8(value >>> 8).u8(value);
+  }
+
   /** Eight bytes, most significant first. */
   public Encoder i64(long value) {
     reserve(8);

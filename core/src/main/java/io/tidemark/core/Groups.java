@@ -9,8 +9,12 @@ public record Groups(long bits) {
   public static final Groups NONE = new Groups(0);
 
   /** Those from {@code first} up to {@code end}. */
-  static Groups range(int first, int end) {
+  public static Groups range(int first, int end) {
     return first >= end ? NONE : new Groups(-1L >>> (COUNT - (end - first)) << first);
+  }
+
+  public static Groups only(int group) {
+    return range(group, group + 1);
   }
 
   /** Those that have any of these shards. */

@@ -14,12 +14,20 @@ import java.util.List;
  *     how many positions just before it held only erasures and changes that have one. The origins
  *     set it, and it shows that a log whose start is gone lost nothing there. It is negative for a
  *     replay, and where a source has gone back
+ * @param writer the name in its sender's own certificate, or else that of its source, load or named
+ *     writer. The origins set it. It is empty if there is none, and before {@link
+ *     Features#RELEASE_5}. Only a batch encodes it
  */
-public record Write(List<Change> changes, String source, List<Long> offsets, long gap) {
+public record Write(
+    List<Change> changes, String source, List<Long> offsets, long gap, String writer) {
   public Write {
     if (offsets.size() != (source.isEmpty() ? 0 : changes.size())) {
       throw new IllegalArgumentException("each change from a source needs an offset");
     }
+  }
+
+  public Write(List<Change> changes, String source, List<Long> offsets, long gap) {
+    this(changes, source, offsets, gap, "");
   }
 
   public Write(List<Change> changes, String source, List<Long> offsets) {
@@ -71,6 +79,11 @@ public record Write(List<Change> changes, String source, List<Long> offsets, lon
     return changes.isEmpty() ? 0 : changes.getFirst().time();
   }
 
+  /** The same write, from this writer. */
+  public Write by(String name) {
+    return new Write(changes, source, offsets, gap, name);
+  }
+
   /** The same write with this time. */
   public Write at(long time) {
     return time == time() ? this : savedAt(1000 * time);
@@ -87,7 +100,7 @@ public record Write(List<Change> changes, String source, List<Long> offsets, lon
     for (Change change : changes) {
       saved.add(change.countedFrom(lifetimesFromMillis).at(unixMillis / 1000));
     }
-    return new Write(saved, source, offsets, gap);
+    return new Write(saved, source, offsets, gap, writer);
   }
 
   /**
@@ -152,7 +165,7 @@ public record Write(List<Change> changes, String source, List<Long> offsets, lon
   public Write exactly() {
     var marked = new ArrayList<>(changes);
     marked.replaceAll(Change::exactly);
-    return new Write(marked, source, offsets, gap);
+    return new Write(marked, source, offsets, gap, writer);
   }
 
   /** As a writer sends it. */
@@ -160,7 +173,7 @@ public record Write(List<Change> changes, String source, List<Long> offsets, lon
     encodePlace(out.list(changes, Change::encode));
   }
 
-  /** As a batch holds it. */
+  /** As a {@link PlainLayout} holds it. */
   void encodeSaved(Encoder out) {
     encodePlace(out.list(changes, Change::encodeSaved));
   }

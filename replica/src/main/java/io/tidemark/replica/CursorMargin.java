@@ -58,8 +58,8 @@ final class CursorMargin {
   }
 
   /** Comes before a step. What a step that fails leaves is passed over when it is read. */
-  void add(List<Batch> run, List<Batch.Contents> contents, Supplier<Resumption> before) {
-    byte[] entries = encode(run, contents);
+  void add(List<Batch> run, List<CursorMove> moves, Supplier<Resumption> before) {
+    byte[] entries = encode(run, moves);
     if (!reaches(run.getFirst().after()) || !append(entries)) {
       forget();
       restart(before.get(), entries.length);
@@ -76,11 +76,11 @@ final class CursorMargin {
     return fits;
   }
 
-  private static byte[] encode(List<Batch> run, List<Batch.Contents> contents) {
+  private static byte[] encode(List<Batch> run, List<CursorMove> moves) {
     var out = new Encoder();
     for (int i = 0; i < run.size(); i++) {
       Batch batch = run.get(i);
-      CursorMove move = CursorMove.of(contents.get(i));
+      CursorMove move = moves.get(i);
       byte[] entry =
           FieldWriter.toBytes(to ->
               to.uint(1, batch.after())

@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchId;
+import io.tidemark.core.BatchIndex;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.CursorMove;
 import io.tidemark.core.Cursors;
@@ -56,9 +57,9 @@ final class CursorTracker {
   }
 
   /** The table has applied a batch. */
-  void applied(Batch batch, Batch.Contents contents) {
+  void applied(Batch batch, CursorMove move) {
     if (book != null && book.position() == batch.after()) {
-      apply(CursorMove.of(contents), BatchId.of(batch));
+      apply(move, BatchId.of(batch));
     }
   }
 
@@ -93,7 +94,7 @@ final class CursorTracker {
         return false;
       }
       try {
-        apply(CursorMove.of(batch.contents()), BatchId.of(batch));
+        apply(BatchIndex.of(batch).move(), BatchId.of(batch));
         readChain = batch.chain();
       } catch (MalformedException e) {
         reader.backOff();

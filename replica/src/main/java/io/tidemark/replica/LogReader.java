@@ -1,7 +1,11 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchIndex;
+import io.tidemark.core.Change;
+import io.tidemark.core.CursorMove;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Groups;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.LogRoom;
@@ -31,6 +35,14 @@ final class LogReader {
   /** Origins vote on the marks of the last second. */
   private static final long VOTING_MILLIS = 1500;
 
+  /** What a batch does to a table that holds some groups, and to the cursors. */
+  record Unpacked(List<Change> changes, CursorMove move) {
+    static Unpacked of(Batch batch, Groups groups) {
+      var index = BatchIndex.of(batch);
+      return new Unpacked(index.changes(groups), index.move());
+    }
+  }
+
   private final Env env;
   private final Feed feed;
   private final Runnable wake;
@@ -38,7 +50,7 @@ final class LogReader {
   private final ArrayDeque<Batch> fetched = new ArrayDeque<>();
 
   /** Batches that workers have been asked to unpack, and the contents of those that they have. */
-  private final IdentityHashMap<Batch, AtomicReference<Batch.@Nullable Contents>> unpacked =
+  private final IdentityHashMap<Batch, AtomicReference<@Nullable Unpacked>> unpacked =
       new IdentityHashMap<>();
 
   /** The read that follows the fetched batches, if it has been started. */
@@ -111,7 +123,7 @@ final class LogReader {
   }
 
   /** Has workers unpack the next few slices of this many changes, if so many are waiting. */
-  void unpackAhead(int sliceChanges) {
+  void unpackAhead(int sliceChanges, Groups groups) {
     var all = new UnpackLimit(4 * sliceChanges);
     var tasks = new ArrayList<Batch>();
     int changes = 0;
@@ -125,7 +137,7 @@ final class LogReader {
         changes += batch.count();
       }
       if (changes >= TASK_CHANGES) {
-        unpack(List.copyOf(tasks));
+        unpack(List.copyOf(tasks), groups);
         tasks.clear();
         changes = 0;
       }
@@ -135,8 +147,8 @@ final class LogReader {
     }
   }
 
-  private void unpack(List<Batch> batches) {
-    List<AtomicReference<Batch.@Nullable Contents>> results =
+  private void unpack(List<Batch> batches, Groups groups) {
+    List<AtomicReference<@Nullable Unpacked>> results =
         batches.stream()
             .map(batch -> unpacked.computeIfAbsent(batch, _ -> new AtomicReference<>()))
             .toList();
@@ -144,7 +156,7 @@ final class LogReader {
         .execute(() -> {
           try {
             for (int i = 0; i < batches.size(); i++) {
-              results.get(i).set(batches.get(i).contents());
+              results.get(i).set(Unpacked.of(batches.get(i), groups));
             }
           } catch (MalformedException e) {
             // The loop finds the same.
@@ -153,10 +165,10 @@ final class LogReader {
   }
 
   /** The contents of a batch that it has handed out. It never waits for a worker. */
-  Batch.Contents contents(Batch batch) {
+  Unpacked contents(Batch batch, Groups groups) {
     var result = unpacked.isEmpty() ? null : unpacked.remove(batch);
-    Batch.Contents ready = result == null ? null : result.get();
-    return ready == null ? batch.contents() : ready;
+    Unpacked ready = result == null ? null : result.get();
+    return ready == null ? Unpacked.of(batch, groups) : ready;
   }
 
   private void fetch(long after) {

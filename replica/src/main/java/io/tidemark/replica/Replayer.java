@@ -3,6 +3,7 @@ package io.tidemark.replica;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Groups;
 import io.tidemark.store.Replay;
 import io.tidemark.store.Stage;
 import java.util.ArrayDeque;
@@ -115,15 +116,17 @@ final class Replayer {
       return false;
     }
     Replay replay = staged.newReplay();
-    var prepared = CompletableFuture.runAsync(() -> replay.prepare(changesOf(batches)), thread);
+    Groups groups = parts.table().groups();
+    var prepared =
+        CompletableFuture.runAsync(() -> replay.prepare(changesOf(batches, groups)), thread);
     prepared.whenCompleteAsync((_, _) -> wake.run(), parts.env().loop());
     underWay.add(new Stretch(batches, limit.rawBytes(), replay, prepared));
     return true;
   }
 
-  private static List<Change> changesOf(List<Batch> batches) {
+  private static List<Change> changesOf(List<Batch> batches, Groups groups) {
     var changes = new ArrayList<Change>();
-    batches.forEach(batch -> changes.addAll(batch.changes()));
+    batches.forEach(batch -> changes.addAll(batch.changes(groups)));
     return changes;
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.replica;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
+import io.tidemark.core.CursorMove;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Digest;
 import io.tidemark.core.EpochHistory;
@@ -239,7 +240,7 @@ final class Served {
       }
       List<Batch> run = nextRun(limit, through);
       if (backlog) {
-        reader.unpackAhead(sliceChanges);
+        reader.unpackAhead(sliceChanges, table.groups());
       }
       if (run.isEmpty() || !apply(run, applied, afterEach)) {
         break;
@@ -247,7 +248,7 @@ final class Served {
     }
     reader.turn().release();
     if (backlog) {
-      costs.replayed(applied.size(), env.clock().threadNanos() - ranBefore);
+      costs.replayed(table.position() - from, env.clock().threadNanos() - ranBefore);
     }
     if (reader.foundInsideBatch(table.position())) {
       block = Block.FORKED;
@@ -325,18 +326,19 @@ final class Served {
   /** Applies all of a run and returns null, or else none of it and returns the block to report. */
   private @Nullable Block applyWhole(List<Batch> run, List<Change> applied) {
     var changes = new ArrayList<Change>();
-    var contents = new ArrayList<Batch.Contents>(run.size());
+    var moves = new ArrayList<CursorMove>(run.size());
     long linked = chain;
     try {
       for (Batch batch : run) {
         if (batch.chainBefore() != linked) {
           return Block.FORKED;
         }
-        contents.add(reader.contents(batch));
-        if (partsFromVersion(contents.getLast().stated())) {
+        LogReader.Unpacked contents = reader.contents(batch, table.groups());
+        if (partsFromVersion(contents.move().stated())) {
           return Block.FORKED;
         }
-        contents.getLast().writes().forEach(write -> changes.addAll(write.changes()));
+        moves.add(contents.move());
+        changes.addAll(contents.changes());
         linked = batch.chain();
       }
     } catch (MalformedException e) {
@@ -347,7 +349,7 @@ final class Served {
       bookmark.beforeApplying(last.through(), linked);
     }
     if (margin != null && hasLevelCursors()) {
-      margin.add(run, contents, this::resumption);
+      margin.add(run, moves, this::resumption);
     }
     applyingThrough = last.through();
     applyingChain = linked;
@@ -370,9 +372,9 @@ final class Served {
           new Trail.Point(table.version(), batch.through(), batch.chain(), digest, now, groups));
     }
     for (int i = 0; i < run.size(); i++) {
-      cursors.applied(run.get(i), contents.get(i));
+      cursors.applied(run.get(i), moves.get(i));
     }
-    appliedChanges += changes.size();
+    appliedChanges += last.through() - run.getFirst().after();
     noting = false;
     applyingThrough = -1;
     changes.removeIf(change -> change.op() == Change.Op.SWEEP);

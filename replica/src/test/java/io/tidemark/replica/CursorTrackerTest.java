@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
+import io.tidemark.core.CursorMove;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Holders;
 import io.tidemark.core.SourcePast;
@@ -39,7 +40,7 @@ class CursorTrackerTest {
   private static void state(CursorTracker tracker, long position, Cursors.Source source) {
     var contents =
         new Batch.Contents(List.of(Write.of(List.of(Change.delete("k")))), at(position, source));
-    tracker.applied(Batch.of(position - 1, 0, 0, contents), contents);
+    tracker.applied(Batch.of(position - 1, 0, 0, contents), CursorMove.of(contents));
   }
 
   @ParameterizedTest(name = "it had the version before: {0}")

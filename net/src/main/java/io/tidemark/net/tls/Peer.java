@@ -26,6 +26,7 @@ public final class Peer {
   private Access access = Access.NONE;
   private NodeNames names = NodeNames.ANY;
   private long judgedUntilMillis;
+  private @Nullable String ownName;
 
   /** The peer of a session whose handshake is done. One with no certificate has no roles. */
   public Peer(Credentials credentials, SSLSession session) {
@@ -73,6 +74,21 @@ public final class Peer {
         .getSubjectX500Principal()
         .getName()
         .replaceFirst("(?s).*?\\bCN=([^,]*).*", "$1");
+  }
+
+  /**
+   * The {@link #name} if that stands for one holder. It is empty for a certificate that is named
+   * after a role, and for a node's that is tied to no name.
+   */
+  public synchronized String ownName() {
+    if (ownName == null) {
+      String name = name();
+      boolean shared =
+          Arrays.stream(Grant.values()).anyMatch(role -> role.word().equals(name))
+              || (holdsAny(Grant.NODES) && names.names().isEmpty());
+      ownName = shared ? "" : name;
+    }
+    return ownName;
   }
 
   /** That of the first to end among the certificates that it has shown. */

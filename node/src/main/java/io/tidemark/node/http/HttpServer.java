@@ -278,6 +278,7 @@ public final class HttpServer implements AutoCloseable {
             403, "forbidden", "these credentials are limited to some tables, and this needs all");
       }
       request.grantedTables(each -> caller.mayUse(each, roles));
+      request.caller(caller.ownName());
       Consumer<Peer> listener = onClient;
       boolean asNode = permission == Permission.OBSERVE && caller.holdsAny(Grant.NODES);
       if (use == null && listener != null && !asNode) {

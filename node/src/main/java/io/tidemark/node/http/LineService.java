@@ -10,6 +10,11 @@ public interface LineService {
   /** Throws an {@link ApiException} if the node takes no lines yet. */
   default void requireReady() {}
 
+  /** The service for one line, given its {@link Request#caller}. */
+  default LineService calledBy(String caller) {
+    return this;
+  }
+
   LineMessage.Standing standing();
 
   /** The limit on the body of a call. Throws an {@link ApiException} for an unknown path. */

@@ -10,7 +10,6 @@ import io.tidemark.net.http.HttpConnection;
 import io.tidemark.net.http.WebSockets;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 
 /** A node's open lines: see {@link LineMessage}. Safe on any thread. */
 public final class OpenLines {
@@ -45,14 +44,12 @@ public final class OpenLines {
     }
     service.requireReady();
     HttpConnection connection = request.connection();
-    connection
-        .channel()
-        .eventLoop()
-        .execute(() -> upgrade(request.head(), connection, request.admitted()));
+    connection.channel().eventLoop().execute(() -> upgrade(request, connection));
     return Response.SWITCHED;
   }
 
-  private void upgrade(HttpRequest head, HttpConnection connection, BooleanSupplier admitted) {
+  private void upgrade(Request request, HttpConnection connection) {
+    HttpRequest head = request.head();
     Channel channel = connection.channel();
     connection.letGo();
     var whole = new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
@@ -61,7 +58,9 @@ public final class OpenLines {
       new WebSocketServerHandshaker13(
               LineMessage.PATH, LineMessage.PROTOCOL, false, WebSockets.PIECE_BYTES)
           .handshake(channel, whole);
-      var line = new ServedLine(channel, service, limits, memory, admitted);
+      var line =
+          new ServedLine(
+              channel, service.calledBy(request.caller()), limits, memory, request.admitted());
       channel.pipeline().remove(connection).addLast(WebSockets.sharedFlushes(), line);
       open.put(line, channel);
       channel.closeFuture().addListener(_ -> open.remove(line));

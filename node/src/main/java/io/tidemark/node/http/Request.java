@@ -29,6 +29,7 @@ public final class Request {
   private BooleanSupplier admitted = () -> true;
   private Predicate<TableName> granted = _ -> true;
   private boolean seesAllTables = true;
+  private String caller = "";
 
   Request(HttpRequest head, RequestBody body, BooleanSupplier connected) {
     this.head = head;
@@ -73,6 +74,15 @@ public final class Request {
 
   void pathParameters(Map<String, String> values) {
     pathParameters = values;
+  }
+
+  void caller(String name) {
+    caller = name;
+  }
+
+  /** The name in the caller's own certificate; empty if that is shared, or there is none. */
+  public String caller() {
+    return caller;
   }
 
   void seesAllTables(boolean sees) {

@@ -17,6 +17,7 @@ import io.tidemark.core.Features;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Majority;
+import io.tidemark.core.PlainLayout;
 import io.tidemark.core.Point;
 import io.tidemark.core.PositionalCursors;
 import io.tidemark.core.Rope;
@@ -232,13 +233,17 @@ public final class Ledger {
 
   private Batch batch(long after, List<Write> saved, FeatureLevel level) {
     if (!level.has(FeatureLevel.STATED_CURSORS)) {
-      return Batch.of(after, chain, wallMillis, saved);
+      return PlainLayout.batch(
+          after, chain, wallMillis, new Batch.Contents(saved, Cursors.none(0)));
     }
     Batch.Contents contents =
         epochs.state(cursorDeltas.contents(saved, head, senders()), after, head);
+    if (control.features().contains(Features.RELEASE_5)) {
+      return Batch.of(after, chain, wallMillis, contents);
+    }
     return level.has(FeatureLevel.NUMBERED_FIELDS)
-        ? Batch.of(after, chain, wallMillis, contents)
-        : Batch.of(after, chain, wallMillis, contents, PositionalCursors::encode);
+        ? PlainLayout.batch(after, chain, wallMillis, contents)
+        : PlainLayout.batch(after, chain, wallMillis, contents, PositionalCursors::encode);
   }
 
   /** Unwraps a proposal whose ticket is open. */
@@ -332,7 +337,8 @@ public final class Ledger {
             : save.parts();
     for (Write part : parts) {
       if (!part.changes().isEmpty()) {
-        append(part, copy ? 1000 * part.time() : datingMillis(), copy ? 0 : unixMillis, saved);
+        Write signed = part.by(save.writerOf(part));
+        append(signed, copy ? 1000 * part.time() : datingMillis(), copy ? 0 : unixMillis, saved);
         if (seed != null && !copy && entry.level().has(SENDER_HISTORY)) {
           seed = seed.after(part, head);
         }

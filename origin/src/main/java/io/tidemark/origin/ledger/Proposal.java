@@ -27,6 +27,7 @@ public sealed interface Proposal {
    * @param unscreened whether its origin knew of no finished seed, and so of nothing that a restore
    *     withholds. A log that has a seed refuses it
    * @param erased a generated writer's choice. Only its origin needs that, so it is not encoded
+   * @param writer the name in its sender's own certificate, or else that of its load; or empty
    */
   record Save(
       IdempotencyKey claim,
@@ -34,8 +35,19 @@ public sealed interface Proposal {
       boolean separate,
       List<Receipt.Fault> faults,
       boolean unscreened,
-      Erased erased)
+      Erased erased,
+      String writer)
       implements Proposal {
+    public Save(
+        IdempotencyKey claim,
+        List<Write> parts,
+        boolean separate,
+        List<Receipt.Fault> faults,
+        boolean unscreened,
+        Erased erased) {
+      this(claim, parts, separate, faults, unscreened, erased, "");
+    }
+
     public Save(
         IdempotencyKey claim,
         List<Write> parts,
@@ -51,7 +63,27 @@ public sealed interface Proposal {
     }
 
     public Save withParts(List<Write> others) {
-      return new Save(claim, others, separate, faults, unscreened, erased);
+      return new Save(claim, others, separate, faults, unscreened, erased, writer);
+    }
+
+    /** The same from the writer of this name, unless that is empty. */
+    public Save by(String name) {
+      return name.isEmpty()
+          ? this
+          : new Save(claim, parts, separate, faults, unscreened, erased, name);
+    }
+
+    /** The name that the log gives a part: see {@link Write#writer}. */
+    public String writerOf(Write part) {
+      if (!writer.isEmpty()) {
+        return writer;
+      }
+      return switch (claim) {
+        case IdempotencyKey.Numbered numbered -> numbered.isGenerated() ? "" : numbered.writer();
+        case IdempotencyKey.Marked marked -> marked.name();
+        case IdempotencyKey.Offsets _, IdempotencyKey.Resolve _, IdempotencyKey.Copied _ ->
+            part.source();
+      };
     }
 
     /** Takes out more parts. The faults name them by their places among those that are left. */
@@ -71,7 +103,7 @@ public sealed interface Proposal {
           kept.add(parts.get(part));
         }
       }
-      return new Save(claim, kept, separate, all, unscreened, erased);
+      return new Save(claim, kept, separate, all, unscreened, erased, writer);
     }
   }
 
@@ -202,6 +234,7 @@ public sealed interface Proposal {
       bytes += 128 + proof.newSources.size() * IdempotencyKey.NAME_BYTES;
     }
     if (this instanceof Save save) {
+      bytes += save.writer.length();
       bytes += save.claim instanceof IdempotencyKey.Offsets offsets ? offsets.notes().weight() : 0;
       for (Write part : save.parts) {
         bytes += 14 + 10 * part.offsets().size();
@@ -228,7 +261,7 @@ public sealed interface Proposal {
               to -> {
                 to.message(1, p.claim, IdempotencyKey::write).values(2, p.parts, Write::encode);
                 to.bool(3, p.separate).values(4, p.faults, Receipt.Fault::encode);
-                to.bool(5, p.unscreened);
+                to.bool(5, p.unscreened).string(9, p.writer);
                 ChangeTimes.write(p, to);
               });
       case Decline p ->
@@ -296,7 +329,9 @@ public sealed interface Proposal {
               ChangeTimes.read(in.values(2, Write::decode), in),
               in.bool(3),
               in.values(4, Receipt.Fault::decode),
-              in.bool(5));
+              in.bool(5),
+              Erased.ASK,
+              in.string(9));
       case 2 ->
           new Decline(
               in.message(1, IdempotencyKey::read),

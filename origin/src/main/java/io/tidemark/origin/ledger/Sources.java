@@ -451,7 +451,11 @@ final class Sources {
     boolean replay =
         level.has(SENDER_HISTORY) && !plain && write.offsets().getFirst() <= offset(write.source());
     return new Write(
-        write.changes(), write.source(), write.offsets(), replay ? Math.min(gap, -1) : gap);
+        write.changes(),
+        write.source(),
+        write.offsets(),
+        replay ? Math.min(gap, -1) : gap,
+        write.writer());
   }
 
   /** Stops counting a stretch of changes with no source, unless a later one has come. */

@@ -8,6 +8,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.PlainLayout;
 import io.tidemark.core.Standing;
 import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
@@ -181,7 +182,13 @@ class CursorsTest {
     List<Proposal> old = List.of(numbered("w", 1, 1, ONE));
     log.ledger.apply(0, new Entry(TestLedger.LOG, 5, 5, old, FeatureLevel.PLAIN_BATCHES));
     assertThat(log.batches.getFirst().chain())
-        .isEqualTo(Batch.of(0, Batch.FIRST_CHAIN, 5, List.of(Write.of(ONE))).chain());
+        .isEqualTo(
+            PlainLayout.batch(
+                    0,
+                    Batch.FIRST_CHAIN,
+                    5,
+                    new Batch.Contents(List.of(Write.of(ONE)), Cursors.none(0)))
+                .chain());
   }
 
   @Test

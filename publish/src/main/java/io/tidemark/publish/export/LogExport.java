@@ -1,6 +1,7 @@
 package io.tidemark.publish.export;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchIndex;
 import io.tidemark.core.CursorBook;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
@@ -23,13 +24,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import tools.jackson.core.JsonGenerator;
 
 /**
  * The changes in a range of the log.
  *
- * @param places whether each gets its position and time, and any source and offset. Only then are
- *     sweeps listed. A change with a deadline always gets its time
+ * @param places whether each gets its position and time, and any writer, source and offset. Only
+ *     then are sweeps listed. A change with a deadline always gets its time
  * @param writes whether to mark the end of each write with its chain, one whose offsets are not
  *     new, and one whose source had gone back; and the end of each batch with the bookmarks and
  *     named writers that it moves. A source's last change in a batch says where that leaves the
@@ -62,6 +64,12 @@ public record LogExport(long after, long through, boolean places, boolean writes
     String chain = HexFormat.of().toHexDigits(batch.chain());
     var sourceEnds = new HashMap<String, Long>();
     long position = batch.after();
+    var writers = new TreeMap<Long, String>();
+    if (places) {
+      BatchIndex.of(batch)
+          .writes()
+          .forEach(head -> writers.put(head.firstPosition(), head.writer()));
+    }
     for (Write write : writes ? batch.writes() : List.<Write>of()) {
       if (write.gap() < 0) {
         repeated.add(position + 1);
@@ -90,6 +98,10 @@ public record LogExport(long after, long through, boolean places, boolean writes
             return;
           }
           writeFields(json.writeStartObject(), logged);
+          String writer = places ? writers.floorEntry(logged.position()).getValue() : "";
+          if (!writer.isEmpty()) {
+            json.writeStringProperty("writer", writer);
+          }
           if (repeated.contains(logged.position())) {
             json.writeBooleanProperty("repeated", true);
           }

@@ -97,10 +97,11 @@ final class Rehearsal implements Chores.Chore {
     var intake = new WriteIntake(this::rehearse);
     List<List<Change>> parts = changes.stream().map(List::of).toList();
     // After an election, a writer's requests come all at once.
-    var first = WriteRoutes.submission(new Submission(NAME, 1, parts).toBytes(), _ -> {}, intake);
-    WriteRoutes.submission(new Submission(NAME, 2, parts).toBytes(), _ -> {}, intake).get();
+    var first =
+        WriteRoutes.submission("", new Submission(NAME, 1, parts).toBytes(), _ -> {}, intake);
+    WriteRoutes.submission("", new Submission(NAME, 2, parts).toBytes(), _ -> {}, intake).get();
     first.get();
-    WriteRoutes.json(fromSource(changes), _ -> {}, intake).get();
+    WriteRoutes.json("", fromSource(changes), _ -> {}, intake).get();
   }
 
   private CompletableFuture<Outcome> rehearse(Proposal.Save save) {

@@ -100,7 +100,8 @@ final class SetAsideRoutes {
           List<Long> offsets = Collections.nCopies(changes.size(), kept.record().offset());
           try {
             return writes.save(
-                resolve(source, List.of(id), List.of(new Write(changes, source.name(), offsets))));
+                resolve(source, List.of(id), List.of(new Write(changes, source.name(), offsets)))
+                    .by(request.caller()));
           } catch (RefusedException e) {
             throw ControlAnswers.refused(e);
           }

@@ -75,22 +75,22 @@ public final class WriteRoutes {
           "/v1/changes",
           this::changes,
           BookmarkedWrite.PATH,
-          (_, body, hold) ->
+          (caller, _, body, hold) ->
               intake
-                  .submit(body, false, hold, WriteBody::fromBookmarked)
+                  .submit(body, false, hold, bytes -> WriteBody.fromBookmarked(bytes).by(caller))
                   .thenApply(WriteRoutes::bookmarked),
           "/v1/copies",
-          (_, body, hold) ->
+          (caller, _, body, hold) ->
               intake
-                  .submit(body, false, hold, CopyBody::fromBytes)
+                  .submit(body, false, hold, bytes -> CopyBody.fromBytes(bytes).by(caller))
                   .thenApply(WriteRoutes::positions),
           "/v1/writers",
-          (type, body, _) -> openWriter(type, body));
+          (_, type, body, _) -> openWriter(type, body));
 
   /** Parses and submits one kind of write, without waiting. */
   private interface Kind {
     CompletableFuture<Response> answer(
-        @Nullable String contentType, byte[] body, LongConsumer hold);
+        String caller, @Nullable String contentType, byte[] body, LongConsumer hold);
   }
 
   public WriteRoutes(Consensus member) {
@@ -131,9 +131,9 @@ public final class WriteRoutes {
             request -> {
               String type = request.header("Content-Type");
               byte[] body = request.bytes(bodyBytes(path, type), intake.roomCheck());
-              return withLeader(kind.answer(type, body, request::hold).get());
+              return withLeader(kind.answer(request.caller(), type, body, request::hold).get());
             }));
-    member.onLeaderChange(server.lines(Permission.WRITE, new OnLines())::announce);
+    member.onLeaderChange(server.lines(Permission.WRITE, new OnLines(""))::announce);
     server.get(
         Submission.LOG_ID_PATH,
         Permission.OBSERVE,
@@ -175,6 +175,17 @@ public final class WriteRoutes {
   }
 
   private final class OnLines implements LineService {
+    private final String caller;
+
+    OnLines(String caller) {
+      this.caller = caller;
+    }
+
+    @Override
+    public LineService calledBy(String name) {
+      return new OnLines(name);
+    }
+
     @Override
     public void requireReady() {
       requireCaughtUp(member);
@@ -204,7 +215,8 @@ public final class WriteRoutes {
     @Override
     public CompletableFuture<Response> answer(
         LineMessage.Head head, byte[] body, LongConsumer hold) {
-      return Objects.requireNonNull(kinds.get(head.path())).answer(head.contentType(), body, hold);
+      return Objects.requireNonNull(kinds.get(head.path()))
+          .answer(caller, head.contentType(), body, hold);
     }
   }
 
@@ -214,23 +226,29 @@ public final class WriteRoutes {
   }
 
   private CompletableFuture<Response> changes(
-      @Nullable String contentType, byte[] body, LongConsumer hold) {
+      String caller, @Nullable String contentType, byte[] body, LongConsumer hold) {
     return Submission.CONTENT_TYPE.equals(contentType)
-        ? submission(body, hold, intake)
-        : json(body, hold, intake);
+        ? submission(caller, body, hold, intake)
+        : json(caller, body, hold, intake);
   }
 
   /** Answers a write in JSON. */
   public static CompletableFuture<Response> json(
-      byte[] body, LongConsumer hold, WriteIntake intake) {
-    return intake.submit(body, true, hold, WriteBody::fromJson).thenApply(WriteRoutes::withEpoch);
+      String caller, byte[] body, LongConsumer hold, WriteIntake intake) {
+    return intake
+        .submit(body, true, hold, bytes -> WriteBody.fromJson(bytes).by(caller))
+        .thenApply(WriteRoutes::withEpoch);
   }
 
   /** Answers the body of a {@code Writer}'s request. */
   public static CompletableFuture<Response> submission(
-      byte[] body, LongConsumer hold, WriteIntake intake) {
+      String caller, byte[] body, LongConsumer hold, WriteIntake intake) {
     return intake
-        .submit(body, false, hold, bytes -> WriteBody.fromSubmission(Submission.fromBytes(bytes)))
+        .submit(
+            body,
+            false,
+            hold,
+            bytes -> WriteBody.fromSubmission(Submission.fromBytes(bytes)).by(caller))
         .thenApply(outcome ->
             Response.of(
                 Response.BINARY, new Confirmation(receipt(outcome), epoch(outcome)).toBytes()));
@@ -424,15 +442,18 @@ public final class WriteRoutes {
 
   CompletableFuture<Outcome> submit(Proposal proposal) {
     requireOpen();
-    return first.pass(proposal, this::submitScreened);
+    String writer = proposal instanceof Proposal.Save save ? save.writer() : "";
+    return first.pass(proposal, passed -> submitScreened(passed, writer));
   }
 
-  private CompletableFuture<Outcome> submitScreened(Proposal proposal) {
+  /** A screen may make a new write of what it lets through, which keeps its writer. */
+  private CompletableFuture<Outcome> submitScreened(Proposal proposal, String writer) {
     Proposal screened = screen.apply(proposal);
     if (screened == null) {
       throw ApiException.unavailable("this origin is reading the list of erased keys; try another");
     }
-    return member.submit(screened, DEADLINE);
+    return member.submit(
+        screened instanceof Proposal.Save save ? save.by(writer) : screened, DEADLINE);
   }
 
   static void requireCaughtUp(Consensus member) {

@@ -11,7 +11,7 @@ public final class Assembly {
 
   /** Starts with the first fragment. */
   public Assembly(Fragment first) {
-    batch = Fragment.withPacked(first.piece(), new byte[first.length()]);
+    batch = first.piece().withPacked(new byte[first.length()]);
     add(first);
   }
 

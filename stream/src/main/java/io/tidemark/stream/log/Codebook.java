@@ -106,10 +106,10 @@ public final class Codebook {
     var run = new Encoder((int) bytes);
     long time = millis;
     for (Batch batch : batches) {
-      run.varint(zigzag(batch.savedAtMillis() - time)).varint(batch.count()).bytes(batch.raw());
+      run.signed(batch.savedAtMillis() - time).varint(batch.count()).bytes(batch.raw());
       time = batch.savedAtMillis();
     }
-    out.u8(CODED).varint(zigzag(first.after() - position)).i64(first.chainBefore());
+    out.u8(CODED).signed(first.after() - position).i64(first.chainBefore());
     out.raw(check(batches.getLast())).bytes(pack(run.toBytes()));
   }
 
@@ -123,7 +123,7 @@ public final class Codebook {
       return Batches.decodeVerified(in);
     }
     Decoder.require(dictionary.length > 0, "coded batches came before their codebook");
-    long after = position + unzigzag(in.varint());
+    long after = position + in.signed();
     long chain = in.i64();
     byte[] check = in.raw(Integer.BYTES);
     List<Batch> batches = unpack(in.bytes(), after, chain);
@@ -160,7 +160,7 @@ public final class Codebook {
     long chain = firstChain;
     long time = millis;
     do {
-      time += unzigzag(run.varint());
+      time += run.signed();
       Batch batch = Batch.ofRaw(after, run.upTo(RUN_BYTES), chain, time, run.bytes());
       batches.add(batch);
       after = batch.through();
@@ -174,15 +174,6 @@ public final class Codebook {
     return new byte[] {
       (byte) (chain >> 24), (byte) (chain >> 16), (byte) (chain >> 8), (byte) chain
     };
-  }
-
-  /** Keeps a small difference short, whichever its sign. */
-  private static long zigzag(long value) {
-    return value << 1 ^ value >> 63;
-  }
-
-  private static long unzigzag(long value) {
-    return value >>> 1 ^ -(value & 1);
   }
 
   public void encode(Encoder out) {

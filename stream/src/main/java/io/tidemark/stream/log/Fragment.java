@@ -22,12 +22,7 @@ public record Fragment(Batch piece, int offset, int length) {
     byte[] packed = batch.packed();
     int end = Math.min(packed.length, offset + mostBytes);
     return new Fragment(
-        withPacked(batch, Arrays.copyOfRange(packed, offset, end)), offset, packed.length);
-  }
-
-  static Batch withPacked(Batch like, byte[] packed) {
-    return new Batch(
-        like.after(), like.count(), like.chainBefore(), like.chain(), like.savedAtMillis(), packed);
+        batch.withPacked(Arrays.copyOfRange(packed, offset, end)), offset, packed.length);
   }
 
   /** Where the next fragment starts. */

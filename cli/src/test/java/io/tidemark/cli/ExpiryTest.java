@@ -113,6 +113,26 @@ class ExpiryTest {
   }
 
   @Test
+  void aBuildsCounterThatExpiredWhileTheTimeWasHeldTakesNoLaterIncrement() throws IOException {
+    try (OneOrigin origin = start();
+        var restored = new OneOrigin(dir.resolve("restored"))) {
+      ok(origin.run("backup", "--to", dir.resolve("backup")));
+      ok(restored.run("restore", "--from", dir.resolve("backup")));
+      Path build = dir.resolve("build");
+      ok(restored.run("cut", "--stamp", build));
+      long end = System.currentTimeMillis() / 1000 + 2;
+      Files.writeString(
+          build.resolve("rows.jsonl"),
+          json("{'key':'u','tags':{'cap':'5'},'expires':{'cap':%d}}".formatted(end)));
+      await().until(() -> System.currentTimeMillis() / 1000 > end);
+      write(restored, "'op':'increment','key':'u','name':'cap','by':1,'ttl':'1h'");
+
+      ok(restored.run("publish", build, "--force=size", "--wait"));
+      assertThat(read(restored, "u").get("rows")).hasToString(json("[{'cap':'1'}]"));
+    }
+  }
+
+  @Test
   void mistakesAreRefusedWithTheirCause() throws IOException {
     String set = "'op':'set_tags','key':'u','tags':{'a':''},";
     try (OneOrigin origin = start()) {

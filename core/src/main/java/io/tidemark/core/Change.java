@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The factories throw {@link IllegalArgumentException} past the limits on keys, names and rows.
  *
- * @param tags the tags to put or set; for the other operations the names, with empty values. The
- *     deadline of an increment's tag applies only if it creates the tag
+ * @param tags the tags to put or set; for the other operations the names, with empty values, but
+ *     see {@link Made}. The deadline of an increment's tag applies only if it creates the tag
  * @param by what an increment adds; a sweep's shards; otherwise 0
  * @param time the Unix second of its write, by which expired tags count as absent. Until it is
- *     saved, 0 or when its source made it. A change's encoding and equality leave it out
+ *     saved, 0. A change's encoding and equality leave it out
  * @param ttl the seconds that its tags are to last from when it is saved, or 0. The log holds none:
  *     see {@link #countedFrom}
  * @param exact whether it is a saved increment that follows {@link ExactSum}. Those that were saved
@@ -154,6 +154,20 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl,
     }
     requireATag();
     return expiringAt(deadline.getEpochSecond() + Integer.signum(deadline.getNano()));
+  }
+
+  /**
+   * The same change, as made at this time, from which any ttl then counts. If it is an increment
+   * that is sent again after a restore, it counts in the window of that time.
+   *
+   * @throws IllegalArgumentException if the time is not from 1970 to 2106
+   */
+  public Change madeAt(Instant made) {
+    long seconds = made.getEpochSecond();
+    if (seconds < 1 || seconds > Deadlines.LATEST) {
+      throw new IllegalArgumentException("made must be in Unix seconds, from 1970 to 2106");
+    }
+    return Made.at(countedFrom(1000 * seconds), seconds);
   }
 
   private void requireATag() {

@@ -98,7 +98,7 @@ final class NumberSplicer {
 
   private long incremented(long number, Change change) {
     long deadline = TimedNumbers.deadline(number);
-    return number == ABSENT || deadline <= change.time()
+    return number == ABSENT || deadline <= Made.windowTime(change)
         ? TimedNumbers.of(sum(0, change.by()), tag.deadline())
         : TimedNumbers.of(sum(TimedNumbers.numeral(number), change.by()), deadline);
   }

@@ -149,7 +149,8 @@ public final class RowDraft {
     Outcome outcome = Outcome.APPLIED;
     Value value = change.op() == Change.Op.SET_TAGS ? new Value(given) : null;
     if (change.op() == Change.Op.INCREMENT) {
-      Value live = old.value == null || old.value.deadline <= change.time() ? null : old.value;
+      Value live =
+          old.value == null || old.value.deadline <= Made.windowTime(change) ? null : old.value;
       long deadline = live == null ? given.deadline() : live.deadline;
       Long counter = live == null ? Long.valueOf(0) : live.number();
       outcome = counter == null ? Outcome.NOT_A_NUMBER : outcome;

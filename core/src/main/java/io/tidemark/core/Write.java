@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Changes that are saved and shown all or nothing, as the log holds them.
@@ -145,7 +146,7 @@ public record Write(
    * The hash by which a writer's numbered write is known again, from its parts as they were sent.
    */
   public static long fingerprint(List<Write> parts) {
-    var canonical = new Encoder().list(parts, Write::encode);
+    var canonical = new Encoder().list(parts, Write::encodeUndated);
     return Hashing.xxh3_64().hashBytesToLong(canonical.array(), 0, canonical.length());
   }
 
@@ -163,9 +164,19 @@ public record Write(
 
   /** The same write, with its increments {@linkplain Change#exactly exact}. */
   public Write exactly() {
-    var marked = new ArrayList<>(changes);
-    marked.replaceAll(Change::exactly);
-    return new Write(marked, source, offsets, gap, writer);
+    return map(Change::exactly);
+  }
+
+  /** The same write with each change mapped. */
+  public Write map(UnaryOperator<Change> edit) {
+    var mapped = new ArrayList<>(changes);
+    mapped.replaceAll(edit);
+    return new Write(mapped, source, offsets, gap, writer);
+  }
+
+  /** The log seldom keeps when an increment was {@link Made}. */
+  private void encodeUndated(Encoder out) {
+    encodePlace(out.list(changes, (change, to) -> Made.at(change, 0).encode(to)));
   }
 
   /** As a writer sends it. */

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.core.Change;
 import io.tidemark.core.Deadlines;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Made;
 import io.tidemark.core.TagCursor;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -19,7 +21,7 @@ import tools.jackson.core.JsonToken;
 
 /** Changes as JSON: {@code {"op": "increment", "key": "user-17", "name": "seen", "by": 1}}. */
 public final class ChangeJson {
-  /** A change with the {@code offset} that its JSON gave, if any. Its time is its {@code made}. */
+  /** A change with the {@code offset} that its JSON gave, if any. */
   public record Entry(Change change, OptionalLong offset) {}
 
   private ChangeJson() {}
@@ -68,7 +70,9 @@ public final class ChangeJson {
         if (fields.logged && field.equals("shards")) {
           fields.readShards(in);
         } else if (passedOver != null
-            && (field.equals("offset") || field.equals("made") || !Fields.NAMES.contains(field))) {
+            && (field.equals("offset")
+                || (field.equals("made") && !fields.logged)
+                || !Fields.NAMES.contains(field))) {
           passedOver.accept(field);
           in.skipChildren();
         } else if (field.equals("time") && (fields.given & Fields.EXPIRES) != 0) {
@@ -124,6 +128,9 @@ public final class ChangeJson {
         tag.next();
         BytesJson.write(out.writeName("name"), tag.name());
         out.writeNumberProperty("by", change.by());
+        if (Made.of(change) != 0) {
+          out.writeNumberProperty("made", Made.of(change));
+        }
       }
     }
     DeadlineJson.writeField(out, change.tags().encoded(), 0, change.tags().encoded().length);
@@ -285,15 +292,9 @@ public final class ChangeJson {
         throw new FormatException("only put, set_tags and increment take a deadline");
       }
       Change whole = ttl == null ? change : change.withTtl(ttl);
-      if ((given & MADE) == 0) {
-        return whole;
-      } else if (offset.isEmpty()) {
-        throw new FormatException("only a change from a source has made, beside its offset");
-      } else if (made < 1 || made > Deadlines.LATEST) {
-        throw new FormatException("made must be in Unix seconds, from 1970 to 2106");
-      }
-      // So that a change which is sent again gets the deadline that it had.
-      return whole.countedFrom(1000 * made).at(made);
+      return (given & MADE) == 0
+          ? whole
+          : whole.madeAt(Instant.ofEpochSecond(Math.clamp(made, 0, Deadlines.LATEST + 1)));
     }
   }
 }

@@ -99,6 +99,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private int partitionsSeen;
   private boolean joined;
   private boolean inTrouble;
+  private boolean continuous;
 
   public Connector(Properties properties, TopicFeed feed, Locator locator, Isolation isolation) {
     this.consumer = BoundedConsumer.open(unintercepted.tapped(properties));
@@ -115,6 +116,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
    * @param outdated whether a new consumer is wanted
    */
   public End run(@Nullable Goal goal, BooleanSupplier stopped, BooleanSupplier outdated) {
+    continuous = goal == null;
     consumer.subscribe(List.of(feed.topic().name()), this);
     while (!stopped.getAsBoolean()) {
       if (outdated.getAsBoolean()) {
@@ -372,7 +374,9 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
       retrying(e);
     } catch (RefusedException e) {
       // A retry or another connector has moved the source, or these are other origins.
-      if (!e.code().equals("wrong_offset")) {
+      if (e.code().equals("resent_late") && continuous) {
+        retrying(e); // Its feed is yet to be declared.
+      } else if (!e.code().equals("wrong_offset")) {
         throw e;
       }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Made;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.JsonStreams;
@@ -54,9 +55,9 @@ class AdvanceTest {
 
   @Test
   void anIncrementSaysWhenItWasMadeIfItsRecordDoes() {
-    assertThat(sent(1_799_000_000_999L).time()).isEqualTo(1_799_000_000);
-    assertThat(sent(ConsumerRecord.NO_TIMESTAMP).time()).isZero();
-    assertThat(sent(Long.MAX_VALUE).time()).isPositive();
+    assertThat(Made.of(sent(1_799_000_000_999L))).isEqualTo(1_799_000_000);
+    assertThat(Made.of(sent(ConsumerRecord.NO_TIMESTAMP))).isZero();
+    assertThat(Made.of(sent(Long.MAX_VALUE))).isPositive();
   }
 
   @Test
@@ -66,11 +67,9 @@ class AdvanceTest {
   }
 
   @Test
-  void itIsInSecondsAndOnlyFromASource() {
+  void itIsInSeconds() {
     assertThatThrownBy(
             () -> asOriginsRead(COUNT.formatted("\"offset\": 1, \"made\": 1799000000000")))
         .hasMessageContaining("Unix seconds");
-    assertThatThrownBy(() -> asOriginsRead(COUNT.formatted("\"made\": 1799000000")))
-        .hasMessageContaining("only a change from a source");
   }
 }

@@ -238,6 +238,7 @@ public final class BackupCommand extends TablesAction {
     CapturedState state = StateExport.head(origins);
     Instant taken = Instant.now();
     noteRestore(origins, folder);
+    List<String> features = StateExport.features(origins);
     Integer erased = null;
     if (state.cursors().lastErasure() != null) {
       ErasureList list = ErasureTransfer.forBackup(origins, state);
@@ -248,7 +249,7 @@ public final class BackupCommand extends TablesAction {
       if (export == null) {
         throw new IOException("the origins took a new version or snapshot as the backup began");
       }
-      return write(export, table, taken, erased, folder);
+      return write(export, table, taken, erased, features, folder);
     }
   }
 
@@ -261,7 +262,8 @@ public final class BackupCommand extends TablesAction {
 
   private Backup fromDump(Origins node, TableSpec table, BackupFolder folder) throws IOException {
     try (StateExport export = StateExport.ofSubscriber(node, this::progress)) {
-      return write(export, table, Instant.now(), null, folder);
+      return write(
+          export, table, Instant.now(), null, StateExport.featuresOfSubscriber(node), folder);
     }
   }
 
@@ -270,6 +272,7 @@ public final class BackupCommand extends TablesAction {
       TableSpec table,
       Instant taken,
       @Nullable Integer erased,
+      List<String> features,
       BackupFolder folder)
       throws IOException {
     CapturedState state = export.state();
@@ -284,6 +287,7 @@ public final class BackupCommand extends TablesAction {
         state.cursors(),
         erased,
         state.ageMs(),
-        table);
+        table,
+        features);
   }
 }

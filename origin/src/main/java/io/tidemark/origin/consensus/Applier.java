@@ -7,6 +7,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Features;
 import io.tidemark.core.Node;
 import io.tidemark.core.PeerClock;
 import io.tidemark.core.Point;
@@ -32,6 +33,7 @@ import io.tidemark.origin.ledger.StandbyState;
 import io.tidemark.origin.writes.WriterQueues;
 import io.tidemark.stream.OriginFeed;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -270,6 +272,16 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   @Override
   public long heldSeconds() {
     return heldSeconds;
+  }
+
+  @Override
+  public synchronized Iterator<Batch> heldLog() {
+    return feed.batches(Math.max(ledger.heldAfter(), feed.after()), ledger.head());
+  }
+
+  @Override
+  public boolean hasRelease5() {
+    return has(Features.RELEASE_5);
   }
 
   synchronized long datingMillis() {

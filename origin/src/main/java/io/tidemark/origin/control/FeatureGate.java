@@ -81,6 +81,14 @@ public final class FeatureGate {
     ofPrimary = enabled.stream().filter(waiting()::containsKey).toList();
   }
 
+  /** Enables those of them that no known node lacks, for a restore that cannot wait. */
+  public List<Command> inherited() {
+    return ofPrimary.stream()
+        .filter(feature -> lacking(feature).isEmpty())
+        .<Command>map(Command.EnableFeature::new)
+        .toList();
+  }
+
   /** Whether this origin has heard of any, which the leader may not have. */
   public boolean hasHeardOfPrimary() {
     return !ofPrimary.isEmpty();

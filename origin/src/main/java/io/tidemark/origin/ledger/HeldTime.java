@@ -5,10 +5,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.tidemark.core.Change;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Made;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * After a restore or a takeover, sources send again what the former log had. Writes are then dated
@@ -28,6 +32,9 @@ final class HeldTime {
 
   private long untilMillis;
 
+  /** The position at which it began. */
+  private long after;
+
   /** From now on every member holds the time. */
   void allow() {
     allowed = true;
@@ -42,27 +49,59 @@ final class HeldTime {
     formerSeconds = allowed ? Math.max(formerSeconds, unixSeconds) : 0;
   }
 
-  void begin(long wallMillis, long unixMillis) {
+  void begin(long head, long wallMillis, long unixMillis) {
     if (allowed) {
       // A log that has had no write has no time, and a write at 0 would pass for undated.
       seconds = Math.max(1, formerSeconds);
+      after = head;
       beganMillis = unixMillis;
       untilMillis = wallMillis + LEAST.toMillis();
     }
   }
 
-  /** A source that is in no feed has not caught up while it sends what the former log had. */
-  void saved(String source, List<Write> parts, Feeds feeds, long wallMillis) {
-    if (seconds != 0
-        && parts.stream().flatMap(part -> part.changes().stream()).anyMatch(this::isResent)
-        && feeds.feedOf(source).isEmpty()) {
+  /** A sender that is in no feed has not caught up while it sends what the former log had. */
+  void saved(Write write, Feeds feeds, long wallMillis) {
+    if (seconds != 0 && resends(write, feeds, _ -> true)) {
       untilMillis = wallMillis + LEAST.toMillis();
     }
   }
 
+  /** For such a sender that comes when the windows of its increments are gone; otherwise null. */
+  Outcome.@Nullable Refused refusalIfLate(List<Write> parts, Feeds feeds) {
+    return seconds == 0
+            && beganMillis != 0
+            && parts.stream()
+                .anyMatch(part -> resends(part, feeds, change -> change.tags().hasDeadlines()))
+        ? new Outcome.Refused(
+            Outcome.Reason.RESENT_LATE,
+            "nothing was saved: the write has increments with deadlines that were made between %s and the restore or takeover at %s, and their windows are no longer kept. Leave out those that have expired. To count the others in the present window, send them with no `made`, or from a continuous feed, such as a connector with no --until-end"
+                .formatted(Instant.ofEpochSecond(formerSeconds), Instant.ofEpochMilli(beganMillis)))
+        : null;
+  }
+
   /** Older times do not count, or a producer whose clock is far behind would hold it for ever. */
-  private boolean isResent(Change change) {
-    return change.time() >= seconds && change.time() < beganMillis / 1000;
+  private boolean resends(Write write, Feeds feeds, Predicate<Change> counts) {
+    long from = Math.max(1, formerSeconds);
+    return write.changes().stream()
+            .filter(change -> Made.of(change) >= from && Made.of(change) < beganMillis / 1000)
+            .anyMatch(counts)
+        && feeds.feedOf(write.source()).isEmpty();
+  }
+
+  /**
+   * A write of this cluster's own, as the log keeps it. While the time is held it ends no window,
+   * so each increment says when it was made.
+   *
+   * @param understood whether every subscriber goes by that
+   */
+  Write dated(Write write, boolean understood, long nowSeconds) {
+    if (seconds == 0 || !understood) {
+      return allowed ? write.map(change -> Made.at(change, 0)) : write;
+    }
+    return write.map(change ->
+        Made.of(change) == 0 || Made.of(change) > nowSeconds
+            ? Made.at(change, nowSeconds)
+            : change);
   }
 
   /** A standby's feeds may have proved long before its takeover, which says nothing of the rest. */
@@ -83,9 +122,13 @@ final class HeldTime {
     return seconds;
   }
 
+  long after() {
+    return after;
+  }
+
   void write(FieldWriter out) {
     out.bool(1, allowed).uint(2, formerSeconds).uint(3, seconds).uint(4, untilMillis);
-    out.uint(5, beganMillis);
+    out.uint(5, beganMillis).uint(6, after);
   }
 
   static HeldTime read(FieldReader in) {
@@ -95,6 +138,7 @@ final class HeldTime {
     held.seconds = in.uint(3);
     held.untilMillis = in.uint(4);
     held.beganMillis = in.uint(5);
+    held.after = in.uint(6);
     return held;
   }
 }

@@ -282,6 +282,9 @@ public final class Ledger {
           }
           default -> null;
         };
+    if (strict == null && !(save.claim() instanceof IdempotencyKey.Copied)) {
+      strict = heldTime.refusalIfLate(save.parts(), feeds);
+    }
     return strict instanceof Outcome.Refused refused ? refused : refusedRecords.earlier(save);
   }
 
@@ -338,7 +341,17 @@ public final class Ledger {
     for (Write part : parts) {
       if (!part.changes().isEmpty()) {
         Write signed = part.by(save.writerOf(part));
-        append(signed, copy ? 1000 * part.time() : datingMillis(), copy ? 0 : unixMillis, saved);
+        if (copy) {
+          append(signed, 1000 * part.time(), 0, saved);
+        } else {
+          heldTime.saved(part, feeds, wallMillis);
+          boolean understood = control.features().contains(Features.RELEASE_5);
+          append(
+              heldTime.dated(signed, understood, unixMillis / 1000),
+              datingMillis(),
+              unixMillis,
+              saved);
+        }
         if (seed != null && !copy && entry.level().has(SENDER_HISTORY)) {
           seed = seed.after(part, head);
         }
@@ -347,10 +360,7 @@ public final class Ledger {
     var receipt = new Receipt(after, (int) (head - after), save.faults());
     switch (save.claim()) {
       case IdempotencyKey.Numbered numbered -> writers.add(numbered, receipt, wallMillis);
-      case IdempotencyKey.Offsets offsets -> {
-        sources.feed(offsets, head > after, head, wallMillis);
-        heldTime.saved(offsets.source(), parts, feeds, wallMillis);
-      }
+      case IdempotencyKey.Offsets offsets -> sources.feed(offsets, head > after, head, wallMillis);
       case IdempotencyKey.Marked marked ->
           (!sources.level().has(SENDER_HISTORY)
                   ? bookmarks.moveEarlier(marked, receipt)
@@ -490,7 +500,7 @@ public final class Ledger {
       }
       if (sources.has(name) && !sources.isRetired(name)) {
         heldTime.formerLogAt(Math.max(writeTime, handover.levelMillis() / 1000));
-        heldTime.begin(wallMillis, unixMillis);
+        heldTime.begin(head, wallMillis, unixMillis);
       }
       handover.levelAt(0);
       new Unnoted(sources).takeOver(cursorDeltas::described);
@@ -553,7 +563,7 @@ public final class Ledger {
       return RestorePoint.notEmpty(seed, head);
     }
     if (!seed.finished() && seed.bringsTable() && !id.equals(Copy.SEED)) {
-      heldTime.begin(wallMillis, unixMillis);
+      heldTime.begin(head, wallMillis, unixMillis);
     }
     seed = seed.finish();
     handover.fence(false); // Each follower finishes the seed as it starts.
@@ -633,6 +643,11 @@ public final class Ledger {
   /** The Unix second that writes are dated by after a restore or a takeover; otherwise 0. */
   public long heldSeconds() {
     return heldTime.seconds() == 0 ? 0 : Math.max(writeTime, datingMillis() / 1000);
+  }
+
+  /** The position since which the time has been held. */
+  public long heldAfter() {
+    return heldTime.after();
   }
 
   /** No later write is dated before this, copied or not; 0 if that is not known. */

@@ -45,7 +45,8 @@ public sealed interface Outcome {
     RATE_LIMITED(429),
     TAKEN_OVER(409),
     TIMESTAMP_SPELLING(409),
-    OUTDATED_WRITE(409);
+    OUTDATED_WRITE(409),
+    RESENT_LATE(409);
 
     private final int status;
 

@@ -262,7 +262,7 @@ public sealed interface Proposal {
                 to.message(1, p.claim, IdempotencyKey::write).values(2, p.parts, Write::encode);
                 to.bool(3, p.separate).values(4, p.faults, Receipt.Fault::encode);
                 to.bool(5, p.unscreened).string(9, p.writer);
-                ChangeTimes.write(p, to);
+                to.uints(6, Write.timeSteps(p.parts));
               });
       case Decline p ->
           out.message(
@@ -326,7 +326,7 @@ public sealed interface Proposal {
       case 1 ->
           new Save(
               in.message(1, IdempotencyKey::read),
-              ChangeTimes.read(in.values(2, Write::decode), in),
+              Write.timed(in.values(2, Write::decode), in.uints(6)),
               in.bool(3),
               in.values(4, Receipt.Fault::decode),
               in.bool(5),

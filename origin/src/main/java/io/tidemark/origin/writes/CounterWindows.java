@@ -3,7 +3,7 @@ package io.tidemark.origin.writes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
+import io.tidemark.core.Made;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
@@ -19,9 +19,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Puts each increment in the window that it was made in, while the log's time is held and so ends
- * no window by itself. Each change is replaced by exactly one, so positions and offsets stay, and
- * subscribers need know nothing of it.
+ * While the log's time is held, marks the increments that open a window, and takes the amount from
+ * those whose window another sender has left behind. Each change is replaced by exactly one, so
+ * positions and offsets stay.
  */
 final class CounterWindows {
   /** Stands for the deadline of a counter that the row lacks. */
@@ -29,7 +29,9 @@ final class CounterWindows {
 
   private final TableView view;
   private final RecentWrites recent;
+  private final WindowOpeners openers;
   private final long nowSeconds;
+  private final boolean hostsReadMade;
 
   /** Of each row, the deadlines of the counters that the write adds to. */
   private final Map<RowWrite, Map<byte[], Long>> deadlines = new HashMap<>();
@@ -37,8 +39,16 @@ final class CounterWindows {
   /**
    * @param view open at the time that is held
    * @param recent trimmed to the view's position
+   * @param hostsReadMade false while subscribers of release 0.4.1 may follow
    */
-  CounterWindows(TableView view, RecentWrites recent, long nowSeconds) {
+  CounterWindows(
+      TableView view,
+      RecentWrites recent,
+      WindowOpeners openers,
+      long nowSeconds,
+      boolean hostsReadMade) {
+    this.openers = openers;
+    this.hostsReadMade = hostsReadMade;
     this.view = view;
     this.recent = recent;
     this.nowSeconds = nowSeconds;
@@ -53,12 +63,11 @@ final class CounterWindows {
     Iterator<RowWrite> rows = grouped.ofChange().iterator();
     var parts = new ArrayList<Write>();
     for (Write part : save.parts()) {
-      var changes = new ArrayList<Change>(part.changes().size());
-      for (Change change : part.changes()) {
-        Map<byte[], Long> counters = deadlines.get(rows.next());
-        changes.add(counters == null ? change : place(change, counters));
-      }
-      parts.add(new Write(changes, part.source(), part.offsets(), part.gap()));
+      parts.add(
+          part.map(change -> {
+            Map<byte[], Long> counters = deadlines.get(rows.next());
+            return counters == null ? change : place(change, part.source(), counters);
+          }));
     }
     return save.withParts(parts);
   }
@@ -78,33 +87,35 @@ final class CounterWindows {
     return counters;
   }
 
-  private Change place(Change change, Map<byte[], Long> counters) {
+  private Change place(Change change, String source, Map<byte[], Long> counters) {
     Change placed =
         change.op() == Change.Op.INCREMENT
-            ? inItsWindow(change, counters.getOrDefault(counter(change).name(), ABSENT))
+            ? inItsWindow(change, source, counters.getOrDefault(counter(change).name(), ABSENT))
             : change;
     follow(RowWrite.undated(placed), counters);
     return placed;
   }
 
-  private Change inItsWindow(Change increment, long windowEnd) {
-    if (windowEnd <= view.time() || windowEnd == Deadlines.NEVER) {
-      return increment;
-    }
-    long made = increment.time() == 0 ? nowSeconds : Math.min(increment.time(), nowSeconds);
-    TagCursor counter = counter(increment);
+  private Change inItsWindow(Change sent, String source, long windowEnd) {
+    long made = Made.of(sent) == 0 ? nowSeconds : Math.min(Made.of(sent), nowSeconds);
+    TagCursor counter = counter(sent);
     long ownEnd = counter.deadline();
-    if (windowEnd <= made) {
-      byte[] amount = Long.toString(increment.by()).getBytes(UTF_8);
+    if (windowEnd <= Math.max(made, view.time())) {
+      Change opener = Made.opening(sent, made);
+      openers.note(opener, source);
+      if (hostsReadMade || windowEnd <= view.time()) {
+        return opener;
+      }
+      byte[] amount = Long.toString(sent.by()).getBytes(UTF_8);
       Tags first = new Tags.Builder().put(counter.name(), amount).build().withDeadline(ownEnd);
-      return new Change(
-          Change.Op.SET_TAGS, increment.key(), first, 0, increment.time(), increment.ttl());
+      return new Change(Change.Op.SET_TAGS, sent.key(), first, 0, 0, sent.ttl());
     }
-    // Another sender has caught up first, and has opened a later window.
-    boolean overtaken = made < ownEnd && ownEnd <= nowSeconds && ownEnd < windowEnd;
-    return overtaken
-        ? new Change(Change.Op.INCREMENT, increment.key(), increment.tags(), 0, increment.time())
-        : increment;
+    Change increment = Made.at(sent, made);
+    boolean overtaken =
+        ownEnd <= nowSeconds
+            && ownEnd < windowEnd
+            && openers.overtook(increment, source, recent.missedThrough());
+    return overtaken ? new Change(Change.Op.INCREMENT, sent.key(), increment.tags(), 0) : increment;
   }
 
   private void follow(Change change, Map<byte[], Long> counters) {
@@ -114,7 +125,9 @@ final class CounterWindows {
     for (TagCursor tag = change.tags().cursor(); tag.next(); ) {
       long given = change.op().setsTags() ? tag.deadline() : ABSENT;
       boolean adds = change.op() == Change.Op.INCREMENT;
-      counters.computeIfPresent(tag.name(), (_, old) -> adds && old > view.time() ? old : given);
+      counters.computeIfPresent(
+          tag.name(),
+          (_, old) -> adds && old > Math.max(view.time(), Made.of(change)) ? old : given);
     }
   }
 

@@ -50,6 +50,7 @@ final class RecentWrites {
   private long heapBytes;
   private int inFlight;
   private long savedThrough;
+  private long missedThrough;
   private long passedBytes;
 
   /** Every change after this position is here. */
@@ -102,6 +103,7 @@ final class RecentWrites {
     if (through > savedThrough) {
       after = Math.max(after, through);
       savedThrough = through;
+      missedThrough = through;
       passedBytes += Limits.ROW_BYTES;
     }
   }
@@ -161,6 +163,11 @@ final class RecentWrites {
   /** Rises by at least as much as any row grows through writes that are not here any more. */
   long passedBytes() {
     return passedBytes;
+  }
+
+  /** The last position of a write that was never here, such as another leader's. */
+  long missedThrough() {
+    return missedThrough;
   }
 
   boolean isEmpty() {

@@ -13,6 +13,7 @@ import io.tidemark.store.TableView;
 import io.tidemark.store.ViewExpiredException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +49,19 @@ final class Vetting {
   private final TableChecks tables;
   private final RecentWrites recent;
   private final Clock clock;
+  private final WriterQueues.Applied applied;
+  private final WindowOpeners openers;
+  private boolean wasHeld;
   private volatile long tablelessAtNanos;
 
-  Vetting(TableChecks tables, RecentWrites recent, Clock clock) {
+  Vetting(
+      TableChecks tables,
+      RecentWrites recent,
+      Clock clock,
+      WriterQueues.Applied applied,
+      Executor workers) {
+    this.applied = applied;
+    this.openers = new WindowOpeners(workers, applied::heldLog);
     this.clock = clock;
     this.tablelessAtNanos = clock.nanos() - REMEMBERED.toNanos();
     this.tables = tables;
@@ -81,7 +92,12 @@ final class Vetting {
   }
 
   /** The check must be run, or its rows closed. */
-  Check prepare(Proposal.Save sent, @Nullable WriteSurvey ahead, long heldSeconds) {
+  Check prepare(Proposal.Save sent, @Nullable WriteSurvey ahead) {
+    long heldSeconds = applied.heldSeconds();
+    if (wasHeld && heldSeconds == 0) {
+      openers.forget();
+    }
+    wasHeld = heldSeconds != 0;
     boolean held = heldSeconds != 0 && needsRows(sent);
     return unlessTableFails(
         () -> {
@@ -113,7 +129,10 @@ final class Vetting {
       nowSeconds = present.time();
     }
     try (TableView held = open(view -> view.openAt(heldSeconds))) {
-      return held == null ? save : new CounterWindows(held, recent, nowSeconds).place(save);
+      return held == null
+          ? save
+          : new CounterWindows(held, recent, openers, nowSeconds, applied.hasRelease5())
+              .place(save);
     }
   }
 
@@ -170,6 +189,11 @@ final class Vetting {
     } catch (NotReadyException | DivergedException | ViewExpiredException | MalformedException e) {
       return otherwise.get();
     }
+  }
+
+  /** Any thread. */
+  void close() {
+    openers.forget();
   }
 
   /** Whether a write was just held back for want of a table. Any thread. */

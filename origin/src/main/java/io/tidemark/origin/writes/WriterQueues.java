@@ -1,6 +1,7 @@
 package io.tidemark.origin.writes;
 
 import io.tidemark.api.write.Copy;
+import io.tidemark.core.Batch;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
@@ -15,9 +16,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +129,16 @@ public final class WriterQueues {
     /** See {@link io.tidemark.origin.ledger.Ledger#heldSeconds}. It never waits. */
     default long heldSeconds() {
       return 0;
+    }
+
+    /** What has been saved while the time was held. The iterator blocks. */
+    default Iterator<Batch> heldLog() {
+      return Collections.emptyIterator();
+    }
+
+    /** Whether that feature is enabled. It never waits. */
+    default boolean hasRelease5() {
+      return true;
     }
 
     /** What its set-aside records weigh. It never waits. */
@@ -249,7 +262,7 @@ public final class WriterQueues {
     this.workers = workers;
     this.applied = applied;
     this.proposer = proposer;
-    this.vetting = new Vetting(tables, recent, clock);
+    this.vetting = new Vetting(tables, recent, clock, applied, workers);
   }
 
   /** Safe on any thread. A failure leaves the outcome unknown. */
@@ -278,6 +291,7 @@ public final class WriterQueues {
   public void close() {
     memory.close();
     setAside.close();
+    vetting.close();
   }
 
   /** Proposes a sweep in its place among the writes, so that no check waits for it. Any thread. */
@@ -443,7 +457,7 @@ public final class WriterQueues {
       awaitingWorker.add(queue);
       return false;
     }
-    Vetting.Check check = vetting.prepare(first.save, first.survey, applied.heldSeconds());
+    Vetting.Check check = vetting.prepare(first.save, first.survey);
     if (check.isFutile() && clock.nanos() - first.atNanos < TABLE_PATIENCE.toNanos()) {
       lookAgain(queue);
       return false;

@@ -2,10 +2,13 @@ package io.tidemark.origin.ledger;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.Features;
+import io.tidemark.core.Made;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.origin.ledger.WindowSite.Count;
@@ -20,7 +23,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sources send their records again after a restore, each at its own pace. */
 class ResentIncrementsTest {
@@ -49,7 +51,9 @@ class ResentIncrementsTest {
     Change change() {
       return by == 0
           ? Change.removeTags(key, name)
-          : Change.increment(key, name, by).withDeadline(Instant.ofEpochSecond(deadline)).at(made);
+          : Change.increment(key, name, by)
+              .withDeadline(Instant.ofEpochSecond(deadline))
+              .madeAt(Instant.ofEpochSecond(made));
     }
   }
 
@@ -63,7 +67,7 @@ class ResentIncrementsTest {
       for (long made = START; made < END; made += random.nextInt(200)) {
         int key = random.nextInt(KEYS.size());
         int name = random.nextInt(NAMES.size());
-        long lifetime = HOUR / (1 + name);
+        long lifetime = keyed && seed % 2 == 1 ? 60 << random.nextInt(8) : HOUR / (1 + name);
         events.add(
             new Event(
                 "p" + (keyed ? key % 2 : random.nextInt(3)),
@@ -94,6 +98,10 @@ class ResentIncrementsTest {
     }
 
     Map<String, Count> afterRestore() {
+      return afterRestore(List.of(Features.RELEASE_5));
+    }
+
+    Map<String, Count> afterRestore(List<String> features) {
       try (var former = new WindowSite(List.of(), START)) {
         former.apply(new Proposal.Proof("f", List.of("p0", "p1", "p2"), Moment.NONE));
         for (Event event : events.subList(0, backup)) {
@@ -101,7 +109,7 @@ class ResentIncrementsTest {
           former.send(event.source, List.of(event.change()));
           former.catchUp();
         }
-        try (WindowSite site = restored(former, END)) {
+        try (WindowSite site = restored(former, END, features)) {
           resend(site);
           Map<String, Count> counts = site.read(1, KEYS, NAMES);
           assertThat(site.read(1 + random.nextInt(100), KEYS, NAMES)).isEqualTo(counts);
@@ -136,7 +144,12 @@ class ResentIncrementsTest {
   }
 
   private static WindowSite restored(WindowSite former, long seconds) {
+    return restored(former, seconds, List.of(Features.RELEASE_5));
+  }
+
+  private static WindowSite restored(WindowSite former, long seconds, List<String> features) {
     var site = new WindowSite(former.changes, seconds);
+    site.member.featuresOn = features;
     site.apply(new Proposal.AllowHeldTime());
     site.apply(new Proposal.StartRestore("r", TestLedger.LOG, former.member.ledger.cursors(1)));
     site.apply(new Proposal.FinishRestore("r"));
@@ -148,6 +161,62 @@ class ResentIncrementsTest {
     for (long seed = 0; seed < STORIES; seed++) {
       Story story = Story.of(seed, /* keyed= */ true, /* fixedWindows= */ false);
       assertThat(story.afterRestore()).as("seed %d", seed).isEqualTo(story.expected());
+    }
+  }
+
+  @Test
+  void theyDoWhileSubscribersOfTheLastReleaseMayFollow() {
+    for (long seed = 0; seed < STORIES; seed++) {
+      Story story = Story.of(seed, /* keyed= */ true, /* fixedWindows= */ false);
+      assertThat(story.afterRestore(List.of())).as("seed %d", seed).isEqualTo(story.expected());
+    }
+  }
+
+  /** As a build or a rollback does, whose counters the leader never saw. */
+  @Test
+  void theLogFindsTheWindowsOfAnyOtherVersion() {
+    for (long seed = 0; seed < STORIES; seed++) {
+      Story story = Story.of(seed, /* keyed= */ true, /* fixedWindows= */ false);
+      try (var former = new WindowSite(List.of(), START);
+          WindowSite site = restored(former, Story.END)) {
+        story.resend(site);
+        site.changes.addAll(
+            0,
+            story.events.subList(0, story.backup).stream()
+                .map(event -> event.change().at(event.made))
+                .toList());
+        assertThat(site.read(7, KEYS, NAMES)).as("seed %d", seed).isEqualTo(story.expected());
+      }
+    }
+  }
+
+  @Test
+  void aSenderThatResendsAfterTheHoldIsAsked() {
+    try (WindowSite former = withOpenWindow();
+        WindowSite site = restored(former, START + 2 * HOUR)) {
+      site.apply(proofAsOf(START + 2 * HOUR + 60));
+      tickAt(site, START + 3 * HOUR);
+      Change old = new Event("q", "ann", "seen", 5, START + 9, START + 9 + HOUR).change();
+      assertThatThrownBy(() -> site.send("q", List.of(old)))
+          .hasMessageContainingAll("resent_late", "no `made`");
+      assertThatThrownBy(() -> site.write(old)).hasMessageContaining("resent_late");
+
+      site.send("p0", List.of(old));
+      long since = START + 2 * HOUR + 9;
+      site.send("q", List.of(new Event("q", "ann", "seen", 1, since, since + HOUR).change()));
+      assertThat(site.read(1, KEYS, NAMES))
+          .isEqualTo(Map.of("ann.seen", new Count(1, since + HOUR)));
+      assertThat(Made.of(site.changes.getLast())).as("it costs the stream nothing").isZero();
+    }
+  }
+
+  @Test
+  void aNamedWriterThatSaysWhenItsIncrementsWereMadeEndsAsItWas() {
+    Story story = Story.of(1, /* keyed= */ true, /* fixedWindows= */ false);
+    try (var former = new WindowSite(List.of(), START);
+        WindowSite site = restored(former, Story.END)) {
+      story.events.forEach(event -> site.write(event.change()));
+      assertThat(site.read(1, KEYS, NAMES)).isEqualTo(story.expected());
     }
   }
 
@@ -261,7 +330,6 @@ class ResentIncrementsTest {
   }
 
   @Test
-  @ExpectedToFail("no row says when its window opened, so the increment looks overtaken")
   void anIncrementWithAShorterLifetimeThanItsWindowsStillCounts() {
     try (WindowSite former = withOpenWindow();
         WindowSite site = restored(former, START + 600)) {

@@ -21,6 +21,7 @@ public class TestLedger implements Ledger.Output, ReplicatedState {
   final List<Tick> ticks = new ArrayList<>();
   final List<StateDigest> agreed = new ArrayList<>();
   long nowMillis = 1_000_000;
+  List<String> featuresOn = List.of();
 
   public List<Outcome> apply(Proposal... proposals) {
     return apply(new Entry(LOG, nowMillis, 5, List.of(proposals)));
@@ -68,6 +69,11 @@ public class TestLedger implements Ledger.Output, ReplicatedState {
 
   @Override
   public void restore(byte[] snapshot) {}
+
+  @Override
+  public List<String> features() {
+    return featuresOn;
+  }
 
   @Override
   public long logAfter() {

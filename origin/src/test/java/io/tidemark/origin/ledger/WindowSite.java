@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Receipt;
+import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.RowChunk;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,8 +41,10 @@ final class WindowSite implements TableChecks, WriterQueues.Applied, Loop, Clock
   /** What the table started from, and then the log. */
   final List<Change> changes = new ArrayList<>();
 
+  private final List<Batch> log = new ArrayList<>();
   private final int base;
   private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> timers = new ArrayList<>();
   private final Table table = newTable();
   private WriterQueues queues = newQueues();
 
@@ -72,6 +76,7 @@ final class WindowSite implements TableChecks, WriterQueues.Applied, Loop, Clock
   Outcome apply(Proposal proposal) {
     Outcome outcome = member.apply(proposal).getFirst();
     member.batches.forEach(batch -> batch.writes().forEach(w -> changes.addAll(w.changes())));
+    log.addAll(member.batches);
     member.batches.clear();
     return outcome instanceof Outcome.Saved saved
         ? new Outcome.Saved(
@@ -98,6 +103,14 @@ final class WindowSite implements TableChecks, WriterQueues.Applied, Loop, Clock
     byte[] forwarded = new Proposal.Save(claim, List.of(write), false, List.of()).toBytes();
     var saved = queues.submit((Proposal.Save) Proposal.read(FieldReader.of(forwarded)));
     runTasks();
+    for (int looks = 0; !saved.isDone() && looks < 3; looks++) {
+      tasks.addAll(timers);
+      timers.clear();
+      runTasks();
+    }
+    if (saved.getNow(null) instanceof Outcome.Refused refused) {
+      throw new IllegalStateException(refused.reason().code() + ": " + refused.message());
+    }
     assertThat(saved.getNow(null)).isInstanceOf(Outcome.Saved.class);
   }
 
@@ -120,9 +133,12 @@ final class WindowSite implements TableChecks, WriterQueues.Applied, Loop, Clock
   void elect() {
     var next = new TestLedger();
     next.nowMillis = member.nowMillis;
+    next.featuresOn = member.featuresOn;
     next.ledger.restore(member.ledger.snapshot());
     member = next;
     catchUp();
+    queues.close();
+    timers.clear();
     queues = newQueues();
   }
 
@@ -169,7 +185,8 @@ final class WindowSite implements TableChecks, WriterQueues.Applied, Loop, Clock
 
   @Override
   public Timer schedule(Duration delay, Runnable task) {
-    return () -> {};
+    timers.add(task);
+    return () -> timers.remove(task);
   }
 
   @Override
@@ -180,6 +197,21 @@ final class WindowSite implements TableChecks, WriterQueues.Applied, Loop, Clock
   @Override
   public long heldSeconds() {
     return member.ledger.heldSeconds();
+  }
+
+  @Override
+  public Iterator<Batch> heldLog() {
+    return log.iterator();
+  }
+
+  @Override
+  public boolean hasRelease5() {
+    return !member.featuresOn.isEmpty();
+  }
+
+  @Override
+  public Outcome.Refused keptRefusal(Proposal.Save save) {
+    return member.ledger.keptRefusal(save);
   }
 
   @Override
@@ -209,6 +241,7 @@ final class WindowSite implements TableChecks, WriterQueues.Applied, Loop, Clock
 
   @Override
   public void close() {
+    queues.close();
     table.close();
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.publish.build;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Made;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.publish.build.Counter.Count;
@@ -93,7 +94,11 @@ final class Counters {
   private Increment increment(Logged logged, TagCursor tag) {
     Change change = logged.change();
     return new Increment(
-        logged.position(), change.time(), change.by(), tag.deadline(), !stamp.lacks(logged));
+        logged.position(),
+        Made.windowTime(change),
+        change.by(),
+        tag.deadline(),
+        !stamp.lacks(logged));
   }
 
   void addKeys(Keys keys) {

@@ -3,7 +3,7 @@ package io.tidemark.publish.build;
 import io.tidemark.publish.build.Counter.Count;
 import io.tidemark.publish.build.Counter.Increment;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The last window of some increments, for any deadline that their counter had before them. */
@@ -12,6 +12,9 @@ final class Windows {
   record Window(long position, Count count) {}
 
   private final List<Increment> increments;
+
+  /** The latest time so far. Increments that were sent again have their own, in any order. */
+  private final long[] times;
 
   /** The sum of each increment and all later ones. */
   private final long[] sums;
@@ -23,6 +26,10 @@ final class Windows {
   Windows(List<Increment> increments) {
     this.increments = increments;
     int count = increments.size();
+    times = increments.stream().mapToLong(Increment::time).toArray();
+    for (int i = 1; i < count; i++) {
+      times[i] = Math.max(times[i], times[i - 1]);
+    }
     sums = new long[count + 1];
     lastOpeners = new int[count];
     for (int i = count - 1; i >= 0; i--) {
@@ -39,12 +46,12 @@ final class Windows {
 
   /** The same for the increments from a position on, with no counter before them. */
   @Nullable Window lastSince(long position) {
-    return lastFrom(first(Increment::position, position));
+    return lastFrom(firstSincePosition(position));
   }
 
   /** The first increment from a position on; or null. */
   @Nullable Increment firstSince(long position) {
-    int first = first(Increment::position, position);
+    int first = firstSincePosition(position);
     return first == increments.size() ? null : increments.get(first);
   }
 
@@ -58,15 +65,19 @@ final class Windows {
   }
 
   private int firstFrom(long time) {
-    return first(Increment::time, time);
+    return first(i -> times[i], time);
+  }
+
+  private int firstSincePosition(long position) {
+    return first(i -> increments.get(i).position(), position);
   }
 
   /** By binary search, as a busy counter is asked about once for each of its increments. */
-  private int first(ToLongFunction<Increment> order, long from) {
+  private int first(IntToLongFunction order, long from) {
     int low = 0;
     for (int high = increments.size(); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (order.applyAsLong(increments.get(middle)) < from) {
+      if (order.applyAsLong(middle) < from) {
         low = middle + 1;
       } else {
         high = middle;

@@ -40,6 +40,7 @@ import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.publish.erasure.BacklogScreen;
 import io.tidemark.publish.erasure.Withholder;
 import io.tidemark.server.routes.AdminRoutes;
+import io.tidemark.server.routes.ControlAnswers;
 import io.tidemark.server.routes.CutRoutes;
 import io.tidemark.server.routes.ErasureRoutes;
 import io.tidemark.server.routes.ExportRoutes;
@@ -280,6 +281,10 @@ final class ServedTable {
         request -> {
           gate.hearOfPrimary(
               List.of(Objects.requireNonNullElse(request.query("names"), "").split(",", -1)));
+          if (request.queryFlag("at_once")) {
+            gate.inherited()
+                .forEach(command -> ControlAnswers.await(origin.proposer().propose(command)));
+          }
           return Response.json(Map.of());
         });
     origin

@@ -523,6 +523,7 @@ public final class WriteRoutes {
           TAKEN_OVER,
           TIMESTAMP_SPELLING,
           OUTDATED_WRITE,
+          RESENT_LATE,
           TOO_MANY_WRITERS,
           TOO_MANY_SOURCES,
           TABLE_EXISTS,

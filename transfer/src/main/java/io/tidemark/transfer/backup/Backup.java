@@ -7,6 +7,7 @@ import io.tidemark.formats.Json;
 import io.tidemark.transfer.TableSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param erasures how many keys its list of erasures holds; null if it has no list
  * @param ageMs how old its table was when it was taken; null if that is unknown
  * @param table null in those of earlier releases, which had only the default one
+ * @param features those that its cluster had enabled; null before release 0.5.0
  */
 public record Backup(
     int format,
@@ -32,13 +34,14 @@ public record Backup(
     Cursors cursors,
     @Nullable Integer erasures,
     @Nullable Long ageMs,
-    @Nullable TableSpec table) {
+    @Nullable TableSpec table,
+    @Nullable List<String> features) {
   static final int OLDEST_FORMAT = 1;
   public static final int FORMAT = 3;
 
   public Backup withErasures(int keys) {
     return new Backup(
-        format, logId, version, position, rows, taken, from, cursors, keys, ageMs, table);
+        format, logId, version, position, rows, taken, from, cursors, keys, ageMs, table, features);
   }
 
   public TableSpec spec() {

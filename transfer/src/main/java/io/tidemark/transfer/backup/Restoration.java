@@ -196,7 +196,8 @@ public record Restoration(
 
   /** The list for a seed with no rows, which reflects none of the erasures that stand. */
   static ErasureList carriedToStart(ErasureList list, Cursors none) {
-    var empty = new Backup(Backup.FORMAT, list.logId(), 0, 0, 0, "", "", none, null, null, null);
+    var empty =
+        new Backup(Backup.FORMAT, list.logId(), 0, 0, 0, "", "", none, null, null, null, null);
     ErasureList all = carried(list, Overlap.of(list, empty, null), empty);
     List<ErasureList.Entry> entries =
         all.entries()

@@ -17,6 +17,7 @@ import io.tidemark.transfer.upload.Upload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -48,6 +49,15 @@ public final class Seeding {
       Consumer<String> progress)
       throws IOException {
     String id = plan.id();
+    List<String> features = Objects.requireNonNullElse(backup.features(), List.of());
+    if (!features.isEmpty()) {
+      // The former cluster's subscribers have them, so there is no need to wait and see.
+      origins.call(
+          Call.post("/v1/copies/features")
+              .query("names", String.join(",", features))
+              .query("at_once", true)
+              .retryFor(RETRY));
+    }
     for (Cursors part : plan.cursors().split(CURSORS_A_CALL)) {
       if (!startRestore(origins, id, backup.logId(), backup.version(), SeedPart.fitting(part))) {
         return false;

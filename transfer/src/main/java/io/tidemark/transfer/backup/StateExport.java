@@ -5,6 +5,7 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
+import io.tidemark.core.Catalog;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.WholeLines;
@@ -15,6 +16,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -65,6 +67,16 @@ public record StateExport(CapturedState state, InputStream rows, Reply reply) im
       return null;
     }
     return new StateExport(state, WholeLines.of(reply), reply);
+  }
+
+  /** Those that the origins have enabled. */
+  public static List<String> features(Origins origins) {
+    return Catalog.fromBytesOrTree(origins.call(Call.get("/v1/catalog"))).features();
+  }
+
+  public static List<String> featuresOfSubscriber(Origins node) {
+    JsonNode status = Replies.tree(node.call(Call.get("/v1/status")));
+    return status.path("features").valueStream().map(JsonNode::asString).toList();
   }
 
   /** The state that a subscriber serves. */

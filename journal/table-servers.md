@@ -23,7 +23,7 @@ It decides nothing. The origins ask it questions, and put the answers together. 
 | The unit | A placed table has 16 **parts** of four groups. A server runs one store for each part that it holds |
 | Placement | In the table's control state: for each part three servers, and perhaps a fourth that is joining. The catalog lists them, so hosts and relays know where chunks are |
 | Links | Each server dials every origin, for each placed table. The origin sends its control state, and asks. The server answers, and says what it has stored |
-| The log | A server follows the tree as a host does, but reports nothing to it, so no rollout counts it |
+| The log | A server follows an origin, and needs no admission. Relays are its last resort. It reports nothing up the tree, so no rollout counts it |
 | Votes | Each origin asks for the parts' digests at its marks. Where a majority of each part's servers agrees, it adds them up, and casts the sum in its own tick, as it would its own table's |
 | One position for all parts | The origin has the servers pause, takes the highest position, and has each go to exactly there, pin its state and go on. Snapshots, shard digests for a host's repair, and reads of keys in several parts all use this |
 | Snapshots | One server of each part writes its chunks from the pinned state. The origin joins their lists into one ordinary manifest. Hosts and relays see no difference |
@@ -53,11 +53,29 @@ It decides nothing. The origins ask it questions, and put the answers together. 
 5. **A snapshot is one state.** All its parts are at one position, and each part's digest there was given by a majority of its servers before its chunks were written.
 6. **A manifest is committed only once its chunks are durable on a majority of each part's servers,** and it is itself durable on a majority of origins. The hold that carries it is taken before they are counted.
 7. **A part changes one server at a time, and only to one that has everything.** The command that swaps names the manifests that the newcomer has stored, and is refused unless those cover all that is retained, holds included. So a count under 6 cannot be undone by a swap.
-8. **A server deletes nothing on an old word.** An origin sends its control state on a link only after a round through Raft that began after the link opened. A server never goes back to an earlier state of one history, and deletes nothing while it lacks a committed manifest.
-9. **A check sees the head.** A row from a server at position p counts only if the leader still has every write after p, and has noted where every write up to p was saved. Otherwise it asks again.
+8. **A server deletes nothing on an old word.** It deletes only what its control state does not retain and is older than that state's live snapshot. No later state names that, and an earlier one lets less go.
+9. **A check sees the head.** A row must be of the leader's live version. At position p it counts only if the leader still has every write after p, and has noted where every write up to p was saved. Otherwise it asks again.
 10. **Silence costs time alone.** With no answer from a part, only writes with an `increment` or `set_tags` in that part are refused, as `table_behind`. With no majority in some part, no digest is agreed and no snapshot is cut, hosts go on following the log, and `check` says so.
 11. **A read at an origin is one state, at or past the head when it was asked.**
 12. **What does not work for a placed table is refused,** with `table_placed`.
+
+## The attack on paper
+
+A second reader found 16 counter-examples to the first draft. These changed the design:
+
+| Attack | Answer |
+|---|---|
+| Origins on old disks tell a server that it holds no part, and it deletes the only copy. A full disk that lacks a manifest can never delete | Invariant 8 was "delete nothing while you lack a committed manifest, and only on a fresh word". Deleting only what is older than the live snapshot is one rule, and needs no round through Raft. A server that has given a part up keeps its chunks until the next snapshot |
+| An operator empties servers in turn, going by `/readyz` | A server is ready only once it has every committed manifest of its parts. `check` names one that is not |
+| A report of "stored" outlives the disk | All that a server has said ends with its link, and a name has one link |
+| A server at the head has not switched to the live version | A question for rows names the version |
+| A relay's fault would stop increments | Servers follow the origins |
+| The origin that paused the servers freezes, or two pause at once | A pause lapses after 500 ms. The lowest stop holds, and no server goes back. Checks go on during a pause |
+| A hold whose chunks died with their writer blocks every swap | The leader ends a hold whose chunks no server has had for 30 s |
+
+These were covered already: a late copy of a swap (each placement names its revision); a hold that ends before the commit (the commit needs it);
+a bit that flips while chunks are written (a scan hashes what it reads); a server that is ahead of a deposed leader (invariant 9);
+`table_behind` as a write's outcome (it is the 429 that origins already give).
 
 ## Known limits of the design
 

@@ -11,6 +11,7 @@ import io.tidemark.core.io.Env;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,7 +63,7 @@ public final class Bulk implements Chunks, AutoCloseable {
 
   /** Names the nodes to fetch from. A relay also fetches and keeps the tables that it lists. */
   public void catalog(Catalog next) {
-    catalog(next, site.self.role() != Role.ORIGIN);
+    catalog(next, !site.self.role().isRoot());
   }
 
   /** The same, and says whether to fetch a build before it is committed. */
@@ -91,6 +92,14 @@ public final class Bulk implements Chunks, AutoCloseable {
     return open(manifest, new OpenDownload(site, how, wanted), null);
   }
 
+  /** Fetches what a keeper of these groups keeps: see {@link Manifest#isKeptFor}. */
+  public Download fetchKept(ChunkId id, Groups kept) {
+    return fetch(
+        id,
+        Fetch.TABLE,
+        chunk -> Objects.requireNonNull(site.manifests.get(id)).isKeptFor(kept, chunk));
+  }
+
   /** Fetches a manifest that one node is known to hold, which the catalog need not name. */
   public Download fetch(
       ChunkId manifest, Fetch how, Predicate<Manifest.Chunk> wanted, Node holder) {
@@ -99,8 +108,18 @@ public final class Bulk implements Chunks, AutoCloseable {
 
   @Override
   public Writer write() {
+    return write(true);
+  }
+
+  /** Starts a manifest of which other nodes write some of the chunks, or all. Does not block. */
+  public Writer writeShare() {
+    return write(false);
+  }
+
+  private Writer write(boolean whole) {
     return new ManifestWriter(
         site.store,
+        whole,
         manifest -> onLoop(() -> swarms.onWritten(manifest)),
         failure -> onLoop(() -> site.disk.failed(failure)));
   }
@@ -156,6 +175,17 @@ public final class Bulk implements Chunks, AutoCloseable {
     return site.incomplete.containsKey(manifest);
   }
 
+  /** The same for a keeper of these groups: see {@link Manifest#isKeptFor}. */
+  public boolean isIncomplete(ChunkId id, Groups kept) {
+    Lack lack = site.incomplete.get(id);
+    Manifest manifest = site.manifests.get(id);
+    return lack != null
+        && (manifest == null
+            || lack.chunks().isEmpty()
+            || lack.chunks().stream()
+                .anyMatch(at -> manifest.isKeptFor(kept, manifest.chunks().get(at))));
+  }
+
   /** Whether the disk is known to have all of a manifest that is in use. */
   public boolean isWhole(ChunkId manifest) {
     return site.whole.contains(manifest);
@@ -181,6 +211,13 @@ public final class Bulk implements Chunks, AutoCloseable {
   public CompletableFuture<Boolean> keepTwice(ChunkId manifest) {
     return site.env.offload(
         () -> spare.tend(manifest, () -> onLoop(() -> swarms.onWritten(manifest))));
+  }
+
+  /** As {@link #lacks()}, for a keeper of these groups. */
+  public Map<ChunkId, Lack> lacks(Groups kept) {
+    var lacks = new HashMap<>(lacks());
+    lacks.keySet().removeIf(id -> !isIncomplete(id, kept));
+    return lacks;
   }
 
   /** What the disk is known to lack, by manifest. A disk that fails gives no word on that. */

@@ -30,7 +30,7 @@ final class ChildAdmission {
     boolean subscriber = join.node().role() == Role.SUBSCRIBER;
     boolean pastRelays =
         subscriber
-            && site.self.role() == Role.ORIGIN
+            && site.self.role().isRoot()
             && site.tree().stream()
                 .anyMatch(node ->
                     node.role() == Role.RELAY

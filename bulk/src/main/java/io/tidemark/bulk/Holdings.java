@@ -2,6 +2,7 @@ package io.tidemark.bulk;
 
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Role;
 import java.time.Duration;
@@ -143,6 +144,15 @@ final class Holdings {
     return !missing(false).isEmpty();
   }
 
+  /** The groups that it has more to fetch of: all, unless the manifest is here and a table's. */
+  Groups wantedGroups() {
+    return manifest == null || manifest.table() == null
+        ? Groups.ALL
+        : missing(false).stream()
+            .mapToObj(index -> Groups.of(chunk(index)))
+            .reduce(Groups.NONE, Groups::or);
+  }
+
   /** The chunks to request now, as a set of the caller's own. */
   BitSet needed() {
     BitSet result = missing(unstored.size() >= MAX_WITHOUT_DISK);
@@ -279,12 +289,14 @@ final class Holdings {
   void close() {
     List.copyOf(downloads).forEach(OpenDownload::abandon);
     shelf.close();
+    site.manifests.remove(id);
     site.whole.remove(id);
     site.incomplete.remove(id);
   }
 
   private void hold(Manifest found, byte[] bytes) {
     manifest = found;
+    site.manifests.put(id, found);
     manifestBytes = bytes;
     meanChunkBytes = (int) (found.bytes() / Math.max(1, size()));
   }
@@ -334,7 +346,7 @@ final class Holdings {
         LOG.warn("A chunk of {} is damaged on disk", id);
       }
       stored.clear(index);
-      damaged.set(index, site.self.role() == Role.ORIGIN);
+      damaged.set(index, site.self.role().isRoot());
       listener.onLost(index);
       site.wake();
       site.later(Duration.ZERO, this::changed);

@@ -1,12 +1,15 @@
 package io.tidemark.bulk;
 
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.core.Rendezvous;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,8 @@ import java.util.function.Predicate;
  * same origin, which gives the zone one copy, and everyone else in the zone fetches below them. In
  * a region without origins, two relays fetch one copy from afar in the same way, and stand in for
  * the origins there.
+ *
+ * <p>For a placed table, its servers take the origins' place. Each has only some groups.
  */
 final class ManifestSources {
   private static final int GATEWAYS = 2;
@@ -31,8 +36,9 @@ final class ManifestSources {
    *
    * @param kind a parent fetches what it lacks, so only a node higher in one fixed order is one
    * @param handicap how often each better source must have failed before this one is tried
+   * @param groups those whose chunks it may have
    */
-  record Source(Node node, Neighbour.Kind kind, int handicap) {}
+  record Source(Node node, Neighbour.Kind kind, int handicap, Groups groups) {}
 
   private final Map<String, Source> sources = new LinkedHashMap<>();
   private final Node self;
@@ -42,19 +48,25 @@ final class ManifestSources {
   private final List<Node> origins;
   private final List<Node> farOrigins;
 
+  /** By name, what each table server holds. */
+  private final Map<String, Groups> held = new HashMap<>();
+
   private ManifestSources(Node self, ChunkId manifest, List<Node> tree) {
     this.self = self;
     this.tree = tree;
-    List<Node> ranked = Rendezvous.rank(manifest.toString(), tree);
+    those(tree, node -> node.role() == Role.TABLE_SERVER)
+        .forEach(server -> held.merge(server.name(), server.slice().groups(), Groups::or));
+    Role root = held.isEmpty() || self.role() == Role.ORIGIN ? Role.ORIGIN : Role.TABLE_SERVER;
+    List<Node> ranked =
+        Rendezvous.rank(
+            manifest.toString(),
+            tree.stream().map(node -> node.holding(Slice.WHOLE)).distinct().toList());
     Predicate<Node> here = self::sameRegion;
     this.relays = those(ranked, here.and(node -> node.role() == Role.RELAY));
     this.farRelays = those(ranked, here.negate().and(node -> node.role() == Role.RELAY));
-    this.origins = turnedForZone(those(ranked, here.and(node -> node.role() == Role.ORIGIN)));
+    this.origins = turnedForZone(those(ranked, here.and(node -> node.role() == root)));
     this.farOrigins =
-        turned(
-            those(ranked, here.negate().and(node -> node.role() == Role.ORIGIN)),
-            tree,
-            Node::region);
+        turned(those(ranked, here.negate().and(node -> node.role() == root)), tree, Node::region);
   }
 
   /** The sources in order of preference, beginning with nodes known to hold the manifest. */
@@ -69,8 +81,21 @@ final class ManifestSources {
       }
       case RELAY -> result.addForRelay(manifest);
       case SUBSCRIBER -> result.addForSubscriber();
+      case TABLE_SERVER -> result.addForTableServer();
     }
     return List.copyOf(result.sources.values());
+  }
+
+  /** An origin has the manifest, and any chunks that it wrote itself. Relays have copies of all. */
+  private void addForTableServer() {
+    List<Node> writers =
+        Rendezvous.rank(self.name(), those(tree, node -> node.role() == Role.ORIGIN));
+    add(first(1, writers), Neighbour.Kind.PARENT, 0);
+    add(origins, Neighbour.Kind.PEER, 0);
+    add(farOrigins, Neighbour.Kind.PEER, 0);
+    add(writers, Neighbour.Kind.PARENT, 1);
+    add(relays, Neighbour.Kind.PARENT, 3);
+    add(farRelays, Neighbour.Kind.PARENT, 3);
   }
 
   private void addForRelay(ChunkId manifest) {
@@ -124,14 +149,20 @@ final class ManifestSources {
   }
 
   private void addOneThenAll(List<Node> parents, int handicap) {
-    add(first(1, parents), Neighbour.Kind.PARENT, handicap);
+    // No one table server has every group.
+    boolean servers = parents.stream().anyMatch(node -> node.role() == Role.TABLE_SERVER);
+    add(servers ? parents : first(1, parents), Neighbour.Kind.PARENT, handicap);
     add(parents, Neighbour.Kind.PARENT, handicap + 1);
   }
 
   private void add(List<Node> nodes, Neighbour.Kind kind, int handicap) {
     for (Node node : nodes) {
       if (!node.name().equals(self.name()) && !node.address().isEmpty()) {
-        sources.putIfAbsent(node.name(), new Source(node, kind, handicap));
+        Groups groups =
+            node.role() == Role.TABLE_SERVER
+                ? held.getOrDefault(node.name(), Groups.ALL)
+                : Groups.ALL;
+        sources.putIfAbsent(node.name(), new Source(node, kind, handicap, groups));
       }
     }
   }

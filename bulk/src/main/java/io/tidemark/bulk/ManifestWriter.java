@@ -5,6 +5,7 @@ import io.tidemark.core.Manifest;
 import io.tidemark.core.UnpackedChunk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects this node's own chunks in a draft, which takes the manifest's name at the end. */
 final class ManifestWriter implements Chunks.Writer {
   private final ChunkStore store;
+  private final boolean whole;
   private final Consumer<ChunkId> onFinished;
   private final Consumer<IOException> onFailure;
   private final AtomicLong addedBytes = new AtomicLong();
@@ -22,8 +24,14 @@ final class ManifestWriter implements Chunks.Writer {
   private @Nullable ChunkFile finished;
   private boolean closed;
 
-  ManifestWriter(ChunkStore store, Consumer<ChunkId> onFinished, Consumer<IOException> onFailure) {
+  /** Unless it is {@code whole}, the manifest may name chunks that are not added here. */
+  ManifestWriter(
+      ChunkStore store,
+      boolean whole,
+      Consumer<ChunkId> onFinished,
+      Consumer<IOException> onFailure) {
     this.store = store;
+    this.whole = whole;
     this.onFinished = onFinished;
     this.onFailure = onFailure;
   }
@@ -79,14 +87,15 @@ final class ManifestWriter implements Chunks.Writer {
     ChunkId id = ChunkId.of(bytes);
     try {
       ChunkFile source = draft();
-      if (source.holds(manifest).cardinality() < manifest.chunks().size()) {
+      BitSet added = source.holds(manifest);
+      if (whole && added.cardinality() < manifest.chunks().size()) {
         throw new IllegalArgumentException("the manifest names a chunk that was not added");
       }
       source.sync(bytes);
       boolean promoted = store.promote(source, id);
       finished = store.acquire(id);
       if (!promoted) {
-        merge(source, finished, manifest);
+        merge(source, finished, added.stream().mapToObj(manifest.chunks()::get).toList());
         finished.sync(bytes);
       }
     } catch (IOException e) {
@@ -114,8 +123,9 @@ final class ManifestWriter implements Chunks.Writer {
   }
 
   /** Files that are there already may be durable or in use, so they are only ever added to. */
-  private static void merge(ChunkFile from, ChunkFile to, Manifest manifest) throws IOException {
-    for (Manifest.Chunk chunk : manifest.chunks()) {
+  private static void merge(ChunkFile from, ChunkFile to, List<Manifest.Chunk> chunks)
+      throws IOException {
+    for (Manifest.Chunk chunk : chunks) {
       if (to.read(chunk) == null) {
         byte[] bytes = from.read(chunk);
         if (bytes == null) {

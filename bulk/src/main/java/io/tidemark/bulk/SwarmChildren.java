@@ -199,7 +199,7 @@ final class SwarmChildren {
       group.asks.remove(child);
     }
     boolean alone =
-        site.self.role() != Role.ORIGIN && child.node.role() == Role.SUBSCRIBER && count == 1;
+        !site.self.role().isRoot() && child.node.role() == Role.SUBSCRIBER && count == 1;
     child.send(new Message.Offer(chunks, alone));
   }
 

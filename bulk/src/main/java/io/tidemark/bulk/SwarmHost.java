@@ -1,6 +1,7 @@
 package io.tidemark.bulk;
 
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
 import java.io.IOException;
@@ -31,6 +32,9 @@ final class SwarmHost {
 
   /** The manifests of which the disk is known to lack something. Safe on any thread. */
   final Map<ChunkId, Lack> incomplete = new ConcurrentHashMap<>();
+
+  /** Those in use that are here. Safe on any thread. */
+  final Map<ChunkId, Manifest> manifests = new ConcurrentHashMap<>();
 
   /** The manifests in use that the disk has all of. Read on any thread. */
   final Set<ChunkId> whole = ConcurrentHashMap.newKeySet();

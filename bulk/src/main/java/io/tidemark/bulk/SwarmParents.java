@@ -1,5 +1,6 @@
 package io.tidemark.bulk;
 
+import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import java.time.Duration;
@@ -57,6 +58,7 @@ final class SwarmParents {
   private Map<String, Candidate> candidates = new LinkedHashMap<>();
   private @Nullable List<Node> tree;
   private List<Node> lastResorts = List.of();
+  private Groups wanted = Groups.ALL;
   private long dialAt;
   private long wantedSince = -1;
   private boolean stuck;
@@ -97,6 +99,7 @@ final class SwarmParents {
   void maintain() {
     long now = site.now();
     refresh();
+    leaveSpentServers();
     long awake = site.awakeNanos();
     reportIfStuck(awake);
     for (Candidate candidate : linked) {
@@ -110,8 +113,10 @@ final class SwarmParents {
     if (now < dialAt || !swarm.mayDial()) {
       return;
     }
+    // A table server cannot tell which of its fellows wrote the chunks.
+    int enough = site.self.role() == Role.TABLE_SERVER ? MAX : WANTED;
     Candidate next =
-        live.isEmpty() ? best(now) : live.size() < WANTED ? standby(now) : nearOrigin(now);
+        live.isEmpty() ? best(now) : live.size() < enough ? standby(now) : nearOrigin(now);
     if (next != null) {
       if (linked.size() >= MAX) {
         Candidate oldest =
@@ -125,6 +130,18 @@ final class SwarmParents {
       next.dialledWhileStuck = stuck;
       next.link = swarm.dial(next.source.node(), next.source.kind());
       linked.add(next);
+    }
+  }
+
+  /** Makes room for the table servers that have the groups which are still missing. */
+  private void leaveSpentServers() {
+    boolean placed = site.tree().stream().anyMatch(node -> node.role() == Role.TABLE_SERVER);
+    wanted = placed ? swarm.holdings.wantedGroups() : Groups.ALL;
+    for (Candidate candidate : List.copyOf(linked)) {
+      if (candidate.link != null && !candidate.source.groups().hasAny(wanted)) {
+        candidate.excused = true;
+        candidate.link.close("it has none of the groups that are left");
+      }
     }
   }
 
@@ -206,7 +223,7 @@ final class SwarmParents {
       candidate.failures = 0;
       candidate.idle = false;
       candidate.usefulAt = site.awakeNanos();
-      if (link.node.role() == Role.RELAY && site.self.role() != Role.ORIGIN) {
+      if (link.node.role() == Role.RELAY && !site.self.role().isRoot()) {
         leaveLastResorts(link);
       }
     }
@@ -241,7 +258,7 @@ final class SwarmParents {
     for (Candidate candidate : List.copyOf(linked)) {
       Node node = candidate.source.node();
       if (candidate.source.handicap() >= ManifestSources.LAST_RESORT
-          && (isNear(node) ? node.role() == Role.ORIGIN : nearParent)) {
+          && (isNear(node) ? node.role().isRoot() : nearParent)) {
         Objects.requireNonNull(candidate.link).close("a relay delivers again");
       }
     }
@@ -319,7 +336,10 @@ final class SwarmParents {
 
   private boolean isFree(Candidate candidate) {
     Node node = candidate.source.node();
-    return candidate.link == null && !site.isBanned(node) && !swarm.peers.includes(node);
+    return candidate.link == null
+        && candidate.source.groups().hasAny(wanted)
+        && !site.isBanned(node)
+        && !swarm.peers.includes(node);
   }
 
   private void unlink(Candidate candidate) {
@@ -344,8 +364,9 @@ final class SwarmParents {
       tree = site.tree();
       var fresh = new LinkedHashMap<String, Candidate>();
       var sources = new ArrayList<>(ManifestSources.of(site.self, swarm.id, tree, holders));
-      lastResorts.forEach(
-          node -> sources.add(new ManifestSources.Source(node, Neighbour.Kind.PEER, WORST_SCORE)));
+      lastResorts.forEach(node ->
+          sources.add(
+              new ManifestSources.Source(node, Neighbour.Kind.PEER, WORST_SCORE, Groups.ALL)));
       for (ManifestSources.Source source : sources) {
         Candidate candidate = candidates.getOrDefault(source.node().name(), new Candidate(source));
         candidate.source = source;

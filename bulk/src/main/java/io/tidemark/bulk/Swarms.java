@@ -183,14 +183,14 @@ final class Swarms {
     var kept = new HashSet<>(prefetched);
     retained.values().forEach(kept::addAll);
     boolean keepAll =
-        site.self.role() == Role.ORIGIN
+        site.self.role().isRoot()
             ? !retained.containsKey(Bulk.VERSIONS_OWNER)
             : retained.isEmpty() && prefetched.isEmpty();
     for (Swarm swarm : List.copyOf(swarms.values())) {
       boolean isKept = swarm.holdings.hasManifest() && (keepAll || kept.contains(swarm.id));
       boolean expired = site.now() - neededAt.getOrDefault(swarm.id, 0L) > LINGER_NANOS;
       // An origin mends a manifest that it lacks, but only a swarm remembers that it does.
-      boolean stays = isKept || (site.self.role() == Role.ORIGIN && kept.contains(swarm.id));
+      boolean stays = isKept || (site.self.role().isRoot() && kept.contains(swarm.id));
       if (swarm.isNeeded() || (isKept && swarm.isActive())) {
         neededAt.put(swarm.id, site.now());
       } else if (expired || (!stays && !swarm.hasNeighbours())) {

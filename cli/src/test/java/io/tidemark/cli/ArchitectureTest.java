@@ -9,6 +9,13 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidemark.origin.member.Origin;
+import io.tidemark.origin.tables.OriginTables;
+import io.tidemark.replica.OriginReplica;
+import io.tidemark.server.origin.OriginNode;
+import io.tidemark.store.Row;
+import io.tidemark.store.Table;
+import io.tidemark.store.TableView;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -62,6 +69,30 @@ class ArchitectureTest {
           .resideInAnyPackage(packages(List.of(ORDER.get(i), "simkit", "rig")))
           .check(PRODUCT);
     }
+  }
+
+  @Test
+  void anOriginReachesRowsOnlyThroughTableRows() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.tidemark.origin..")
+        .and()
+        .resideOutsideOfPackages(
+            "io.tidemark.origin.tables", "io.tidemark.origin.writes", "io.tidemark.origin.parts")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Table.class, TableView.class, Row.class, OriginReplica.class)
+        .check(PRODUCT);
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("io.tidemark.origin.tables", "io.tidemark.origin.parts")
+        .and()
+        // These make the default table's, and warm its code up.
+        .doNotBelongToAnyOf(Origin.class, OriginNode.class)
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(OriginTables.class)
+        .check(PRODUCT);
   }
 
   @Test

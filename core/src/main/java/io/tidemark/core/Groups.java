@@ -34,14 +34,22 @@ public record Groups(long bits) {
     return (bits >>> Shards.groupOf(shard) & 1) != 0;
   }
 
+  public boolean hasAny(Groups other) {
+    return (bits & other.bits) != 0;
+  }
+
   public boolean hasAll(Groups other) {
     return (other.bits & ~bits) == 0;
   }
 
   /** Whether a table's chunk covers any of their shards. */
   public boolean overlaps(Manifest.Chunk chunk) {
-    int end = Shards.groupOf((int) chunk.to() - 1) + 1;
-    return (bits & range(Shards.groupOf((int) chunk.from()), end).bits) != 0;
+    return hasAny(of(chunk));
+  }
+
+  /** Those that a table's chunk has any shard of. */
+  public static Groups of(Manifest.Chunk chunk) {
+    return range(Shards.groupOf((int) chunk.from()), Shards.groupOf((int) chunk.to() - 1) + 1);
   }
 
   public Groups and(Groups other) {

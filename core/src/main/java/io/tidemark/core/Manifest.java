@@ -157,6 +157,11 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
     }
   }
 
+  /** Whether a keeper of these groups keeps this chunk. One that has no rows is every keeper's. */
+  public boolean isKeptFor(Groups groups, Chunk chunk) {
+    return table == null || groups.overlaps(chunk);
+  }
+
   /** The size of all chunks as they travel. */
   public long bytes() {
     return chunks.stream().mapToLong(Chunk::bytes).sum();

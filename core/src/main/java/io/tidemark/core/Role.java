@@ -6,10 +6,17 @@ import java.util.Locale;
 public enum Role {
   ORIGIN,
   RELAY,
-  SUBSCRIBER;
+  SUBSCRIBER,
+  /** Needs {@link Features#RELEASE_5}. */
+  TABLE_SERVER;
+
+  /** Whether its chunks may be the only copies, so that others fetch from it in the end. */
+  public boolean isRoot() {
+    return this == ORIGIN || this == TABLE_SERVER;
+  }
 
   /** The role as commands and JSON spell it. */
   public String word() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

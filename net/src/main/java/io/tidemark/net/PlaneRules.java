@@ -44,7 +44,9 @@ record PlaneRules(
       case BULK -> new PlaneRules(Grant.NODES, Grant.NODES, CHUNK_BYTES, CHUNK_BYTES, 64 << 10);
       case CONSENSUS, CONTROL, RAFT ->
           new PlaneRules(ORIGINS, ORIGINS, LOG_BYTES, LOG_BYTES, 256 << 10);
-      case SHARED_STREAM, SHARED_HISTORY, SHARED_BULK, SHARED_CONTROL ->
+      case ROWS ->
+          new PlaneRules(Set.of(Grant.TABLE_SERVER), ORIGINS, CHUNK_BYTES, LOG_BYTES, 256 << 10);
+      case SHARED_STREAM, SHARED_HISTORY, SHARED_BULK, SHARED_CONTROL, SHARED_ROWS ->
           of(plane.carried()).shared();
     };
   }

@@ -12,6 +12,7 @@ import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.store.Row;
 import java.io.IOException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -97,6 +98,35 @@ public final class ReadJson {
       LongSupplier time,
       Query query,
       Function<List<byte[]>, List<@Nullable Row>> rows) {
+    return answerWithTags(
+        request, version, position, stalenessMillis, time, query, rows.andThen(ReadJson::tagsOf));
+  }
+
+  /** Each row is copied only when its turn comes. */
+  private static List<@Nullable Tags> tagsOf(List<@Nullable Row> rows) {
+    return new AbstractList<@Nullable Tags>() {
+      @Override
+      public @Nullable Tags get(int index) {
+        Row row = rows.get(index);
+        return row == null ? null : row.tags();
+      }
+
+      @Override
+      public int size() {
+        return rows.size();
+      }
+    };
+  }
+
+  /** The same, from rows that have been copied. */
+  public static Response answerWithTags(
+      Request request,
+      long version,
+      long position,
+      @Nullable Long stalenessMillis,
+      LongSupplier time,
+      Query query,
+      Function<List<byte[]>, List<@Nullable Tags>> rows) {
     var bytes = new HeldAnswer(request);
     try (JsonGenerator out = JsonStreams.generator(bytes)) {
       out.writeStartObject();
@@ -125,18 +155,18 @@ public final class ReadJson {
       JsonGenerator out,
       HeldAnswer bytes,
       List<byte[]> keys,
-      Function<List<byte[]>, List<@Nullable Row>> rows,
+      Function<List<byte[]>, List<@Nullable Tags>> rows,
       Consumer<Tags> writer) {
-    List<@Nullable Row> found = List.of();
+    List<@Nullable Tags> found = List.of();
     for (int i = 0; i < keys.size(); i++) {
       if (i % KEYS_AT_ONCE == 0) {
         found = rows.apply(keys.subList(i, Math.min(i + KEYS_AT_ONCE, keys.size())));
       }
-      Row row = found.get(i % KEYS_AT_ONCE);
+      Tags row = found.get(i % KEYS_AT_ONCE);
       if (row == null) {
         out.writeNull();
       } else {
-        writer.accept(row.tags());
+        writer.accept(row);
       }
       if (bytes.size() > MAX_ANSWER_BYTES) {
         throw new ApiException(

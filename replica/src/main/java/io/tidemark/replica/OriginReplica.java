@@ -80,6 +80,16 @@ public final class OriginReplica {
         .startAhead(Step.chain(version.number(), Objects.requireNonNull(version.chain())));
   }
 
+  /** Applies no batch past the one that ends here; {@link Long#MAX_VALUE} lets it go on. */
+  public void stopAt(long position) {
+    replica.stopAt(position);
+  }
+
+  /** Whether the feed offers another history than that of its rows. */
+  public boolean hasForked() {
+    return replica.parts().served().foreign();
+  }
+
   /** The version that it serves, or is about to. */
   public Version served() {
     return pinned.served();

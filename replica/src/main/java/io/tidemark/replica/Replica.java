@@ -65,6 +65,7 @@ public final class Replica {
   private Runnable stopListening = () -> {};
   private volatile @Nullable TablePolicy ownPolicy;
   private @Nullable Health told;
+  private long stopAt = Long.MAX_VALUE;
   private boolean toldReady;
   private boolean stepScheduled;
   private boolean reviewDue;
@@ -290,7 +291,8 @@ public final class Replica {
 
   /** The host hears of a whole slice at once, as waking its threads costs more than a batch. */
   private void follow() {
-    List<Change> changes = parts.served().follow(planner.followThrough(), planner::onApplied);
+    List<Change> changes =
+        parts.served().follow(Math.min(stopAt, planner.followThrough()), planner::onApplied);
     if (!changes.isEmpty() && parts.served().isLate()) {
       parts.budget().streamIsLate();
     }
@@ -541,6 +543,12 @@ public final class Replica {
   void aim(Target newTarget) {
     target = newTarget;
     wake();
+  }
+
+  /** On the loop only: see {@link OriginReplica#stopAt}. */
+  void stopAt(long position) {
+    stopAt = position;
+    onNews();
   }
 
   ReplicaParts parts() {

@@ -175,9 +175,22 @@ class TlsTest {
   @Test
   void eachRoleMayCallAndServeOnlyItsPlanes() throws Exception {
     Transport origin = node(as(Grant.ORIGIN));
-    List<Plane> all = Arrays.stream(Plane.values()).filter(plane -> !plane.isShared()).toList();
+    List<Plane> all =
+        Arrays.stream(Plane.values())
+            .filter(plane -> !plane.isShared() && plane != Plane.ROWS)
+            .toList();
     List<Plane> tree = List.of(Plane.STREAM, Plane.HISTORY, Plane.BULK);
-    var calls = Map.of(Grant.ORIGIN, all, Grant.RELAY, tree, Grant.SUBSCRIBER, tree);
+    List<Plane> treeAndRows = List.of(Plane.STREAM, Plane.HISTORY, Plane.BULK, Plane.ROWS);
+    var calls =
+        Map.of(
+            Grant.ORIGIN,
+            all,
+            Grant.RELAY,
+            tree,
+            Grant.SUBSCRIBER,
+            tree,
+            Grant.TABLE_SERVER,
+            treeAndRows);
     var serves =
         Map.of(
             Grant.ORIGIN,
@@ -185,6 +198,8 @@ class TlsTest {
             Grant.RELAY,
             tree,
             Grant.SUBSCRIBER,
+            List.of(Plane.HISTORY, Plane.BULK),
+            Grant.TABLE_SERVER,
             List.of(Plane.HISTORY, Plane.BULK));
     for (Grant grant : Grant.values()) {
       Transport other = node(as(grant));
@@ -232,14 +247,24 @@ class TlsTest {
     HttpServer server = web(as(Grant.ORIGIN));
     var expected =
         Map.of(
-            Grant.MONITOR, "",
-            Grant.READ, " READ",
-            Grant.SUBSCRIBER, " READ",
-            Grant.RELAY, " READ",
-            Grant.WRITE, " WRITE",
-            Grant.PUBLISH, " READ PUBLISH",
-            Grant.ADMIN, " READ WRITE PUBLISH ADMIN",
-            Grant.ORIGIN, " READ WRITE PUBLISH ADMIN");
+            Grant.MONITOR,
+            "",
+            Grant.READ,
+            " READ",
+            Grant.SUBSCRIBER,
+            " READ",
+            Grant.RELAY,
+            " READ",
+            Grant.TABLE_SERVER,
+            " READ",
+            Grant.WRITE,
+            " WRITE",
+            Grant.PUBLISH,
+            " READ PUBLISH",
+            Grant.ADMIN,
+            " READ WRITE PUBLISH ADMIN",
+            Grant.ORIGIN,
+            " READ WRITE PUBLISH ADMIN");
     for (Grant grant : Grant.values()) {
       assertThat(permissions(as(grant), server))
           .as("%s", grant)

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Scan implements AutoCloseable {
   private int nextShard;
+  private int endShard = Shards.COUNT;
 
   /** For Tidemark's own use. */
   protected Scan() {}
@@ -46,6 +47,13 @@ public abstract class Scan implements AutoCloseable {
   /** See {@link #hideExpiredBy}; 0 if it hides nothing. */
   public abstract long time();
 
+  /** Has {@link #next} give only these shards. It is called before that. */
+  public final synchronized Scan within(int firstShard, int lastShardPlusOne) {
+    nextShard = firstShard;
+    endShard = lastShardPlusOne;
+    return this;
+  }
+
   /**
    * The next whole shards, about {@link RowChunk#TARGET_BYTES} of them, or null after the last.
    * Throws as {@link #read} does.
@@ -64,7 +72,7 @@ public abstract class Scan implements AutoCloseable {
     int end;
     synchronized (this) {
       first = nextShard;
-      for (long bytes = 0; nextShard < Shards.COUNT && bytes < targetBytes; ) {
+      for (long bytes = 0; nextShard < endShard && bytes < targetBytes; ) {
         bytes += shardBytes(nextShard++);
       }
       end = nextShard;

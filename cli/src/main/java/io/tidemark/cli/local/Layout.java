@@ -113,6 +113,7 @@ public record Layout(
       case ORIGIN -> origins;
       case RELAY -> relays;
       case SUBSCRIBER -> subscribers;
+      case TABLE_SERVER -> 0;
     };
   }
 

@@ -23,7 +23,10 @@ public enum Plane {
   SHARED_STREAM,
   SHARED_HISTORY,
   SHARED_BULK,
-  SHARED_CONTROL;
+  SHARED_CONTROL,
+  /** From a table server to an origin, which asks about rows. */
+  ROWS,
+  SHARED_ROWS;
 
   /** The plane whose links this one carries, which is itself unless it is shared. */
   public Plane carried() {
@@ -32,7 +35,8 @@ public enum Plane {
       case SHARED_HISTORY -> HISTORY;
       case SHARED_BULK -> BULK;
       case SHARED_CONTROL -> CONTROL;
-      case STREAM, HISTORY, BULK, RAFT, CONTROL, CONSENSUS -> this;
+      case SHARED_ROWS -> ROWS;
+      case STREAM, HISTORY, BULK, RAFT, CONTROL, CONSENSUS, ROWS -> this;
     };
   }
 

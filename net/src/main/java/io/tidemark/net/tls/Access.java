@@ -22,6 +22,9 @@ public record Access(Set<Grant> everywhere, Map<Grant, Set<TableName>> limited) 
   public Access {
     if (limited.containsKey(Grant.ORIGIN)) {
       throw new IllegalArgumentException("an origin holds every table, so its role has no limit");
+    } else if (limited.containsKey(Grant.TABLE_SERVER)) {
+      throw new IllegalArgumentException(
+          "a table server holds any placed table, so its role has no limit");
     }
   }
 
@@ -46,7 +49,7 @@ public record Access(Set<Grant> everywhere, Map<Grant, Set<TableName>> limited) 
               .collect(Collectors.toSet());
       if (uris.contains(role.uri())) {
         everywhere.add(role);
-      } else if (!tables.isEmpty() && role != Grant.ORIGIN) {
+      } else if (!tables.isEmpty() && role != Grant.ORIGIN && role != Grant.TABLE_SERVER) {
         limited.put(role, tables);
       }
     }

@@ -12,6 +12,7 @@ public enum Grant {
   ORIGIN,
   RELAY,
   SUBSCRIBER,
+  TABLE_SERVER,
   MONITOR,
   READ,
   WRITE,
@@ -19,7 +20,7 @@ public enum Grant {
   ADMIN;
 
   /** The roles that hold the table. */
-  public static final Set<Grant> NODES = Set.of(ORIGIN, RELAY, SUBSCRIBER);
+  public static final Set<Grant> NODES = Set.of(ORIGIN, RELAY, SUBSCRIBER, TABLE_SERVER);
 
   /** The roles that others may follow. */
   public static final Set<Grant> PARENTS = Set.of(ORIGIN, RELAY);
@@ -29,7 +30,7 @@ public enum Grant {
   }
 
   public String word() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   public String uri() {

@@ -9,7 +9,14 @@ public enum Permission {
   /** Status, metrics and the catalog: no row is shown. */
   OBSERVE(Grant.values()),
   /** Rows and changes. Nodes and pipelines hold the whole table anyway. */
-  READ(Grant.READ, Grant.PUBLISH, Grant.ADMIN, Grant.SUBSCRIBER, Grant.RELAY, Grant.ORIGIN),
+  READ(
+      Grant.READ,
+      Grant.PUBLISH,
+      Grant.ADMIN,
+      Grant.SUBSCRIBER,
+      Grant.RELAY,
+      Grant.TABLE_SERVER,
+      Grant.ORIGIN),
   /** Saving changes. Here and below, an origin passes on requests that it has checked. */
   WRITE(Grant.WRITE, Grant.ADMIN, Grant.ORIGIN),
   /** Cuts and new versions. */

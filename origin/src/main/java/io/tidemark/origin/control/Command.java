@@ -23,6 +23,14 @@ public sealed interface Command {
   /** Changes the roster. A relay that joins again is no longer benched. */
   record Enrol(List<Node> joined, List<String> left, List<String> benched) implements Command {}
 
+  /**
+   * Changes which table servers hold a placed table. Needs {@link
+   * io.tidemark.core.Features#RELEASE_5}.
+   *
+   * @param stored the manifests that each server has whose move this ends
+   */
+  record Place(Placement placement, List<ChunkId> stored) implements Command {}
+
   /** See {@link Versions#hold}. */
   record TakeHold(
       String name,
@@ -146,6 +154,9 @@ public sealed interface Command {
           out.message(
               2,
               to -> to.messages(1, c.joined, Node::write).strings(2, c.left).strings(3, c.benched));
+      case Place c ->
+          out.message(
+              40, to -> to.message(1, c.placement::write).values(2, c.stored, ChunkId::encode));
       case TakeHold c ->
           out.message(
               3,
@@ -207,6 +218,7 @@ public sealed interface Command {
     return switch (kind) {
       case 1 -> new Barrier();
       case 2 -> new Enrol(in.messages(1, Node::read), in.strings(2), in.strings(3));
+      case 40 -> new Place(in.message(1, Placement::read), in.values(2, ChunkId::decode));
       case 3 ->
           new TakeHold(
               in.string(1),

@@ -70,8 +70,8 @@ public record Control(
           Command.EndTicket _ ->
           this;
       case Command.Ticketed c -> apply(c.command(), context);
-      case Command.Enrol c ->
-          new Control(roster.apply(c), releases, holds, logAfter, adoption, erasures);
+      case Command.Enrol c -> with(roster.apply(c));
+      case Command.Place c -> with(roster.with(roster.placement().apply(c, retainedManifests())));
       case Command.TakeHold c -> with(holds.take(c, history(), logAfter, context));
       case Command.Release c -> with(holds.without(hold -> hold.name().equals(c.name())));
       case Command.Commit c -> {
@@ -171,6 +171,20 @@ public record Control(
     return with(rest.forDownloads(
             Stream.ofNullable(erasures.list()).toList(), context.wallMillis()))
         .with(erasures.listed(command.list(), command.keys()));
+  }
+
+  /** All that a table server needs, which is all but the fleet. */
+  public byte[] forTableServers() {
+    return FieldWriter.toBytes(with(Roster.EMPTY.with(roster.placement()))::write);
+  }
+
+  /** Reads what {@link #forTableServers} gave. */
+  public static Control fromOrigin(byte[] bytes) {
+    return read(FieldReader.of(bytes));
+  }
+
+  private Control with(Roster next) {
+    return new Control(next, releases, holds, logAfter, adoption, erasures);
   }
 
   Control with(Erasures next) {

@@ -26,15 +26,18 @@ import java.util.stream.Stream;
  *     agents that have stopped
  * @param slices those that subscribers hold, and those that they have left and may be missed: until
  *     one is forgotten, the table is cut another way, or no subscriber counts
+ * @param placement the table servers, which report to the origins directly and are not among the
+ *     nodes
  */
-public record Roster(Map<String, Node> nodes, Set<String> benched, List<Slice> slices) {
+public record Roster(
+    Map<String, Node> nodes, Set<String> benched, List<Slice> slices, Placement placement) {
   /** Five times the largest fleet designed for, so that a flood of names cannot fill the heap. */
   public static final int MAX_NODES = 100_000;
 
   /** Keeps one Raft entry small enough not to delay the writes behind it. */
   public static final int MAX_PER_ENTRY = 2_000;
 
-  static final Roster EMPTY = new Roster(Map.of(), Set.of(), List.of());
+  static final Roster EMPTY = new Roster(Map.of(), Set.of(), List.of(), Placement.NONE);
 
   public List<Node> nodes(Role role) {
     return nodes.values().stream().filter(node -> node.role() == role).toList();
@@ -44,7 +47,7 @@ public record Roster(Map<String, Node> nodes, Set<String> benched, List<Slice> s
   public long sliceEnds() {
     return slices.stream()
         .mapToLong(slice -> GroupDigests.endsFor(slice.groups()))
-        .reduce(0, (a, b) -> a | b);
+        .reduce(placement.ends(), (a, b) -> a | b);
   }
 
   /** All that any of these nodes holds. */
@@ -52,12 +55,17 @@ public record Roster(Map<String, Node> nodes, Set<String> benched, List<Slice> s
     return hosts.map(node -> node.slice().groups()).reduce(Groups.NONE, Groups::or);
   }
 
-  /** The origins, and the relays that are offered as parents. */
+  /** The origins, and the relays that are offered as parents, and any table servers. */
   List<Node> tree() {
-    return nodes.values().stream()
-        .filter(node -> node.role() != Role.SUBSCRIBER && !benched.contains(node.name()))
-        .filter(node -> !Namesakes.isTwin(node.name()))
-        .toList();
+    Stream<Node> parents =
+        nodes.values().stream()
+            .filter(node -> node.role() != Role.SUBSCRIBER && !benched.contains(node.name()))
+            .filter(node -> !Namesakes.isTwin(node.name()));
+    return Stream.concat(parents, placement.listed()).toList();
+  }
+
+  Roster with(Placement next) {
+    return new Roster(nodes, benched, slices, next);
   }
 
   /** Whether the node's name is free for it, which an origin's name is only for an origin. */
@@ -82,7 +90,8 @@ public record Roster(Map<String, Node> nodes, Set<String> benched, List<Slice> s
     return new Roster(
         Collections.unmodifiableMap(next),
         Collections.unmodifiableSet(nextBenched),
-        slicesAfter(next.values(), change.left()));
+        slicesAfter(next.values(), change.left()),
+        placement);
   }
 
   private List<Slice> slicesAfter(Collection<Node> counted, List<String> forgotten) {
@@ -105,10 +114,12 @@ public record Roster(Map<String, Node> nodes, Set<String> benched, List<Slice> s
     out.messages(1, nodes.values(), Node::write)
         .strings(2, benched)
         .messages(3, slices, Slice::write);
+    out.message(20, placement.equals(Placement.NONE) ? null : placement, Placement::write);
   }
 
   static Roster read(FieldReader in) {
-    return new Roster(Map.of(), Set.of(), in.messages(3, Slice::read))
+    Placement placement = in.has(20) ? in.message(20, Placement::read) : Placement.NONE;
+    return new Roster(Map.of(), Set.of(), in.messages(3, Slice::read), placement)
         .apply(new Command.Enrol(in.messages(1, Node::read), List.of(), in.strings(2)));
   }
 

@@ -14,9 +14,24 @@ import org.jspecify.annotations.Nullable;
 
 /** What an entry of the {@link TableDirectory} holds. Each is safe to apply twice. */
 public sealed interface TableCommand {
-  /** {@code id} is random, and tells a retry from another request for the same name. */
-  record Create(UUID id, TableName name, boolean builds, boolean awaitsRestore, RateLimits limits)
-      implements TableCommand {}
+  /**
+   * {@code id} is random, and tells a retry from another request for the same name. {@code placed}
+   * needs {@link io.tidemark.core.Features#RELEASE_5}.
+   */
+  record Create(
+      UUID id,
+      TableName name,
+      boolean builds,
+      boolean awaitsRestore,
+      RateLimits limits,
+      boolean placed)
+      implements TableCommand {
+    /** Of a table that the origins hold. */
+    public Create(
+        UUID id, TableName name, boolean builds, boolean awaitsRestore, RateLimits limits) {
+      this(id, name, builds, awaitsRestore, limits, false);
+    }
+  }
 
   /** It names the log, so that a late copy spares the next table of that name. */
   record Drop(UUID logId) implements TableCommand {}
@@ -62,7 +77,7 @@ public sealed interface TableCommand {
               1,
               to -> {
                 to.uuid(1, c.id).string(2, c.name.value()).bool(3, c.builds);
-                to.bool(4, c.awaitsRestore).message(5, c.limits::write);
+                to.bool(4, c.awaitsRestore).message(5, c.limits::write).bool(6, c.placed);
               });
       case Drop c -> out.message(2, to -> to.uuid(1, c.logId));
       case RestoreDrops c ->
@@ -99,7 +114,8 @@ public sealed interface TableCommand {
               TableName.read(in.string(2)),
               in.bool(3),
               in.bool(4),
-              in.message(5, RateLimits::read));
+              in.message(5, RateLimits::read),
+              in.bool(6));
       case 2 -> new Drop(in.uuid(1));
       case 3 -> new Limit(in.uint(1), in.optionalUint(2), in.optionalUint(3));
       case 4 -> {

@@ -11,9 +11,15 @@ import java.util.UUID;
  * @param number names it in Raft entries, and is never given twice
  * @param builds whether it takes builds. If not, it starts live and empty
  * @param awaitsRestore whether it takes no writes until it has been seeded
+ * @param placed whether table servers hold its rows, and the origins none
  */
 public record TableDefinition(
-    long number, TableName name, UUID logId, boolean builds, boolean awaitsRestore) {
+    long number,
+    TableName name,
+    UUID logId,
+    boolean builds,
+    boolean awaitsRestore,
+    boolean placed) {
   /** The number of the default table, which needs no definition. */
   public static final long DEFAULT = 0;
 
@@ -22,11 +28,11 @@ public record TableDefinition(
 
   void write(FieldWriter out) {
     out.uint(1, number).string(2, name.value()).uuid(3, logId);
-    out.bool(4, builds).bool(5, awaitsRestore);
+    out.bool(4, builds).bool(5, awaitsRestore).bool(6, placed);
   }
 
   static TableDefinition read(FieldReader in) {
     return new TableDefinition(
-        in.uint(1), TableName.read(in.string(2)), in.uuid(3), in.bool(4), in.bool(5));
+        in.uint(1), TableName.read(in.string(2)), in.uuid(3), in.bool(4), in.bool(5), in.bool(6));
   }
 }

@@ -98,7 +98,8 @@ public record TableDirectory(
             create.name(),
             UUID.nameUUIDFromBytes(seed),
             create.builds(),
-            create.awaitsRestore());
+            create.awaitsRestore(),
+            create.placed());
 
     return new TableDirectory(
         created + 1,

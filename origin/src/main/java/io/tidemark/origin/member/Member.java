@@ -21,7 +21,7 @@ import io.tidemark.origin.tables.ChunkKeeper;
 import io.tidemark.origin.tables.EndedTables;
 import io.tidemark.origin.tables.LastCopies;
 import io.tidemark.origin.tables.LostTables;
-import io.tidemark.origin.tables.OriginTables;
+import io.tidemark.origin.tables.TableRows;
 import io.tidemark.stream.OriginFeed;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +49,7 @@ public final class Member implements Peers.Local {
   private final ControlState state;
   private final OriginFeed feed;
   private final Bulk bulk;
-  private final OriginTables tables;
+  private final TableRows tables;
   private final Supplier<@Nullable String> failingChore;
   private final CallerWatch callers;
   private final Supplier<Map<String, String>> unopened;
@@ -70,7 +70,7 @@ public final class Member implements Peers.Local {
       ControlState state,
       OriginFeed feed,
       Bulk bulk,
-      OriginTables tables,
+      TableRows tables,
       Supplier<@Nullable String> failingChore,
       CallerWatch callers,
       Supplier<Map<String, String>> unopened,
@@ -87,7 +87,7 @@ public final class Member implements Peers.Local {
     this.callers = callers;
     this.copies = new LastCopies(env, bulk, state::control);
     this.ended = new EndedTables(bulk, tables);
-    this.keeper = new ChunkKeeper(env, bulk, this::onProgress);
+    this.keeper = new ChunkKeeper(env, bulk, tables.held(), Bulk.VERSIONS_OWNER, this::onProgress);
   }
 
   private void onProgress() {
@@ -222,7 +222,7 @@ public final class Member implements Peers.Local {
         problem(),
         consensus.sick(),
         keeper.intact(),
-        bulk.lacks(),
+        bulk.lacks(tables.held()),
         consensus.spareBytes(),
         consensus.cutBytes(),
         unopened.get(),

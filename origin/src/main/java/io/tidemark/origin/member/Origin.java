@@ -37,7 +37,9 @@ import io.tidemark.origin.tables.CutRoom;
 import io.tidemark.origin.tables.LastLive;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.tables.OriginVersions;
+import io.tidemark.origin.tables.OwnSnapshots;
 import io.tidemark.origin.tables.SnapshotCutter;
+import io.tidemark.origin.tables.TableRows;
 import io.tidemark.stream.MirroredFeed;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.StreamSettings;
@@ -103,7 +105,7 @@ public final class Origin {
   private final Chores chores;
   private final Bulk bulk;
   private final OriginFeed feed;
-  private final OriginTables tables;
+  private final TableRows tables;
   private final Consensus consensus;
   private final TableChores tableChores;
   private final Sweeper sweeper;
@@ -172,7 +174,7 @@ public final class Origin {
 
     tableChores =
         new TableChores(loops.control.clock(), self.name(), this::spareBytes, consensus::handOver);
-    sweeper = new Sweeper(loops.tables.loop(), tables, consensus, loops.control.clock().nanos());
+    sweeper = new Sweeper(tables, consensus, loops.control.clock().nanos());
     callers =
         new CallerWatch(
             loops.control.clock()::nanos,
@@ -221,7 +223,13 @@ public final class Origin {
     var room =
         new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::cutBytes);
     cutter =
-        new SnapshotCutter(versions, feed, tableChunks(), room, loops.control, settings.control);
+        new SnapshotCutter(
+            versions,
+            feed,
+            new OwnSnapshots(versions, tableChunks(), room, loops.control),
+            room.disk(),
+            loops.control,
+            settings.control);
   }
 
   private @Nullable String failingChore() {
@@ -287,7 +295,8 @@ public final class Origin {
     chores.repeat(OFTEN, "drop log that is lost", this::closeGap);
     chores.repeat(OFTEN, "enable a feature", asLeader(this::enableFeatures));
     chores.repeat(SELDOM, "look for tables that are lost", this::noteLosses);
-    var scrubber = new ChunkScrubber(loops.control, bulk, state::control, member::intact);
+    var scrubber =
+        new ChunkScrubber(loops.control, bulk, tables::held, state::control, member::intact);
     chores.repeat(ChunkScrubber.REST, "look for damage in the stored tables", scrubber::pass);
     chores.repeat(
         OFTEN,
@@ -452,8 +461,13 @@ public final class Origin {
     return feed;
   }
 
-  public OriginTables tables() {
+  public TableRows rows() {
     return tables;
+  }
+
+  /** For warming up, fault injection and tests. Throws for a placed table, which has none here. */
+  public OriginTables tables() {
+    return (OriginTables) tables;
   }
 
   public Consensus consensus() {

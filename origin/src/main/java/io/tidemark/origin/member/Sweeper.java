@@ -1,16 +1,13 @@
 package io.tidemark.origin.member;
 
 import io.tidemark.core.Shards;
-import io.tidemark.core.io.Loop;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.ledger.Proposal;
-import io.tidemark.origin.tables.OriginTables;
-import io.tidemark.store.Sweep;
+import io.tidemark.origin.tables.SweepStep;
+import io.tidemark.origin.tables.TableRows;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * Goes round the leader's live table a few shards at a time, and logs a sweep of those that hold an
@@ -22,43 +19,44 @@ final class Sweeper {
 
   private static final int MOST_STEPS = 8;
 
-  private final Loop tableLoop;
-  private final OriginTables tables;
+  private final TableRows tables;
   private final Consensus consensus;
   private int nextShard;
   private long lookedMillis;
 
   /** Members start at different shards, so that all are reached however often the lead moves. */
-  Sweeper(Loop tableLoop, OriginTables tables, Consensus consensus, long seed) {
-    this.tableLoop = tableLoop;
+  Sweeper(TableRows tables, Consensus consensus, long seed) {
+
     this.tables = tables;
     this.consensus = consensus;
     nextShard = new SplittableRandom(seed).nextInt(Shards.COUNT);
   }
 
-  CompletableFuture<?> step() {
-    return CompletableFuture.supplyAsync(this::firstDue, tableLoop)
-        .thenCompose(due ->
-            due.map(sweep -> consensus.submit(sweep, PATIENCE))
-                .orElseGet(() -> CompletableFuture.completedFuture(null)));
-  }
-
   /** An idle table's chores run less often, so each then makes up for several. */
-  private Optional<Proposal> firstDue() {
+  CompletableFuture<?> step() {
     if (consensus.isTimeHeld()) {
-      return Optional.empty();
+      return CompletableFuture.completedFuture(null);
     }
     long now = consensus.unixMillis();
     int steps = Math.clamp((now - lookedMillis) / PAUSE.toMillis(), 1, MOST_STEPS);
     lookedMillis = now;
-    return Stream.generate(this::next).limit(steps).flatMap(Optional::stream).findFirst();
+    return sweepFirstDue(steps);
   }
 
-  private Optional<Proposal> next() {
+  private CompletableFuture<?> sweepFirstDue(int steps) {
     int first = nextShard;
-    Optional<Sweep.Step> step =
-        tables.liveTable().map(table -> Sweep.next(table, first, consensus.unixMillis() / 1000));
-    step.ifPresent(taken -> nextShard = taken.endShard() % Shards.COUNT);
-    return step.filter(Sweep.Step::frees).map(due -> new Proposal.Sweep(first, due.endShard()));
+    return tables
+        .nextSweep(first, consensus.unixMillis() / 1000)
+        .thenCompose(step -> {
+          step.ifPresent(taken -> nextShard = taken.endShard() % Shards.COUNT);
+          if (step.filter(SweepStep::frees).isPresent()) {
+            return consensus
+                .submit(new Proposal.Sweep(first, step.get().endShard()), PATIENCE)
+                .thenRun(() -> {});
+          }
+          return steps > 1
+              ? sweepFirstDue(steps - 1).thenRun(() -> {})
+              : CompletableFuture.completedFuture(null);
+        });
   }
 }

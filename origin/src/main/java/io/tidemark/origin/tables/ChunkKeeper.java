@@ -1,11 +1,11 @@
 package io.tidemark.origin.tables;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.VersionChain;
 import io.tidemark.core.io.Env;
@@ -36,6 +36,8 @@ public final class ChunkKeeper {
 
   private final Env env;
   private final Bulk chunks;
+  private final Groups held;
+  private final String owner;
   private final Runnable onProgress;
   private final SnapshotPrefetch prefetch;
   private final Map<ChunkId, Download> fetching = new HashMap<>();
@@ -45,6 +47,13 @@ public final class ChunkKeeper {
 
   /** {@code onProgress} runs on the loop when a manifest has come, or all its chunks are stored. */
   public ChunkKeeper(Env env, Bulk chunks, Runnable onProgress) {
+    this(env, chunks, Groups.ALL, Bulk.VERSIONS_OWNER, onProgress);
+  }
+
+  /** For the chunks of some groups, which it retains in the name of {@code owner}. */
+  public ChunkKeeper(Env env, Bulk chunks, Groups held, String owner, Runnable onProgress) {
+    this.held = held;
+    this.owner = owner;
     this.onProgress = onProgress;
     this.env = env;
     this.chunks = chunks;
@@ -60,7 +69,7 @@ public final class ChunkKeeper {
     prefetch.follow(control.holds());
     // An open download mends the copy, or keeps it known as damaged.
     for (ChunkId manifest : manifests) {
-      if (chunks.isIncomplete(manifest) && stored.remove(manifest)) {
+      if (chunks.isIncomplete(manifest, held) && stored.remove(manifest)) {
         fetch(manifest);
       }
     }
@@ -70,13 +79,18 @@ public final class ChunkKeeper {
     wanted = manifests;
     stored.retainAll(manifests);
     described.keySet().retainAll(manifests);
-    chunks.retain(Bulk.VERSIONS_OWNER, manifests);
+    chunks.retain(owner, manifests);
     for (ChunkId manifest : List.copyOf(fetching.keySet())) {
       if (!manifests.contains(manifest)) {
         Objects.requireNonNull(fetching.remove(manifest)).close();
       }
     }
     manifests.forEach(this::fetch);
+  }
+
+  /** Stops, and retains nothing more. On the loop. */
+  public void close() {
+    keep(Control.EMPTY);
   }
 
   private void fetch(ChunkId manifest) {
@@ -87,7 +101,7 @@ public final class ChunkKeeper {
         || fetching.containsKey(manifest)) {
       return;
     }
-    Download download = chunks.fetch(manifest, Chunks.Fetch.TABLE, _ -> true);
+    Download download = chunks.fetchKept(manifest, held);
     fetching.put(manifest, download);
     download.manifest().thenAcceptAsync(read -> describe(manifest, read), env.loop());
     download
@@ -155,6 +169,6 @@ public final class ChunkKeeper {
 
   /** Those of them that are not known to have been damaged since. Safe on any thread. */
   public Set<ChunkId> intact() {
-    return stored.stream().filter(id -> !chunks.isIncomplete(id)).collect(Collectors.toSet());
+    return stored.stream().filter(id -> !chunks.isIncomplete(id, held)).collect(Collectors.toSet());
   }
 }

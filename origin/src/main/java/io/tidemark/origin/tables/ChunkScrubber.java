@@ -7,6 +7,7 @@ import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Control;
@@ -25,7 +26,11 @@ import java.util.stream.Stream;
  * @param intact the manifests that are whole here, as far as is known
  */
 public record ChunkScrubber(
-    Env env, Bulk chunks, Supplier<Control> control, Supplier<Set<ChunkId>> intact) {
+    Env env,
+    Bulk chunks,
+    Supplier<Groups> held,
+    Supplier<Control> control,
+    Supplier<Set<ChunkId>> intact) {
   /** Between passes, and before the first, since a start reads everything back. */
   public static final Duration REST = Duration.ofSeconds(90);
 
@@ -58,7 +63,15 @@ public record ChunkScrubber(
       none.manifest()
           .whenComplete((manifest, failure) -> {
             none.close();
-            readRest(id, failure == null ? manifest.chunks() : List.of(), 0, done);
+            readRest(
+                id,
+                failure == null
+                    ? manifest.chunks().stream()
+                        .filter(chunk -> manifest.isKeptFor(held.get(), chunk))
+                        .toList()
+                    : List.of(),
+                0,
+                done);
           });
     } else {
       done.complete(null);

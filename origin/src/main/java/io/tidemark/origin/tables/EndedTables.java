@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EndedTables {
   private final Bulk bulk;
-  private final OriginTables tables;
+  private final TableRows tables;
   private @Nullable CompletableFuture<Map<ChunkId, Manifest.Table>> onDisk;
 
-  public EndedTables(Bulk bulk, OriginTables tables) {
+  public EndedTables(Bulk bulk, TableRows tables) {
     this.bulk = bulk;
     this.tables = tables;
   }

@@ -4,6 +4,7 @@ import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.Point;
 import io.tidemark.core.ShardDigests;
@@ -14,18 +15,18 @@ import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Versions.Staged;
-import io.tidemark.origin.writes.TableChecks;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.OriginReplica;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
+import io.tidemark.store.Sweep;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
 import io.tidemark.store.TableView;
 import io.tidemark.stream.Feed;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,19 +36,20 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The versions in service, in memory, and the candidate: one whose publication has yet to commit.
- * Safe on any thread.
+ * An origin has all their groups, and a table server one of these for each part. Safe on any
+ * thread.
  */
-public final class OriginTables implements TableChecks {
+public final class OriginTables implements TableRows {
   private final Env env;
   private final Supplier<Control> control;
-  private final Placement placement;
-  private final LastLive lastLive;
+  private final Replicas replicas;
+  private final Groups held;
+  private final @Nullable LastLive lastLive;
   private final Function<Version, OriginReplica> load;
   private volatile @Nullable Version candidate;
   private boolean closed;
@@ -69,20 +71,37 @@ public final class OriginTables implements TableChecks {
    */
   public OriginTables(
       Env env, Feed feed, Chunks chunks, LastLive lastLive, Supplier<Control> control) {
+    this(env, feed, chunks, Groups.ALL, lastLive, control);
+  }
+
+  /** For some of the groups. */
+  public OriginTables(
+      Env env,
+      Feed feed,
+      Chunks chunks,
+      Groups held,
+      @Nullable LastLive lastLive,
+      Supplier<Control> control) {
+    this.held = held;
     this.lastLive = lastLive;
     this.env = env;
     this.control = control;
     // The fleet cannot go on without the origins' digest, so there is room for two versions.
     TableSettings one = TableSettings.defaults();
     TableSettings two = one.withMemoryCapBytes(2 * one.memoryCapBytes());
-    load = version -> new OriginReplica(env, feed, chunks, new Table(two, env.clock()), version);
+    load =
+        version -> {
+          var table = new Table(two, env.clock());
+          table.holdGroups(held);
+          return new OriginReplica(env, feed, chunks, table, version);
+        };
     unpublished = new UnpublishedRows(env, feed);
-    placement = new Placement(this::replicaOf);
+    replicas = new Replicas(this::replicaOf);
     env.loop().execute(this::startAhead);
   }
 
   private void startAhead() {
-    Version last = lastLive.version();
+    Version last = lastLive == null ? null : lastLive.version();
     if (last != null) {
       headStart = load.apply(last);
       headStart.startAhead();
@@ -99,7 +118,7 @@ public final class OriginTables implements TableChecks {
     return early;
   }
 
-  /** Stops loading the last live version, if that keeps any of these on the disk. */
+  @Override
   public void letGo(Set<ChunkId> manifests) {
     env.loop()
         .execute(() -> {
@@ -117,11 +136,7 @@ public final class OriginTables implements TableChecks {
     }
   }
 
-  /**
-   * Loads and drops versions to match the control state.
-   *
-   * @param arriving builds that are on their way to a majority, of which the last is staged
-   */
+  @Override
   public void reconcile(List<Version> arriving) {
     env.loop().execute(() -> reconcileOnLoop(arriving));
   }
@@ -157,7 +172,9 @@ public final class OriginTables implements TableChecks {
     }
     arrange(wanted, now);
     dropHeadStart();
-    Optional.ofNullable(wanted.get(live(now))).ifPresent(lastLive::note);
+    if (lastLive != null) {
+      Optional.ofNullable(wanted.get(live(now))).ifPresent(lastLive::note);
+    }
   }
 
   /** A build that came to nothing must not make a rollback slow. It leaves room for a table. */
@@ -181,7 +198,7 @@ public final class OriginTables implements TableChecks {
 
   /** Writes are checked against the retired table until the live one has loaded. */
   private void arrange(NavigableMap<Long, Version> wanted, Control now) {
-    placement.arrange(wanted, live(now), checked(now).orElse(null));
+    replicas.arrange(wanted, live(now), checked(now).orElse(null));
   }
 
   /**
@@ -239,14 +256,15 @@ public final class OriginTables implements TableChecks {
     return Objects.requireNonNull(inService.snapshot()).position();
   }
 
-  boolean hasLoaded(long version) {
-    return placement.replicas().stream().anyMatch(replica -> replica.hasLoaded(version));
+  @Override
+  public boolean hasLoaded(long version) {
+    return replicas.all().stream().anyMatch(replica -> replica.hasLoaded(version));
   }
 
-  /** See {@link OriginReplica#anomalies}. */
+  @Override
   public OptionalLong anomalies(long version) {
     return published(version, control.get())
-        ? placement.replicas().stream()
+        ? replicas.all().stream()
             .flatMapToLong(replica -> replica.anomalies(version).stream())
             .max()
         : OptionalLong.empty();
@@ -272,8 +290,8 @@ public final class OriginTables implements TableChecks {
     return version != null && version.chain() != null && version.chain().last().equals(link);
   }
 
-  /** The candidate's digest beside its base's, once it has been reached by this very delta. */
-  CompletableFuture<Optional<Staged>> staged(long number, Transfer delta) {
+  @Override
+  public CompletableFuture<Optional<Staged>> staged(long number, Transfer delta) {
     return CompletableFuture.supplyAsync(
         () ->
             endsWith(candidate, delta)
@@ -298,14 +316,14 @@ public final class OriginTables implements TableChecks {
   }
 
   private Stream<OriginReplica> loadedReplicas() {
-    return placement.replicas().stream().filter(replica -> replica.table().loaded());
+    return replicas.all().stream().filter(replica -> replica.table().loaded());
   }
 
   private Optional<OriginReplica> checked(Control now) {
     long live = live(now);
     OriginReplica newest = null;
     long newestVersion = 0;
-    for (OriginReplica replica : placement.replicas()) {
+    for (OriginReplica replica : replicas.all()) {
       long version = replica.table().loaded() ? replica.table().version() : 0;
       if (version > newestVersion && version <= live && published(version, now)) {
         newest = replica;
@@ -325,19 +343,24 @@ public final class OriginTables implements TableChecks {
 
   @Override
   public List<StateDigest> digestsAt(long position) {
+    return digestsAt(position, control.get().roster().sliceEnds());
+  }
+
+  /** The same, split where these runs of groups end. */
+  public List<StateDigest> digestsAt(long position, long ends) {
     Control now = control.get();
-    return allDigestsAt(position, control.get().roster().sliceEnds()).stream()
+    return allDigestsAt(position, ends).stream()
         .filter(digest -> published(digest.version(), now))
         .toList();
   }
 
-  /** As {@link #digestsAt}, with the candidate's too: for comparing, never for votes. */
+  @Override
   public List<StateDigest> allDigestsAt(long position) {
     return allDigestsAt(position, 0);
   }
 
   private List<StateDigest> allDigestsAt(long position, long sliceEnds) {
-    return placement.replicas().stream()
+    return replicas.all().stream()
         .flatMap(replica -> replica.digestsAt(position, sliceEnds).stream())
         .toList();
   }
@@ -365,8 +388,8 @@ public final class OriginTables implements TableChecks {
     return early != null ? early : liveView();
   }
 
-  /** Pins a version's state, if it is whole here. For a number not yet taken, the candidate's. */
-  CompletableFuture<Optional<ExactState>> scan(long version) {
+  @Override
+  public CompletableFuture<Optional<ExactState>> scan(long version) {
     return CompletableFuture.supplyAsync(
         () -> {
           Control now = control.get();
@@ -377,7 +400,7 @@ public final class OriginTables implements TableChecks {
         env.loop());
   }
 
-  /** A version's shard digests now, if it is whole here. */
+  @Override
   public CompletableFuture<Optional<ShardDigests>> shardDigests(long version) {
     return CompletableFuture.supplyAsync(
         () ->
@@ -388,7 +411,7 @@ public final class OriginTables implements TableChecks {
   }
 
   private <T> Optional<T> fromAny(Function<OriginReplica, @Nullable T> ask) {
-    for (OriginReplica replica : placement.replicas()) {
+    for (OriginReplica replica : replicas.all()) {
       T answer = ask.apply(replica);
       if (answer != null) {
         return Optional.of(answer);
@@ -402,6 +425,7 @@ public final class OriginTables implements TableChecks {
    * check writes. Under a stream of them a table is seldom at the very head, and its own judgement
    * that it has caught up counts too.
    */
+  @Override
   public boolean isLevel(long head) {
     Control now = control.get();
     return live(now) == 0
@@ -416,9 +440,9 @@ public final class OriginTables implements TableChecks {
     return health.version() == version && health.state() != Health.State.DIVERGED;
   }
 
-  /** What is wrong with a table; null if nothing is. */
+  @Override
   public @Nullable String problem() {
-    return placement.replicas().stream()
+    return replicas.all().stream()
         .map(OriginReplica::health)
         .filter(health -> health.state() == Health.State.DIVERGED)
         .map(health ->
@@ -427,13 +451,66 @@ public final class OriginTables implements TableChecks {
         .orElse(null);
   }
 
-  /** A figure of each loaded table, by the version that it serves. */
-  public Map<String, Long> each(ToLongFunction<Table> figure) {
-    var figures = new TreeMap<String, Long>();
-    loadedReplicas()
-        .map(OriginReplica::table)
-        .forEach(table -> figures.put(Long.toString(table.version()), figure.applyAsLong(table)));
-    return figures;
+  @Override
+  public List<TableFigures> figures() {
+    return loadedReplicas().map(replica -> TableFigures.of(replica.table())).toList();
+  }
+
+  @Override
+  public Groups held() {
+    return held;
+  }
+
+  @Override
+  public CompletableFuture<Optional<SweepStep>> nextSweep(int firstShard, long horizonSeconds) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            liveTable()
+                .map(table -> Sweep.next(table, firstShard, horizonSeconds))
+                .map(step -> new SweepStep(step.endShard(), step.frees())),
+        env.loop());
+  }
+
+  /** Only a view says what reads show: the table's own position moves a moment earlier. */
+  public Optional<TableView> openLive(long atLeast) {
+    Optional<TableView> view = liveTable().map(table -> table.newView().open());
+    if (view.isPresent() && view.get().position() < atLeast) {
+      view.get().close();
+      return Optional.empty();
+    }
+    return view;
+  }
+
+  @Override
+  public CompletableFuture<Optional<ReadState>> read(List<byte[]> keys, long atLeast) {
+    return CompletableFuture.completedFuture(openLive(atLeast).map(ViewedState::new));
+  }
+
+  @Override
+  public boolean isDurableElsewhere(Collection<ChunkId> manifests) {
+    return true;
+  }
+
+  @Override
+  public boolean isLostElsewhere(ChunkId manifest) {
+    return false;
+  }
+
+  /** The replica that has loaded a published version. For use on the loop. */
+  public Optional<OriginReplica> holding(long version) {
+    return published(version, control.get())
+        ? loadedReplicas().filter(replica -> replica.hasLoaded(version)).findFirst()
+        : Optional.empty();
+  }
+
+  /** See {@link OriginReplica#stopAt}. On the loop only. */
+  public void stopAt(long position) {
+    replicas.all().forEach(replica -> replica.stopAt(position));
+  }
+
+  /** See {@link OriginReplica#hasForked}. On the loop only. */
+  public boolean hasForked() {
+    return replicas.all().stream().anyMatch(OriginReplica::hasForked);
   }
 
   /** Fault injection for tests and the rig: damages a row of the live table. */
@@ -442,13 +519,14 @@ public final class OriginTables implements TableChecks {
         () -> checked(control.get()).orElseThrow().table().flipByte(key), env.loop());
   }
 
+  @Override
   public CompletableFuture<Void> close() {
     return CompletableFuture.runAsync(
         () -> {
           closed = true;
           unpublished.close();
           dropHeadStart();
-          placement.arrange(new TreeMap<>(), 0, null);
+          replicas.arrange(new TreeMap<>(), 0, null);
         },
         env.loop());
   }

@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 public record OriginVersions(
     ControlState state,
     CommandSender proposer,
-    OriginTables tables,
+    TableRows tables,
     Bulk bulk,
     Peers peers,
     LostTables lost,
@@ -117,7 +118,7 @@ public record OriginVersions(
 
   @Override
   public boolean isLost(ChunkId manifest) {
-    return lost.contains(manifest);
+    return lost.contains(manifest) || tables.isLostElsewhere(manifest);
   }
 
   @Override
@@ -300,7 +301,7 @@ public record OriginVersions(
     return poll(
             "a majority of the origins to store the chunks",
             () -> {
-              if (manifests.stream().noneMatch(bulk::isIncomplete)) {
+              if (manifests.stream().noneMatch(id -> bulk.isIncomplete(id, tables.held()))) {
                 intactAt.set(nanos());
               } else if (nanos() - intactAt.get() > REPAIR.toNanos()) {
                 throw new UncheckedIOException(
@@ -320,10 +321,14 @@ public record OriginVersions(
                     .holds()
                     .get(shipment.name())
                     .ifPresent(hold -> all.addAll(hold.versionManifests()));
-                return Optional.of(all).filter(peers::durable);
+                return Optional.of(all).filter(this::isDurable);
               });
             })
         .thenAccept(_ -> {});
+  }
+
+  private boolean isDurable(Collection<ChunkId> manifests) {
+    return peers.durable(manifests) && tables.isDurableElsewhere(manifests);
   }
 
   @Override
@@ -354,13 +359,13 @@ public record OriginVersions(
           kept.retainAll(state.control().committedManifests());
           kept.removeIf(this::isLost);
           return completedFuture(
-              Optional.of(version).filter(_ -> kept.isEmpty() || peers.durable(kept)));
+              Optional.of(version).filter(_ -> kept.isEmpty() || isDurable(kept)));
         });
   }
 
   @Override
   public CompletableFuture<?> preload(long number, long position) {
-    if (history().live().isPresent()) {
+    if (history().live().isPresent() || !tables.held().isAll()) {
       return completedFuture(null);
     }
     long deadline = nanos() + FIRST_LOAD.toNanos();

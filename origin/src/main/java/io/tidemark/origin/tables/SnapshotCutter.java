@@ -1,18 +1,15 @@
 package io.tidemark.origin.tables;
 
-import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.VersionChain;
+import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.fleet.OriginStanding;
-import io.tidemark.replica.ExactState;
-import io.tidemark.replica.SnapshotWriter;
 import io.tidemark.store.Shrinking;
-import io.tidemark.store.Table;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.history.LostLog;
 import java.time.Duration;
@@ -53,8 +50,7 @@ public final class SnapshotCutter {
 
   private final OriginVersions versions;
   private final OriginFeed feed;
-  private final Chunks chunks;
-  private final CutRoom room;
+  private final Snapshots snapshots;
   private final Env env;
   private final ControlSettings settings;
   private final LastShrinking shrinking;
@@ -70,17 +66,16 @@ public final class SnapshotCutter {
   public SnapshotCutter(
       OriginVersions versions,
       OriginFeed feed,
-      Chunks chunks,
-      CutRoom room,
+      Snapshots snapshots,
+      Disk disk,
       Env env,
       ControlSettings settings) {
     this.versions = versions;
     this.feed = feed;
-    this.chunks = chunks;
-    this.room = room;
+    this.snapshots = snapshots;
     this.env = env;
     this.settings = settings;
-    this.shrinking = new LastShrinking(room.disk());
+    this.shrinking = new LastShrinking(disk);
   }
 
   /**
@@ -89,10 +84,7 @@ public final class SnapshotCutter {
    * @param turn how many origins get their time to do it first: see {@link #turn}
    */
   public CompletableFuture<?> cutIfDue(int turn) {
-    versions
-        .tables()
-        .each(Table::rowBytes)
-        .forEach((number, size) -> sizes.put(Long.valueOf(number), size));
+    versions.tables().figures().forEach(table -> sizes.put(table.version(), table.rowBytes()));
     sizes.keySet().removeIf(number -> versions.history().get(number).isEmpty());
     long wallMillis = versions.wallMillis().getAsLong();
     // Changes that are lost from the log are still in the table, until the next restart.
@@ -174,7 +166,8 @@ public final class SnapshotCutter {
             .mapToLong(Transfer::position)
             .max();
     long seen =
-        versions.tables().each(Table::shrunkAt).values().stream()
+        versions.tables().figures().stream()
+            .mapToLong(TableFigures::shrunkAt)
             .reduce(prunedAt.orElse(0), Math::max);
     long start = chain.snapshot().position();
     return start < shrinking.update(seen, start, feed.head()) || prunedAt.isPresent();
@@ -193,36 +186,24 @@ public final class SnapshotCutter {
 
   /** Cuts a snapshot of this version, whether or not one is due. */
   public CompletableFuture<?> cut(long version) {
-    return versions
-        .exactState(version, 0)
-        .thenComposeAsync(state -> cut(version, state), env.loop());
+    var begun = new CompletableFuture<Long>();
+    return snapshots
+        .cut(version, () -> begun.complete(env.clock().nanos()), snapshot -> add(version, snapshot))
+        .whenComplete((_, _) -> begun.thenAccept(this::restAfter));
   }
 
-  private CompletableFuture<?> cut(long version, ExactState state) {
-    long started = env.clock().nanos();
-    var shipment = Shipment.draw(env.random());
-    return env.offload(room::allowance)
-        .thenCompose(allowance -> {
-          Chunks.Writer writer = chunks.write();
-          return SnapshotWriter.write(env, state, writer, 1, allowance)
-              .thenCompose(snapshot -> add(version, shipment, snapshot))
-              .whenCompleteAsync((_, _) -> writer.close(), env.workers());
-        })
-        .whenComplete((_, _) -> {
-          state.scan().close();
-          long now = env.clock().nanos();
-
-          restUntilNanos = now + Math.max(leastRestNanos(), REST_FACTOR * (now - started));
-        });
+  private void restAfter(long startedNanos) {
+    long now = env.clock().nanos();
+    restUntilNanos = now + Math.max(leastRestNanos(), REST_FACTOR * (now - startedNanos));
   }
 
-  private CompletableFuture<?> add(long version, Shipment shipment, Transfer snapshot) {
+  private CompletableFuture<?> add(long version, Transfer snapshot) {
     Command add =
         versions.hasLostChain(version)
             ? new Command.ReplaceSnapshot(version, snapshot)
             : new Command.AddSnapshot(version, snapshot);
     return versions
-        .replicate(shipment, List.of(snapshot.manifest()))
+        .replicate(Shipment.draw(env.random()), List.of(snapshot.manifest()))
         .thenCompose(_ -> versions.proposer().propose(add))
         .thenRun(() ->
             LOG.info("version {}: fresh snapshot at position {}", version, snapshot.position()));

@@ -74,7 +74,7 @@ final class CounterWindows {
 
   private Map<byte[], Long> deadlinesBefore(RowWrite own) {
     var counters = new TreeMap<byte[], Long>(Arrays::compareUnsigned);
-    List<RowWrite> earlier = recent.before(own);
+    List<RowWrite> earlier = recent.before(own, view.position());
     Row live = !earlier.isEmpty() && earlier.getFirst().replaces() ? null : view.get(own.key);
     for (Change change : own.changes) {
       if (change.op() == Change.Op.INCREMENT) {

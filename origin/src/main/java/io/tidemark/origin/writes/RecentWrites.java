@@ -53,7 +53,6 @@ final class RecentWrites {
   private long missedThrough;
   private long passedBytes;
 
-  /** Every change after this position is here. */
   private long after;
 
   RecentWrites(MemoryBudget.Share memory) {
@@ -89,6 +88,7 @@ final class RecentWrites {
       missed(receipt.after());
       savedThrough = receipt.after() + receipt.count();
       entry.through = savedThrough;
+      entry.rows.forEach(row -> row.through = entry.through);
     }
   }
 
@@ -170,6 +170,16 @@ final class RecentWrites {
     return missedThrough;
   }
 
+  /** Every change after this position is here. */
+  long after() {
+    return after;
+  }
+
+  /** Each write up to this position is known to be saved, and where. */
+  long savedThrough() {
+    return savedThrough;
+  }
+
   boolean isEmpty() {
     return entries.isEmpty();
   }
@@ -179,14 +189,16 @@ final class RecentWrites {
     return costs.getOrDefault(writer, 0L);
   }
 
-  /** The writes to the same row, oldest first, from the last that replaces it. */
-  List<RowWrite> before(RowWrite next) {
+  /** The writes to the same row after a position, oldest first, from the last that replaces it. */
+  List<RowWrite> before(RowWrite next, long position) {
     RowWrite write = newest.get(next);
     if (write == null) {
       return List.of();
     }
     var found = new ArrayList<RowWrite>();
-    for (; write != null; write = write.replaces() ? null : write.older) {
+    for (;
+        write != null && write.through > position;
+        write = write.replaces() ? null : write.older) {
       found.add(write);
     }
     Collections.reverse(found);

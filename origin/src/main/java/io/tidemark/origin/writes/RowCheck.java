@@ -2,7 +2,6 @@ package io.tidemark.origin.writes;
 
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.RowDraft;
 import io.tidemark.core.RowEditor;
@@ -11,18 +10,14 @@ import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import io.tidemark.origin.ledger.Proposal;
-import io.tidemark.store.Row;
-import io.tidemark.store.TableView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,15 +33,16 @@ final class RowCheck implements AutoCloseable {
   /** Of a larger row, only what the write names is kept. */
   private static final int KEPT_ROW_BYTES = 2048;
 
-  /** Looking a tag up takes about as long as reading this much of a row. */
-  private static final int LOOKUP_BYTES = 512;
-
   /**
    * A row that could go wrong.
    *
    * @param nearLimit whether its size could, and not only its counters
    */
-  private record Risk(RowWrite own, List<RowWrite> earlier, boolean nearLimit) {}
+  private record Risk(RowWrite own, List<RowWrite> earlier, boolean nearLimit) {
+    boolean isReplaced() {
+      return !earlier.isEmpty() && earlier.getFirst().replaces();
+    }
+  }
 
   /**
    * A row being tried.
@@ -68,7 +64,7 @@ final class RowCheck implements AutoCloseable {
   }
 
   private final Proposal.Save save;
-  private final @Nullable TableView view;
+  private final @Nullable CheckedRows table;
   private final RowWrite.Grouped grouped;
   private final BitSet overgrown;
   private final List<Risk> risks = new ArrayList<>();
@@ -76,12 +72,12 @@ final class RowCheck implements AutoCloseable {
   private long checkBytes;
 
   /**
-   * @param view open, and closed with this; null to check against an empty table
-   * @param recent trimmed to the view's position
+   * @param table closed with this; null to check against an empty table
+   * @param recent leads from each row's position to the head
    */
-  RowCheck(WriteSurvey survey, @Nullable TableView view, RecentWrites recent) {
+  RowCheck(WriteSurvey survey, @Nullable CheckedRows table, RecentWrites recent) {
     this.save = survey.save();
-    this.view = view;
+    this.table = table;
     grouped = survey.grouped();
     overgrown = survey.overgrown();
     long safeBytes = Limits.ROW_BYTES - survey.slackBytes(recent);
@@ -90,7 +86,7 @@ final class RowCheck implements AutoCloseable {
       long bytes = own.bytes() + survey.liveBytes()[i];
       applyBytes += ROW_OVERHEAD_BYTES + bytes;
       if (own.increments() || own.setsTags()) {
-        List<RowWrite> earlier = recent.before(own);
+        List<RowWrite> earlier = recent.before(own, table == null ? 0 : table.position(own));
         for (RowWrite write : earlier) {
           bytes += write.bytes();
         }
@@ -102,8 +98,12 @@ final class RowCheck implements AutoCloseable {
     }
   }
 
-  private @Nullable Row live(RowWrite row) {
-    return view == null ? null : view.get(row.key);
+  /** The rows of which {@link #run} reads every tag. */
+  List<RowWrite> readWhole() {
+    return risks.stream()
+        .filter(risk -> risk.nearLimit && !risk.isReplaced())
+        .map(Risk::own)
+        .toList();
   }
 
   /** What the write costs a table: its own size, and its rows' once. */
@@ -184,7 +184,7 @@ final class RowCheck implements AutoCloseable {
 
   /** At the time by which the table hides its own tags. */
   private Change timed(Change change) {
-    return view == null ? change : change.at(view.time());
+    return table == null ? change : change.at(table.time());
   }
 
   private boolean passes(Risk risk) {
@@ -199,10 +199,9 @@ final class RowCheck implements AutoCloseable {
   }
 
   private Trial trial(Risk risk) {
-    boolean replaced = !risk.earlier.isEmpty() && risk.earlier.getFirst().replaces();
-    Row live = replaced ? null : live(risk.own);
-    Set<byte[]> counters = risk.nearLimit ? null : counters(risk.own);
-    RowDraft draft = live == null ? RowDraft.absent() : RowDraft.of(tags(live, counters));
+    Set<byte[]> counters = risk.nearLimit ? null : risk.own.counters();
+    byte[] live = table == null || risk.isReplaced() ? null : table.tags(risk.own, counters);
+    RowDraft draft = live == null ? RowDraft.absent() : RowDraft.of(live);
     var trial = new Trial(draft, counters);
     for (RowWrite write : risk.earlier) {
       for (Change change : write.changes) {
@@ -211,38 +210,10 @@ final class RowCheck implements AutoCloseable {
         }
       }
     }
-    if (live != null && live.tagsLength() > KEPT_ROW_BYTES) {
+    if (live != null && live.length > KEPT_ROW_BYTES) {
       draft.narrowTo(risk.own.changes);
     }
     return trial;
-  }
-
-  /** The encoded tags that a trial needs: just the counters, unless they are many or not given. */
-  private static byte[] tags(Row live, @Nullable Set<byte[]> counters) {
-    if (counters == null || counters.size() > 2 + live.tagsLength() / LOOKUP_BYTES) {
-      var tags = new byte[live.tagsLength()];
-      live.copyTags(tags);
-      return tags;
-    }
-    var tags = new Encoder();
-    for (byte[] name : counters) {
-      byte[] value = live.tag(name);
-      if (value != null) {
-        tags.bytes(name).bytes(value);
-      }
-    }
-    return tags.toBytes();
-  }
-
-  private static Set<byte[]> counters(RowWrite write) {
-    var names = new TreeSet<byte[]>(Arrays::compareUnsigned);
-    for (Change change : write.changes) {
-      TagCursor tag = change.tags().cursor();
-      if (change.op() == Change.Op.INCREMENT && tag.next()) {
-        names.add(tag.name());
-      }
-    }
-    return names;
   }
 
   /**
@@ -271,8 +242,8 @@ final class RowCheck implements AutoCloseable {
 
   @Override
   public void close() {
-    if (view != null) {
-      view.close();
+    if (table != null) {
+      table.close();
     }
   }
 }

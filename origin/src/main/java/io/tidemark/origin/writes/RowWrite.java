@@ -3,12 +3,15 @@ package io.tidemark.origin.writes;
 import io.tidemark.core.Change;
 import io.tidemark.core.Deadlines;
 import io.tidemark.core.Shards;
+import io.tidemark.core.TagCursor;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one write does to one row. Two are equal if they are for the same key. */
@@ -31,6 +34,9 @@ final class RowWrite implements Comparable<RowWrite> {
   @Nullable RowWrite older;
 
   @Nullable RowWrite newer;
+
+  /** Where its write ends in the log, once that is known. */
+  long through = Long.MAX_VALUE;
 
   private final int hash;
   private long bytes;
@@ -82,6 +88,18 @@ final class RowWrite implements Comparable<RowWrite> {
 
   boolean increments() {
     return increments;
+  }
+
+  /** The names that it increments, in order. */
+  Set<byte[]> counters() {
+    var names = new TreeSet<byte[]>(Arrays::compareUnsigned);
+    for (Change change : changes) {
+      TagCursor tag = change.tags().cursor();
+      if (change.op() == Change.Op.INCREMENT && tag.next()) {
+        names.add(tag.name());
+      }
+    }
+    return names;
   }
 
   boolean setsTags() {

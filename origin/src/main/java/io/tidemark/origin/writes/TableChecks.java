@@ -23,4 +23,9 @@ public interface TableChecks {
   default @Nullable TableView viewForWrites() {
     return liveView();
   }
+
+  /** Where the rows are if they are not here, in which case there is no view. */
+  default @Nullable RemoteRows remote() {
+    return null;
+  }
 }

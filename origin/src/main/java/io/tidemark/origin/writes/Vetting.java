@@ -1,6 +1,7 @@
 package io.tidemark.origin.writes;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Failures;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Clock;
 import io.tidemark.origin.ledger.IdempotencyKey;
@@ -12,7 +13,11 @@ import io.tidemark.store.NotReadyException;
 import io.tidemark.store.TableView;
 import io.tidemark.store.ViewExpiredException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -29,20 +34,17 @@ final class Vetting {
   /** A survey whose sizes may be further off than this is made again. */
   private static final long MAX_SLACK_BYTES = 64 << 10;
 
-  private static final Outcome.Refused TABLE_BEHIND =
-      new Outcome.Refused(
-          Reason.TABLE_BEHIND,
-          "the leader's table is loading or behind, so changes to tags cannot be checked yet; send the same write again");
+  private static final String OWN_TABLE_BEHIND = "the leader's table is loading or behind";
 
   /**
    * A check that is ready to run, on any one thread.
    *
-   * @param blind whether it lacks a table that exists
+   * @param lack why it lacks a table that exists; null if it does not
    */
-  record Check(Proposal.Save save, RowCheck rows, boolean blind) {
+  record Check(Proposal.Save save, RowCheck rows, @Nullable String lack) {
     /** Whether it can only turn the write down, for want of the table. */
     boolean isFutile() {
-      return blind && !(save.claim() instanceof IdempotencyKey.Copied) && needsRows(save);
+      return lack != null && isChecked(save);
     }
   }
 
@@ -52,6 +54,10 @@ final class Vetting {
   private final WriterQueues.Applied applied;
   private final WindowOpeners openers;
   private boolean wasHeld;
+
+  /** Those of the writes whose turn has come. The recent writes are kept for their answers. */
+  private final Set<RowFetch> awaited = new HashSet<>();
+
   private volatile long tablelessAtNanos;
 
   Vetting(
@@ -70,6 +76,13 @@ final class Vetting {
 
   /** Forgets the writes that the table shows, and tells whether it is working through the rest. */
   boolean follow() {
+    RemoteRows remote = tables.remote();
+    if (remote != null) {
+      long shown = Math.min(remote.position(), recent.savedThrough());
+      recent.trim(
+          awaited.stream().mapToLong(RowFetch::atLeast).reduce(shown, Math::min), clock.nanos());
+      return true;
+    }
     return unlessTableFails(
         () -> {
           try (TableView view = open(TableView::open)) {
@@ -81,14 +94,56 @@ final class Vetting {
 
   /** Does part of a later {@link #prepare} now. Null if there is no table to do it with. */
   @Nullable WriteSurvey survey(Proposal.Save save) {
+    if (tables.remote() != null) {
+      return null;
+    }
     return unlessTableFails(
             () -> {
               try (TableView view = open(TableView::open)) {
-                return Optional.ofNullable(view).map(open -> WriteSurvey.of(save, open, recent));
+                return Optional.ofNullable(view)
+                    .map(open -> WriteSurvey.of(save, new ViewRows(open), recent));
               }
             },
             Optional::<WriteSurvey>empty)
         .orElse(null);
+  }
+
+  /** Starts to get a write's rows, if they are on other machines. It must be {@link #forget}ten. */
+  @Nullable RowFetch fetch(Proposal.Save save) {
+    RemoteRows remote = tables.remote();
+    return remote == null
+        ? null
+        : new RowFetch(
+            remote,
+            isChecked(save) ? RowWrite.group(save).rows() : List.of(),
+            recent,
+            clock.nanos());
+  }
+
+  void forget(@Nullable RowFetch fetch) {
+    awaited.remove(fetch);
+  }
+
+  /** A check against fetched rows; null while they are awaited. */
+  @Nullable Check prepare(Proposal.Save save, RowFetch fetch) {
+    awaited.add(fetch);
+    follow();
+    try {
+      CheckedRows rows = fetch.rows(recent, clock.nanos());
+      if (rows == null) {
+        return null;
+      }
+      var check = new RowCheck(WriteSurvey.of(save, rows, recent), rows, recent);
+      return !isChecked(save) || fetch.hasWhole(check.readWhole(), rows, recent)
+          ? new Check(save, check, null)
+          : null;
+    } catch (NotReadyException e) {
+      return blind(save, Failures.describe(e));
+    }
+  }
+
+  private Check blind(Proposal.Save save, String lack) {
+    return new Check(save, new RowCheck(WriteSurvey.of(save, null, recent), null, recent), lack);
   }
 
   /** The check must be run, or its rows closed. */
@@ -103,12 +158,13 @@ final class Vetting {
         () -> {
           Proposal.Save save = held ? inWindows(sent, heldSeconds) : sent;
           TableView view = open(TableView::open);
+          CheckedRows rows = view == null ? null : new ViewRows(view);
           try {
             WriteSurvey survey =
                 (!held && ahead != null && ahead.slackBytes(recent) <= MAX_SLACK_BYTES)
                     ? ahead
-                    : WriteSurvey.of(save, view, recent);
-            return new Check(save, new RowCheck(survey, view, recent), false);
+                    : WriteSurvey.of(save, rows, recent);
+            return new Check(save, new RowCheck(survey, rows, recent), null);
           } catch (RuntimeException e) {
             if (view != null) {
               view.close();
@@ -116,8 +172,7 @@ final class Vetting {
             throw e;
           }
         },
-        () ->
-            new Check(sent, new RowCheck(WriteSurvey.of(sent, null, recent), null, recent), true));
+        () -> blind(sent, OWN_TABLE_BEHIND));
   }
 
   private Proposal.Save inWindows(Proposal.Save save, long heldSeconds) {
@@ -161,17 +216,25 @@ final class Vetting {
         return check.save;
       }
       return check.isFutile()
-          ? unchecked(check.save)
-          : unlessTableFails(rows::run, () -> unchecked(check.save));
+          ? unchecked(check)
+          : unlessTableFails(rows::run, () -> unchecked(check));
     }
   }
 
-  private Proposal unchecked(Proposal.Save save) {
+  private Proposal unchecked(Check check) {
+    Proposal.Save save = check.save;
     if (!needsRows(save)) {
       return save;
     }
     tablelessAtNanos = clock.nanos();
-    return new Proposal.Decline(save.claim(), TABLE_BEHIND);
+    String why =
+        Objects.requireNonNullElse(check.lack, OWN_TABLE_BEHIND)
+            + ", so changes to tags cannot be checked yet; send the same write again";
+    return new Proposal.Decline(save.claim(), new Outcome.Refused(Reason.TABLE_BEHIND, why));
+  }
+
+  private static boolean isChecked(Proposal.Save save) {
+    return !(save.claim() instanceof IdempotencyKey.Copied) && needsRows(save);
   }
 
   /** An increment could overwrite a non-number, and new tags could overfill their row. */

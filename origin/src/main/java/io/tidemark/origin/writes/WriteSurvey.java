@@ -1,10 +1,7 @@
 package io.tidemark.origin.writes;
 
-import io.tidemark.core.Limits;
 import io.tidemark.core.Shards;
 import io.tidemark.origin.ledger.Proposal;
-import io.tidemark.store.Row;
-import io.tidemark.store.TableView;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,25 +19,19 @@ record WriteSurvey(
     int[] liveBytes,
     long passedBytes,
     BitSet overgrown) {
-  /** The row limit counts only live tags, so this bounds the rest. */
-  private static final int EXPIRED_BYTES = Limits.ROW_BYTES / 4;
-
   /**
-   * @param view open; null for an empty table
-   * @param recent trimmed to the view's position
+   * @param table null for an empty one
+   * @param recent leads from each row's position to the head
    */
-  static WriteSurvey of(Proposal.Save save, @Nullable TableView view, RecentWrites recent) {
+  static WriteSurvey of(Proposal.Save save, @Nullable CheckedRows table, RecentWrites recent) {
     RowWrite.Grouped grouped = RowWrite.group(save);
     var liveBytes = new int[grouped.rows().size()];
-    var live = new Row();
     var overgrown = new BitSet(0);
-    for (int i = 0; view != null && i < liveBytes.length; i++) {
-      byte[] key = grouped.rows().get(i).key;
-      liveBytes[i] = view.storedTagsLength(key);
-      if (liveBytes[i] > EXPIRED_BYTES
-          && liveBytes[i] - (view.get(key, 0, key.length, live) ? live.tagsLength() : 0)
-              > EXPIRED_BYTES) {
-        overgrown.set(Shards.of(Shards.hash(key, 0, key.length)));
+    for (int i = 0; table != null && i < liveBytes.length; i++) {
+      RowWrite row = grouped.rows().get(i);
+      liveBytes[i] = table.storedBytes(row);
+      if (liveBytes[i] > ViewRows.EXPIRED_BYTES && table.isOvergrown(row)) {
+        overgrown.set(Shards.of(row.key));
       }
     }
     return new WriteSurvey(save, grouped, liveBytes, recent.passedBytes(), overgrown);

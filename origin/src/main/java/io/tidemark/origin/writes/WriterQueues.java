@@ -156,6 +156,7 @@ public final class WriterQueues {
     final long atNanos;
     final CompletableFuture<Outcome> result = new CompletableFuture<>();
     @Nullable WriteSurvey survey;
+    @Nullable RowFetch fetch;
     boolean inTurn;
 
     /** When its first try came; null until it has had to wait for a followed cluster's copy. */
@@ -367,6 +368,7 @@ public final class WriterQueues {
     } else if (queue.bytes > WRITER_QUEUE_BYTES) {
       decline(next, OWN_BACKLOG);
     } else {
+      next.fetch = vetting.fetch(next.save);
       queue.waiting.add(next);
       queue.bytes += next.weight;
     }
@@ -457,8 +459,12 @@ public final class WriterQueues {
       awaitingWorker.add(queue);
       return false;
     }
-    Vetting.Check check = vetting.prepare(first.save, first.survey);
-    if (check.isFutile() && clock.nanos() - first.atNanos < TABLE_PATIENCE.toNanos()) {
+    Vetting.Check check =
+        first.fetch != null
+            ? vetting.prepare(first.save, first.fetch)
+            : vetting.prepare(first.save, first.survey);
+    if (check == null
+        || (check.isFutile() && clock.nanos() - first.atNanos < TABLE_PATIENCE.toNanos())) {
       lookAgain(queue);
       return false;
     }
@@ -629,6 +635,7 @@ public final class WriterQueues {
   private Waiting take(Queue queue) {
     Waiting first = queue.waiting.remove();
     queue.bytes -= first.weight;
+    vetting.forget(first.fetch);
     return first;
   }
 

@@ -37,7 +37,6 @@ import io.tidemark.simkit.LogHead;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Scan;
-import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.StreamSettings;
@@ -51,6 +50,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,7 +107,7 @@ class OriginTablesTest {
     commit(tuesday, 0);
     assertThat(tables.digestsAt(head.position())).map(StateDigest::version).containsExactly(1L, 2L);
     sim.runFor(SOON);
-    assertThat(tables.each(Table::rows)).containsOnlyKeys("1");
+    assertThat(rowsByVersion()).containsOnlyKeys("1");
     assertThat(night()).isEqualTo("monday");
     try (Scan scan = sim.await(tables.scan(2), SOON).orElseThrow().scan()) {
       Digest expected = digest(tuesday);
@@ -184,7 +184,7 @@ class OriginTablesTest {
 
     Built wednesday = build("wednesday");
     sim.runFor(SOON);
-    assertThat(tables.each(Table::rows)).containsOnlyKeys("2");
+    assertThat(rowsByVersion()).containsOnlyKeys("2");
     commit(wednesday, 0);
     promote(3);
     assertThat(votedFor).containsExactly(2L, 3L);
@@ -200,7 +200,7 @@ class OriginTablesTest {
     assertThat(votedFor).containsExactly(1L, 2L, 3L);
     promote(3);
     assertThat(votedFor).containsExactly(3L);
-    assertThat(tables.each(Table::rows)).containsOnlyKeys("3");
+    assertThat(rowsByVersion()).containsOnlyKeys("3");
   }
 
   @Test
@@ -464,5 +464,10 @@ class OriginTablesTest {
             });
     return new OriginVersions(
         state, proposer, tables, bulk, peers, new LostTables(), null, () -> 0, env);
+  }
+
+  private Map<String, Long> rowsByVersion() {
+    return tables.figures().stream()
+        .collect(Collectors.toMap(table -> Long.toString(table.version()), TableFigures::rows));
   }
 }

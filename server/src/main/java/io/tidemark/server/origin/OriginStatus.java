@@ -7,12 +7,14 @@ import io.tidemark.formats.Json;
 import io.tidemark.node.Metrics;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.member.Member;
-import io.tidemark.origin.tables.OriginTables;
-import io.tidemark.store.Table;
+import io.tidemark.origin.tables.TableFigures;
+import io.tidemark.origin.tables.TableRows;
 import io.tidemark.stream.OriginFeed;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What an origin says of itself, in {@code /v1/status} and in its metrics. */
@@ -21,7 +23,7 @@ record OriginStatus(
     Consensus consensus,
     OriginFeed feed,
     Bulk bulk,
-    OriginTables tables,
+    TableRows tables,
     Supplier<@Nullable String> awaited) {
   private String reason() {
     String closed = awaited.get();
@@ -57,6 +59,15 @@ record OriginStatus(
     return sent;
   }
 
+  /** A figure of each loaded table, by the version that it serves. */
+  private Map<String, Long> each(ToLongFunction<TableFigures> figure) {
+    var figures = new TreeMap<String, Long>();
+    tables
+        .figures()
+        .forEach(table -> figures.put(Long.toString(table.version()), figure.applyAsLong(table)));
+    return figures;
+  }
+
   /** Those that all tables have in common. */
   void registerRaft(Metrics metrics) {
     metrics.gauge("origin_leader", "1 on the Raft leader.", () -> consensus.isLeader() ? 1 : 0);
@@ -78,16 +89,16 @@ record OriginStatus(
         "origin_table_rows",
         "Rows in each table in service.",
         "version",
-        () -> tables.each(Table::rows));
+        () -> each(TableFigures::rows));
     metrics.gauge(
         "origin_table_memory_bytes",
         "Memory of each table in service.",
         "version",
-        () -> tables.each(Table::memoryBytes));
+        () -> each(TableFigures::memoryBytes));
     metrics.gauge(
         "origin_table_anomalies",
         "Changes since loading that incremented a non-number, overflowed or passed the row limit.",
         "version",
-        () -> tables.each(Table::anomalies));
+        () -> each(TableFigures::anomalies));
   }
 }

@@ -121,7 +121,7 @@ final class ServedTable {
             versions,
             origin.feed(),
             origin.tableChunks(),
-            origin.tables()::liveView,
+            origin.rows()::liveView,
             new ConsensusSources(origin, awaitsRestore, new FeedProgress(consensus, state)),
             new ControlErasures(state, proposer),
             consensus::lastChanges,
@@ -171,7 +171,7 @@ final class ServedTable {
             consensus,
             origin.feed(),
             origin.bulk(),
-            origin.tables(),
+            origin.rows(),
             seeds::awaited);
 
     seeds.register(http);
@@ -195,7 +195,7 @@ final class ServedTable {
     http.post(
         "/v1/read",
         Permission.READ,
-        new Lookups(versions, origin.tables(), consensus, SystemClock.INSTANCE)::read);
+        new Lookups(versions, origin.rows(), consensus, SystemClock.INSTANCE)::read);
     new StatusRoutes(observer, timeline, proposer, () -> namedObservers(all)).register(http);
 
     new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed).register(http);

@@ -129,7 +129,12 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
   private TableDefinition find(TableDirectory in, TableName name) {
     return name.isDefault()
         ? new TableDefinition(
-            TableDefinition.DEFAULT, name, Objects.requireNonNull(consensus().logId()), true, false)
+            TableDefinition.DEFAULT,
+            name,
+            Objects.requireNonNull(consensus().logId()),
+            true,
+            false,
+            false)
         : in.get(name).orElseThrow(() -> ApiException.noSuchTable(name));
   }
 

@@ -35,7 +35,10 @@ record Candidates(List<List<Node>> tiers) {
   static Candidates of(Node self, Catalog catalog) {
     List<Node> origins = rank(self, catalog.nodes(Role.ORIGIN));
     var relays = new ArrayList<>(catalog.nodes(Role.RELAY));
-    if (self.role() == Role.RELAY) {
+    if (self.role() == Role.TABLE_SERVER) {
+      // Writes wait for it, and must not come to depend on a relay.
+      return inTiers(List.of(only(origins, self::sameRegion), origins, rank(self, relays)));
+    } else if (self.role() == Role.RELAY) {
       relays.removeIf(relay -> relay.name().equals(self.name()));
       relays.add(self);
     }
@@ -102,7 +105,7 @@ record Candidates(List<List<Node>> tiers) {
     return switch (child.role()) {
       case ORIGIN -> false;
       case RELAY -> parent.role() == Role.ORIGIN || FIXED_ORDER.compare(parent, child) < 0;
-      case SUBSCRIBER -> true;
+      case SUBSCRIBER, TABLE_SERVER -> true;
     };
   }
 

@@ -133,6 +133,11 @@ final class Child implements Link.Receiver {
     }
   }
 
+  /** Whether it is one of many, for which an origin may have no room. */
+  boolean needsAdmission() {
+    return node == null || node.role() == Role.SUBSCRIBER;
+  }
+
   boolean isRelay() {
     return node != null && node.role() == Role.RELAY;
   }

@@ -163,7 +163,7 @@ public final class Children {
   void follow(Child child, boolean asPrimary) {
     standBy(child);
     child.primary = asPrimary;
-    if (self.role() != Role.ORIGIN || child.isRelay()) {
+    if (self.role() != Role.ORIGIN || !child.needsAdmission()) {
       startFeeding(child);
     } else {
       admission.add(child);
@@ -243,7 +243,7 @@ public final class Children {
 
   /** Whether the child waits for room, or would have to if it followed. A relay never does. */
   private boolean isFullFor(Child child) {
-    return child.lane == null && !child.isRelay() && admission.waiting() > 0;
+    return child.lane == null && child.needsAdmission() && admission.waiting() > 0;
   }
 
   private void serveRound(Collection<Child> children) {

@@ -5,7 +5,7 @@ import java.time.Duration;
 
 /**
  * All that differs between a relay and a subscriber as children. Relays are few and many depend on
- * each, so they may spend what thousands of subscribers may not.
+ * each, so they may spend what thousands of subscribers may not. So may table servers.
  *
  * @param takesEveryCopy whether all its parents send it every batch, and not the primary alone
  * @param oneOfMany whether thousands do as it does, so that it turns to the origins only in need
@@ -20,9 +20,13 @@ record Habits(
     Duration rootedWait,
     Duration longestTrialGap) {
   static Habits of(Role role) {
-    return role == Role.RELAY
+    return role != Role.SUBSCRIBER
         ? new Habits(
-            true, false, Duration.ofSeconds(2), Duration.ofMillis(500), Duration.ofSeconds(2))
+            role == Role.RELAY,
+            false,
+            Duration.ofSeconds(2),
+            Duration.ofMillis(500),
+            Duration.ofSeconds(2))
         : new Habits(
             false, true, Duration.ofSeconds(5), Duration.ofSeconds(40), Duration.ofSeconds(30));
   }

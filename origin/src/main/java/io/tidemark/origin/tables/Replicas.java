@@ -14,16 +14,16 @@ import org.jspecify.annotations.Nullable;
  * Finds each wanted version a place in memory: staged beside an earlier one where there is room,
  * and otherwise in a table of its own. Changed on the replicas' loop only.
  */
-final class Placement {
+final class Replicas {
   private final Function<Version, OriginReplica> load;
   private final List<OriginReplica> replicas = new CopyOnWriteArrayList<>();
 
-  Placement(Function<Version, OriginReplica> load) {
+  Replicas(Function<Version, OriginReplica> load) {
     this.load = load;
   }
 
   /** Safe on any thread. */
-  List<OriginReplica> replicas() {
+  List<OriginReplica> all() {
     return replicas;
   }
 

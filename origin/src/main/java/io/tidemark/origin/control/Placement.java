@@ -1,0 +1,167 @@
+package io.tidemark.origin.control;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import io.tidemark.core.GroupDigests;
+import io.tidemark.core.Groups;
+import io.tidemark.core.Node;
+import io.tidemark.core.Shards;
+import io.tidemark.core.Slice;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which table servers hold each part of a placed table.
+ *
+ * @param revision counts its changes
+ * @param parts in the order of their groups. There are none until enough servers have been heard
+ * @param nodes by name, each server that a part names
+ * @param removed the servers that an operator has taken out, which are given no part
+ */
+public record Placement(
+    long revision, List<Part> parts, Map<String, Node> nodes, Set<String> removed) {
+  public static final int PARTS = 16;
+  public static final int COPIES = 3;
+  public static final Placement NONE = new Placement(0, List.of(), Map.of(), Set.of());
+
+  /** One server is copying a part, to take another's place once it has all of it. */
+  public record Move(String from, String to) {}
+
+  /** A range of groups, and the servers whose word on it counts. */
+  public record Part(int index, List<String> servers, @Nullable Move move) {
+    public Groups groups() {
+      return groupsOf(index);
+    }
+
+    /** Its servers, and any that is joining. */
+    public Stream<String> holders() {
+      return Stream.concat(servers.stream(), Stream.ofNullable(move).map(Move::to));
+    }
+
+    public boolean isMajority(Predicate<String> agrees) {
+      return servers.stream().filter(agrees).count() > servers.size() / 2;
+    }
+
+    public Part with(@Nullable Move next) {
+      return new Part(index, servers, next);
+    }
+
+    /** As it is once its move has ended. */
+    public Part moved() {
+      Move done = move;
+      return done == null
+          ? this
+          : new Part(
+              index,
+              servers.stream().map(name -> name.equals(done.from()) ? done.to() : name).toList(),
+              null);
+    }
+
+    private void write(FieldWriter out) {
+      out.uint(1, index).strings(2, servers);
+      out.message(3, move, (it, to) -> to.string(1, it.from()).string(2, it.to()));
+    }
+
+    private static Part read(FieldReader in) {
+      return new Part(
+          in.upTo(1, PARTS - 1),
+          in.strings(2),
+          in.optionalMessage(3, from -> new Move(from.string(1), from.string(2))));
+    }
+  }
+
+  public static Groups groupsOf(int part) {
+    return new Slice(part, PARTS).groups();
+  }
+
+  public static int partOfShard(int shard) {
+    return shard * PARTS / Shards.COUNT;
+  }
+
+  public static int firstShardOf(int part) {
+    return part * Shards.COUNT / PARTS;
+  }
+
+  /** The parts that a server holds, or is joining. */
+  public List<Part> partsOf(String server) {
+    return parts.stream().filter(part -> part.holders().anyMatch(server::equals)).toList();
+  }
+
+  /** The next revision, with these parts. {@code known} has at least their servers. */
+  public Placement then(List<Part> next, Function<String, Node> known) {
+    var named = new TreeMap<String, Node>();
+    next.stream().flatMap(Part::holders).forEach(name -> named.computeIfAbsent(name, known));
+    return new Placement(revision + 1, List.copyOf(next), named, removed);
+  }
+
+  /** The next revision, in which a server is to be given parts, or to give up all. */
+  public Placement removing(String server, boolean remove) {
+    var next = new TreeSet<>(removed);
+    next.add(server);
+    next.removeIf(name -> !remove && name.equals(server));
+    return new Placement(revision + 1, parts, nodes, next);
+  }
+
+  /** For the catalog: each server, once for each part that it has. */
+  Stream<Node> listed() {
+    return parts.stream()
+        .flatMap(part ->
+            part.servers().stream()
+                .map(name ->
+                    Objects.requireNonNull(nodes.get(name))
+                        .holding(new Slice(part.index(), PARTS))));
+  }
+
+  /** Where digests must be split, for each server to check its parts. */
+  long ends() {
+    return parts.stream()
+        .mapToLong(part -> GroupDigests.endsFor(part.groups()))
+        .reduce(0, (a, b) -> a | b);
+  }
+
+  /**
+   * A majority that was counted for a manifest must still be one afterwards. So a part's servers
+   * change only by the end of its move, and only if the newcomer has all that is retained.
+   */
+  Placement apply(Command.Place command, Set<ChunkId> retained) {
+    Placement next = command.placement();
+    if (next.revision() != revision + 1) {
+      throw moved("the placement has changed");
+    }
+    for (Part part : parts) {
+      List<String> servers = next.parts().get(part.index()).servers();
+      if (!servers.equals(part.servers())
+          && !(servers.equals(part.moved().servers()) && command.stored().containsAll(retained))) {
+        throw moved("the server that joins may lack a table");
+      }
+    }
+    return next;
+  }
+
+  private static RefusedException moved(String why) {
+    return new RefusedException("placement_moved", why + ": try again");
+  }
+
+  void write(FieldWriter out) {
+    out.uint(1, revision)
+        .messages(2, parts, Part::write)
+        .messages(3, nodes.values(), Node::write)
+        .strings(4, removed);
+  }
+
+  static Placement read(FieldReader in) {
+    var nodes = new TreeMap<String, Node>();
+    in.messages(3, Node::read).forEach(node -> nodes.put(node.name(), node));
+    return new Placement(
+        in.uint(1), in.messages(2, Part::read), nodes, new TreeSet<>(in.strings(4)));
+  }
+}

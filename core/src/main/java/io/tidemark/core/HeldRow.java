@@ -65,6 +65,11 @@ public final class HeldRow {
     return new HeldRow(row, key, keyLength, row, in.offset(), offset + length, names);
   }
 
+  /** A row with no tags. */
+  public static HeldRow ofKey(byte[] key) {
+    return new HeldRow(key, 0, key.length, key, 0, 0, null);
+  }
+
   public long keyHash() {
     return Shards.hash(keys, key, keyLength);
   }

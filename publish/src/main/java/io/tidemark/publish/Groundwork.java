@@ -60,7 +60,7 @@ final class Groundwork implements Closeable {
 
   private volatile @Nullable RollForward log;
 
-  /** Starts at once. */
+  /** Starts at once. It sorts the log through {@code head}, or with 0 none of it. */
   Groundwork(
       BuildSite site,
       Received received,
@@ -87,9 +87,11 @@ final class Groundwork implements Closeable {
       } catch (CancellationException e) {
         // The upload has ended first.
       }
-      var sorted = new RollForward(site, first);
-      log = sorted;
-      sorted.extend(head, sorting);
+      if (head > 0) {
+        var sorted = new RollForward(site, first);
+        log = sorted;
+        sorted.extend(head, sorting);
+      }
     } catch (IOException | RuntimeException e) {
       LOG.debug("a publish goes on without its groundwork", e);
     } finally {

@@ -26,10 +26,12 @@ import io.tidemark.publish.build.ErasedRows;
 import io.tidemark.publish.build.Findings;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
+import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.Plan;
 import io.tidemark.publish.build.Received;
 import io.tidemark.publish.build.Seam;
+import io.tidemark.publish.build.SiftedLog;
 import io.tidemark.publish.build.Spill;
 import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.build.UploadedRows;
@@ -107,7 +109,8 @@ public final class Publication implements Closeable {
           new Groundwork(
               site,
               received,
-              head,
+              // Which keys a build of changed rows needs is known only once they have all come.
+              request.changedOnly() ? 0 : head,
               own -> locate(head, own),
               position -> baseline(position, preparation));
     } catch (IOException | RuntimeException e) {
@@ -243,6 +246,10 @@ public final class Publication implements Closeable {
             lineage.beforeKept(),
             site.versions().holds(),
             request.force());
+    long audited = request.forces(Guess.SEAM) ? 0 : SeamAudit.NEAR;
+    long from = Math.max(lease.after(), seam.first() - audited);
+    Log log =
+        request.changedOnly() ? SiftedLog.of(site, rows.mayKnow(), from, head, job) : site.log();
     // The audit is mostly one thread's work, so it runs beside the build.
     var auditJob = new Job();
     CompletableFuture<String> audit =
@@ -250,12 +257,12 @@ public final class Publication implements Closeable {
             () ->
                 request.forces(Guess.SEAM)
                     ? "forced"
-                    : audit(rows, rivals, !lineage.kept().isEmpty(), head, auditJob),
+                    : audit(rows, log, rivals, !lineage.kept().isEmpty(), head, auditJob),
             task -> Urgency.BULK.threads("seam-audit-").newThread(task).start());
     try {
       for (int attempt = 1; ; attempt++) {
         try {
-          return build(rows, sentRows, seam, basis, audit);
+          return build(rows, log, sentRows, seam, basis, audit);
         } catch (RefusedException e) {
           if (e.code().equals(Versions.TABLE_LOST)) {
             // If it was a kept build's edits, this names that build.
@@ -285,10 +292,11 @@ public final class Publication implements Closeable {
     return lacking ? (_, _, _, _) -> null : site.live();
   }
 
-  private String audit(UploadedRows rows, Rivals rivals, boolean keeps, long head, Job own) {
+  private String audit(
+      UploadedRows rows, Log log, Rivals rivals, boolean keeps, long head, Job own) {
     var erased = ErasedRows.at(head, site, own);
     Verdict verdict =
-        new SeamAudit(site.log(), anchor(), rows, erased.test(), site.workers(), own)
+        new SeamAudit(log, anchor(), rows, erased.test(), site.workers(), own)
             .run(rivals, lease.after(), head);
     if (verdict.wrong()) {
       // That word would also drop the changes of the kept builds.
@@ -317,7 +325,12 @@ public final class Publication implements Closeable {
   }
 
   private PublishResult build(
-      UploadedRows rows, long sentRows, Seam seam, Basis basis, CompletableFuture<String> audit)
+      UploadedRows rows,
+      Log log,
+      long sentRows,
+      Seam seam,
+      Basis basis,
+      CompletableFuture<String> audit)
       throws IOException {
     job.await(site.versions().sync());
     VersionHistory history = site.versions().history();
@@ -343,7 +356,9 @@ public final class Publication implements Closeable {
             !request.dryRun(),
             groundwork.log(),
             descent);
-    try (Draft draft = Draft.build(site, plan, history.bases(false), job)) {
+    // Kept builds have keys of their own.
+    BuildSite own = descent.kept().isEmpty() ? site.with(log) : site;
+    try (Draft draft = Draft.build(own, plan, history.bases(false), job)) {
       BuildTotals arrived = rows.totals();
       if (arrived.rows() != sentRows) {
         throw new IOException(sentRows + " rows were sent, but " + arrived.rows() + " arrived");

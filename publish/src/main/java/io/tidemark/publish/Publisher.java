@@ -17,6 +17,7 @@ import io.tidemark.publish.build.ErasureLedger;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.LogLease;
+import io.tidemark.publish.build.OffsetIndex;
 import io.tidemark.publish.build.Rollback;
 import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.publish.build.SourceLedger;
@@ -60,17 +61,18 @@ public final class Publisher implements Rebuilder, AutoCloseable {
       Path scratch,
       RoomClaims room)
       throws IOException {
+    var workers = Workers.forThisMachine();
     this(
         new BuildSite(
             versions,
-            new FeedLog(feed),
+            new FeedLog(feed, workers),
             chunks,
             new ViewedRows(liveView),
             sources,
             erasures,
             lastChanges,
             scratch,
-            Workers.forThisMachine(),
+            workers,
             room));
   }
 
@@ -128,7 +130,20 @@ public final class Publisher implements Rebuilder, AutoCloseable {
     site.workers().close();
   }
 
-  private record FeedLog(OriginFeed feed) implements Log {
+  private static final class FeedLog implements Log {
+    private final OriginFeed feed;
+    private final OffsetIndex offsets;
+
+    FeedLog(OriginFeed feed, Workers workers) {
+      this.feed = feed;
+      offsets = new OffsetIndex(this, workers, feed::through);
+    }
+
+    @Override
+    public OffsetIndex offsets() {
+      return offsets;
+    }
+
     @Override
     public long after() {
       return feed.after();

@@ -27,12 +27,16 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a build is stored as a delta, and what stands between that delta and its commit. */
 class ChainDraftTest {
@@ -169,5 +173,40 @@ class ChainDraftTest {
     var back = new Terms("", 2, false, false);
     assertThat(new Publisher(origin.site).rebuild(4, back, Consent.ASSUMED).deltas()).isEmpty();
     assertThat(origin.table(4).digest()).isEqualTo(origin.table(2).digest());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, true, 1", "110, true, 0", "110, false, 1"})
+  void aLateRollbackGetsASnapshotIfThereIsRoom(int writes, boolean room, int links)
+      throws IOException {
+    Model bad = table.copy();
+    bad.rows().values().forEach(row -> row.put("v", "bad"));
+    origin.publish(bad, TestOrigin.request(Stamp.at(0), true, false));
+    for (int i = 0; i < writes; i++) {
+      origin.write(
+          IntStream.range(0, 1_000)
+              .mapToObj(key -> Change.increment("u" + key, "seen", 1))
+              .toArray(Change[]::new));
+    }
+    origin.spareBytes = room ? Long.MAX_VALUE : 10;
+    Published back =
+        new Publisher(origin.site).rebuild(3, new Terms("", 1, false, false), Consent.ASSUMED);
+
+    assertThat(back.chain().deltas()).hasSize(links);
+    assertThat(origin.table(3).digest()).isEqualTo(origin.table(1).digest());
+  }
+
+  @Test
+  void aBuildOfAFewRowsAndItsAuditReadTheLogSinceTheStampOnce() throws IOException {
+    for (int i = 0; i < 1_000; i++) {
+      origin.write(Change.increment("u" + (i + 1), "seen", 1));
+    }
+    Model read = table.copy();
+    table.row("u0").put("v", "new");
+    var built = new AtomicLong();
+    origin.whileStaging = () -> built.set(origin.log.batchesRead.get());
+    origin.publishChanges(read, table, 0, Set.of());
+
+    assertThat(built).hasValueBetween(1_000L, 1_100L);
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /** A log in memory, with each change also in a plain list for models to replay. */
@@ -22,6 +23,7 @@ final class MemoryLog implements Log {
   private final NavigableMap<Long, Batch> batches = new ConcurrentSkipListMap<>();
   private final Map<String, Long> lastChanges = new HashMap<>();
   private final LogHead end = new LogHead();
+  final AtomicLong batchesRead = new AtomicLong();
   long after;
 
   long head() {
@@ -70,6 +72,18 @@ final class MemoryLog implements Log {
 
   @Override
   public Iterator<Batch> batches(long from, long through) {
-    return batches.tailMap(Math.max(from, after), false).values().iterator();
+    Iterator<Batch> rest = batches.tailMap(Math.max(from, after), false).values().iterator();
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return rest.hasNext();
+      }
+
+      @Override
+      public Batch next() {
+        batchesRead.incrementAndGet();
+        return rest.next();
+      }
+    };
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.publish.audit;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.KeyFilter;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.Logged;
@@ -71,23 +72,25 @@ final class Sample {
   }
 
   /** Works out what the sampled counters held, from the live table and the log up to it. */
-  void anchorCounters(LiveRows live, Log log, long through, Job job) {
+  void anchorCounters(SeamAudit audit, long through) {
     var counted = new HashMap<>(rows);
     counted.values().removeIf(row -> !row.hasCounters());
     LiveRows.State state =
         counted.isEmpty()
             ? null
-            : live.read(
-                counted.keySet(),
-                (key, tag) -> Objects.requireNonNull(counted.get(key)).counts(tag),
-                through,
-                job);
+            : audit
+                .live()
+                .read(
+                    counted.keySet(),
+                    (key, tag) -> Objects.requireNonNull(counted.get(key)).counts(tag),
+                    through,
+                    audit.job());
     if (state != null) {
-      log.forEach(
-          through,
-          state.position(),
+      var keys = new KeyFilter(counted.size());
+      counted.keySet().forEach(key -> keys.add(key.hash()));
+      audit.readAll(
+          new Log.Range(through, state.position(), keys::mayContain),
           logged -> {
-            job.check();
             RowHistory row = counted.get(EncodedRow.ofKey(logged.change().key()));
             if (row != null) {
               row.follow(logged.change());

@@ -3,8 +3,6 @@ package io.tidemark.publish.audit;
 import static java.util.Comparator.comparingDouble;
 
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.core.Batch;
-import io.tidemark.core.Shards;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Log;
@@ -36,7 +34,7 @@ public record SeamAudit(
     Workers workers,
     Job job) {
   /** A look reaches this many changes to each side, unless it has cause to go further. */
-  static final long NEAR = 200_000;
+  public static final long NEAR = 200_000;
 
   /** How much of a large build is read for a sample. */
   private static final long READ_BYTES = 256 << 20;
@@ -121,29 +119,23 @@ public record SeamAudit(
 
   /** Visits in order the changes to some keys, which the workers pick by their hashes. */
   void read(long after, long through, LongPredicate keys, Consumer<Logged> visitor) {
-    workers.<List<Logged>>eachStretch(
-        job,
-        log,
-        after,
-        through,
-        batches -> {
-          var picked = new ArrayList<Logged>();
-          for (Batch batch : batches) {
-            Logged.forEach(
-                batch,
-                after,
-                through,
-                logged -> {
-                  byte[] key = logged.change().key();
-                  // A job need not heed an erasure, and a million of them would crowd out all else.
-                  if (!logged.change().op().isListed()
-                      && keys.test(Shards.hash(key, 0, key.length))) {
-                    picked.add(logged);
-                  }
-                });
+    // A job need not heed an erasure, and a million of them would crowd out all else.
+    readAll(
+        new Log.Range(after, through, keys),
+        logged -> {
+          if (!logged.change().op().isListed()) {
+            visitor.accept(logged);
           }
-          return picked;
-        },
-        picked -> picked.forEach(visitor));
+        });
+  }
+
+  /** The same with erasures. */
+  void readAll(Log.Range range, Consumer<Logged> visitor) {
+    log.<List<Logged>>read(
+        workers,
+        job,
+        range,
+        Log.Entries::toList,
+        picked -> picked.stream().filter(logged -> !logged.isSweep()).forEach(visitor));
   }
 }

@@ -83,7 +83,7 @@ record Search(SeamAudit audit, boolean trusted) {
     audit.read(after, through, audit.build().mayKnow().and(sample::wants), sample::add);
     sample.drop(audit.erased());
     if (counters) {
-      sample.anchorCounters(audit.live(), audit.log(), through, audit.job());
+      sample.anchorCounters(audit, through);
     }
     return sample.weigh(audit.build(), stamp, audit.workers(), audit.job());
   }

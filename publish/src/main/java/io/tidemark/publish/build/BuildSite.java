@@ -32,6 +32,16 @@ public record BuildSite(
         versions, log, chunks, live, sources, erasures, lastChanges, scratch, others, room);
   }
 
+  public BuildSite with(Log other) {
+    return new BuildSite(
+        versions, other, chunks, live, sources, erasures, lastChanges, scratch, workers, room);
+  }
+
+  /** For work that may concern any key. */
+  BuildSite unsifted() {
+    return with(log.unsifted());
+  }
+
   public Catalog catalog() {
     return Objects.requireNonNull(versions.catalog(), "the cluster has not formed yet");
   }

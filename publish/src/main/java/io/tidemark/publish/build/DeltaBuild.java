@@ -111,7 +111,7 @@ final class DeltaBuild implements Closeable {
             job,
             "building",
             Partitions.COUNT,
-            weight.copies(3),
+            weight.copies(3).plus(log.weight()),
             partition ->
                 () -> {
                   if (tooLarge) {

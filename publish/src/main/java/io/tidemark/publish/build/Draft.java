@@ -17,7 +17,7 @@ public interface Draft extends Closeable {
    */
   static Draft build(BuildSite site, Plan plan, List<Long> bases, Job job) throws IOException {
     Draft chained = ChainDraft.build(site, plan, bases, job);
-    return chained != null ? chained : SnapshotDraft.build(site, plan, bases, job);
+    return chained != null ? chained : SnapshotDraft.build(site.unsifted(), plan, bases, job);
   }
 
   Measures measures();

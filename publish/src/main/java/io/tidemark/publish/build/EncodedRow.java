@@ -58,8 +58,7 @@ public final class EncodedRow {
 
   /** A row with no tags, which serves to look others up. */
   public static EncodedRow ofKey(byte[] key) {
-    var out = new Encoder(key.length + 10).bytes(key);
-    return of(out.array(), 0, out.length());
+    return new EncodedRow(HeldRow.ofKey(key), Names.SHARED);
   }
 
   HeldRow held() {

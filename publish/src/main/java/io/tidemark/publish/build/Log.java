@@ -1,17 +1,64 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Batch;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The origin's log, as workers read it. Calls block. */
 public interface Log {
+  /** The changes between two positions to the keys whose hashes pass, and every sweep there. */
+  record Range(long after, long through, LongPredicate keys) {}
+
+  /** Some of the log's changes, in order. */
+  interface Entries {
+    void forEach(Consumer<Logged> visitor);
+
+    default List<Logged> toList() {
+      var all = new ArrayList<Logged>();
+      forEach(all::add);
+      return all;
+    }
+  }
+
   /** Nothing at or before this position is held. */
   long after();
 
   /** Batches in order, starting with the one that contains {@code after + 1}. */
   Iterator<Batch> batches(long after, long through);
+
+  /** Null if it has none. */
+  default @Nullable OffsetIndex offsets() {
+    return null;
+  }
+
+  /** Gives each stretch of a range to a task on the workers, and takes the results in order. */
+  default <T> void read(
+      Workers workers, Job job, Range range, Function<Entries, T> task, Consumer<T> results) {
+    workers.eachStretch(
+        job,
+        this,
+        range.after(),
+        range.through(),
+        batches ->
+            task.apply(visitor -> batches.forEach(batch -> Logged.forEach(batch, range, visitor))),
+        results);
+  }
+
+  /** Whether {@link #read} gives the changes to these keys, or with null to all. */
+  default boolean covers(@Nullable Keys keys) {
+    return true;
+  }
+
+  /** The same log, which covers all keys. */
+  default Log unsifted() {
+    return this;
+  }
 
   /** Visits exactly the changes to rows in a range, whose ends may fall inside batches. */
   default void forEach(long after, long through, Consumer<Logged> visitor) {

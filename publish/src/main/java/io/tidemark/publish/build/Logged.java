@@ -1,8 +1,10 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
-import io.tidemark.core.Write;
+import io.tidemark.core.Shards;
+import io.tidemark.core.WriteHead;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +28,10 @@ public record Logged(long position, String source, long offset, boolean late, Ch
         });
   }
 
+  long keyHash() {
+    return Shards.hash(change.key(), 0, change.key().length);
+  }
+
   public boolean isSweep() {
     return change.op() == Change.Op.SWEEP;
   }
@@ -33,16 +39,23 @@ public record Logged(long position, String source, long offset, boolean late, Ch
   /** Visits every position of a batch that lies in a range. */
   public static void forEachWithSweeps(
       Batch batch, long after, long through, Consumer<Logged> visitor) {
-    long position = batch.after();
-    for (Write write : batch.writes()) {
-      for (int i = 0; i < write.changes().size(); i++) {
-        if (++position > after && position <= through) {
-          long offset = write.source().isEmpty() ? position : write.offsets().get(i);
-          boolean late =
-              !write.source().isEmpty() && offset < write.offsets().getFirst() - write.gap();
-          visitor.accept(
-              new Logged(position, write.source(), offset, late, write.changes().get(i)));
-        }
+    forEach(batch, new Log.Range(after, through, _ -> true), visitor);
+  }
+
+  /** Visits those of a batch's changes that a range wants, and decodes no other. */
+  static void forEach(Batch batch, Log.Range range, Consumer<Logged> visitor) {
+    var index = BatchIndex.of(batch);
+    for (int i = 0; i < index.size(); i++) {
+      if (!range.keys().test(index.keyHash(i)) && index.op(i) != Change.Op.SWEEP) {
+        continue;
+      }
+      long position = index.position(i);
+      if (position > range.after() && position <= range.through()) {
+        WriteHead write = index.write(i);
+        boolean fed = !write.source().isEmpty();
+        long offset = fed ? index.offset(i) : position;
+        boolean late = fed && offset < write.firstOffset() - write.gap();
+        visitor.accept(new Logged(position, write.source(), offset, late, index.change(i)));
       }
     }
   }

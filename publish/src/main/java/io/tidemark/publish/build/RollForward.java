@@ -1,17 +1,13 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.api.publish.Block;
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.core.Batch;
-import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +18,14 @@ import org.jspecify.annotations.Nullable;
  * length does not count against memory.
  */
 public final class RollForward implements Closeable {
+  /** So much of a partition's log is applied at once, for one copy of each row that it touches. */
+  private static final int PIECE_BYTES = 2 << 20;
+
+  /** What decoded changes take of the heap, for each byte. */
+  private static final int DECODED = 5;
+
   private final BuildSite site;
+  private final LogRecords records = new LogRecords();
   private final Spill spill;
   private final Doubts doubts;
   private final long after;
@@ -30,9 +33,6 @@ public final class RollForward implements Closeable {
   private long through;
   private boolean torn;
   private long time;
-
-  /** Some batches: their changes to rows as slices of the spill, and their sweeps. */
-  private record Sorted(List<byte[]> slices, List<Logged> sweeps) {}
 
   /** Starts with none of the log, at a position. */
   public RollForward(BuildSite site, long after) throws IOException {
@@ -48,9 +48,8 @@ public final class RollForward implements Closeable {
     long from = through;
     if (position > from) {
       torn = true;
-      site.workers()
-          .eachStretch(
-              job, site.log(), from, position, group -> sort(group, from, position), this::append);
+      var range = new Log.Range(from, position, _ -> true);
+      site.log().read(site.workers(), job, range, records::sort, this::append);
       through = position;
       torn = false;
     }
@@ -76,37 +75,13 @@ public final class RollForward implements Closeable {
     return !torn && after <= from && through <= to;
   }
 
-  private static Sorted sort(List<Batch> batches, long after, long through) {
-    var sweeps = new ArrayList<Logged>();
-    var packed = new ArrayList<byte[]>();
-    var block = new Block();
-    var bytes = new int[1];
-    Consumer<Logged> add =
-        logged -> {
-          if (logged.isSweep()) {
-            sweeps.add(logged);
-            return;
-          }
-          Encoder records = block.records(Partitions.of(logged.change().key()));
-          int before = records.length();
-          records.varint(logged.position()).string(logged.source());
-          if (!logged.source().isEmpty()) {
-            records.varint(logged.offset()).bool(logged.late());
-          }
-          logged.change().encodeSaved(records);
-          records.varint(logged.change().time());
-          bytes[0] += records.length() - before;
-          if (bytes[0] >= Block.FULL_BYTES) {
-            packed.addAll(block.pack());
-            bytes[0] = 0;
-          }
-        };
-    batches.forEach(batch -> Logged.forEachWithSweeps(batch, after, through, add));
-    packed.addAll(block.pack());
-    return new Sorted(packed, sweeps);
+  /** What its changes add to the weight of a table that is rolled. */
+  Weight weight() {
+    return new Weight(
+        DECODED * Math.min(spill.rawBytes(), (long) PIECE_BYTES * Partitions.COUNT), 0);
   }
 
-  private void append(Sorted sorted) {
+  private void append(LogRecords.Sorted sorted) {
     sorted.sweeps().forEach(horizons::add);
     try {
       for (byte[] slice : sorted.slices()) {
@@ -152,9 +127,56 @@ public final class RollForward implements Closeable {
 
   /** A partition's changes to some keys, or with null to all. */
   Shortfall.Stretch stretch(int partition, @Nullable Keys keys) {
-    return keys != null && keys.isEmpty()
-        ? _ -> {}
-        : reader -> spill.read(partition, records -> reader.accept(decode(records, keys)));
+    if (!site.log().covers(keys)) {
+      throw new IllegalStateException("the log was read for other keys than these");
+    }
+    return keys != null && keys.isEmpty() ? (_, _) -> {} : new Pieces(partition, keys);
+  }
+
+  /** Is decoded only once if it fits in one piece, as most do. One thread. */
+  private final class Pieces implements Shortfall.Stretch {
+    private final int partition;
+    private final @Nullable Keys keys;
+    private @Nullable List<Logged> all;
+
+    Pieces(int partition, @Nullable Keys keys) {
+      this.partition = partition;
+      this.keys = keys;
+    }
+
+    @Override
+    public void forEachPiece(@Nullable KeyFilter needed, Consumer<List<Logged>> reader) {
+      if (all != null) {
+        reader.accept(all);
+        return;
+      }
+      LongPredicate wanted =
+          hash ->
+              (keys == null || keys.mayContain(hash))
+                  && (needed == null || needed.mayContain(hash));
+      var piece = new ArrayList<Logged>();
+      var bytes = new long[2];
+      spill.read(
+          partition,
+          segment -> {
+            if (bytes[0] - bytes[1] >= PIECE_BYTES) {
+              reader.accept(exact(piece));
+              piece.clear();
+              bytes[1] = bytes[0];
+            }
+            bytes[0] += records.decode(segment, wanted, piece);
+          });
+      reader.accept(exact(piece));
+      all = bytes[1] == 0 && needed == null ? piece : null;
+    }
+
+    private List<Logged> exact(List<Logged> piece) {
+      Keys scope = keys;
+      if (scope != null) {
+        piece.removeIf(logged -> !scope.contains(EncodedRow.ofKey(logged.change().key())));
+      }
+      return piece;
+    }
   }
 
   /** Adds the keys of some of a partition's changes. */
@@ -164,21 +186,6 @@ public final class RollForward implements Closeable {
             piece.stream()
                 .filter(wanted)
                 .forEach(logged -> keys.add(EncodedRow.ofKey(logged.change().key()))));
-  }
-
-  private static List<Logged> decode(byte[] records, @Nullable Keys keys) {
-    var changes = new ArrayList<Logged>();
-    for (var in = new Decoder(records); in.hasMore(); ) {
-      long position = in.varint();
-      String source = in.string();
-      long offset = source.isEmpty() ? position : in.varint();
-      boolean late = !source.isEmpty() && in.bool();
-      Change change = Change.decode(in).at(in.varint());
-      if (keys == null || keys.contains(change.key(), 0, change.key().length)) {
-        changes.add(new Logged(position, source, offset, late, change));
-      }
-    }
-    return changes;
   }
 
   @Override

@@ -14,16 +14,25 @@ import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.store.Scan;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the version that restores an earlier one. Its chain is that one's with an empty delta, so
- * all that is built are the deltas back from the versions that hosts serve.
+ * all that is built are the deltas back from the versions that hosts serve. A late one gets a
+ * snapshot instead, so that the log since is replayed here once, and not by every origin and host.
  */
 public final class Rollback {
+  private static final Logger LOG = LoggerFactory.getLogger(Rollback.class);
+
+  /** So many are replayed in a fifth of a second. */
+  private static final long FEW_CHANGES = 100_000;
+
   private interface Work<T> {
     T with(Plan plan) throws IOException;
   }
@@ -53,16 +62,31 @@ public final class Rollback {
             .filter(base -> !versions.hasLostChain(base))
             .toList();
     try (var stored = new StoredChain(site, chain, Chunks.Fetch.TABLE, job)) {
-      return versions.canExtend(terms.rollbackOf()) && !isDamagedBesideMemory(stored)
-          ? extend(stored, bases)
-          : withRows(
-              stored,
-              plan -> {
-                try (Draft draft = SnapshotDraft.build(site, plan, bases, job)) {
-                  return draft.commit(terms, null);
-                }
-              });
+      boolean extensible = versions.canExtend(terms.rollbackOf()) && !isDamagedBesideMemory(stored);
+      if (extensible && !isLate(stored)) {
+        return extend(stored, bases);
+      }
+      Draft built;
+      try {
+        built = withRows(stored, plan -> SnapshotDraft.build(site, plan, bases, job));
+      } catch (RefusedException | UncheckedIOException e) {
+        if (!extensible || (e instanceof RefusedException own && !own.code().equals("no_room"))) {
+          throw e;
+        }
+        LOG.info("the rollback gets no snapshot of its own: {}", e.getMessage());
+        return extend(stored, bases);
+      }
+      try (Draft draft = built) {
+        return draft.commit(terms, null);
+      }
     }
+  }
+
+  /** Whether loading its chain would take longer for the log than for the rows. */
+  private boolean isLate(StoredChain stored) {
+    return !inMemory
+        && job.await(site.versions().sync()) - chain.snapshot().position()
+            > Math.max(FEW_CHANGES, stored.weight().rows());
   }
 
   /** No scrub reads a retired version, and a lone origin's next start would need its only copy. */

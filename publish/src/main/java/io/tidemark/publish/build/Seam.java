@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.write.Copy;
-import io.tidemark.core.Batch;
-import io.tidemark.core.Write;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.origin.control.RefusedException;
 import java.util.Map;
@@ -20,7 +18,7 @@ import java.util.TreeSet;
  * @param last and no change after this one
  */
 public record Seam(Stamp stamp, long first, long fed, long last) {
-  private static final int STEP = 100_000;
+  static final int STEP = 100_000;
 
   /** The place of the latest change on each axis, as of some moment at or after a position. */
   public record Known(long position, Map<String, Long> lastChanges) {}
@@ -79,13 +77,8 @@ public record Seam(Stamp stamp, long first, long fed, long last) {
     if (stamp.offsets() == null) {
       return at(stamp.at());
     }
-    var search = new Search(stamp, logAfter, head, known.lastChanges());
-    for (long end = head;
-        end > logAfter && (end > known.position() || !search.open.isEmpty());
-        end -= STEP) {
-      job.report("finding the offsets in the log", (double) (head - end) / (head - logAfter));
-      log.range(Math.max(logAfter, end - STEP), end).forEachRemaining(search::see);
-    }
+    var search = new OffsetSearch(stamp, log, logAfter, head, known);
+    search.run(job);
     if (search.lastGone <= givenUp) {
       search.open.remove(Stamp.POSITIONS);
     }
@@ -131,66 +124,6 @@ public record Seam(Stamp stamp, long first, long fed, long last) {
           change -> held[0] = stamp.lacks(change) ? held[0] : change.position());
     }
     return held[0];
-  }
-
-  private static final class Search {
-    private final Stamp stamp;
-    private final long logAfter;
-    private final long head;
-
-    /** The axes on which the build may lack changes that lie further back. */
-    private final TreeSet<String> open = new TreeSet<>();
-
-    private long first;
-    private long fed;
-    private long last;
-
-    /**
-     * Once all is seen, the position of the last change with no source that the log has dropped.
-     */
-    private long lastGone;
-
-    Search(Stamp stamp, long logAfter, long head, Map<String, Long> lastChanges) {
-      this.stamp = stamp;
-      this.logAfter = logAfter;
-      this.head = head;
-      first = head;
-      fed = head;
-      lastGone = lastChanges.getOrDefault(Stamp.POSITIONS, 0L);
-      lastChanges.forEach((axis, place) -> {
-        if (place > stamp.end(axis)) {
-          open.add(axis);
-        }
-      });
-    }
-
-    void see(Batch batch) {
-      Logged.forEach(
-          batch,
-          logAfter,
-          head,
-          change -> {
-            if (!stamp.lacks(change)) {
-              last = Math.max(last, change.position());
-            } else if (!change.source().isEmpty() || !change.change().op().isListed()) {
-              first = Math.min(first, change.position() - 1);
-              fed = change.source().isEmpty() ? fed : Math.min(fed, change.position() - 1);
-            }
-          });
-      long after = batch.after();
-      for (Write write : batch.writes()) {
-        if (after >= logAfter && !write.changes().isEmpty()) {
-          long previous = write.firstPlace(after) - 1 - write.gap();
-          if (write.source().isEmpty()) {
-            lastGone = Math.min(lastGone, previous);
-          }
-          if (previous <= stamp.end(write.source())) {
-            open.remove(write.source());
-          }
-        }
-        after += write.changes().size();
-      }
-    }
   }
 
   private static RefusedException gone(String what, long logAfter, String otherwise) {

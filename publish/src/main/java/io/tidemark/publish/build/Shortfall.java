@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one partition of a table needs from a stretch of the log. The stretch comes in pieces, and a
@@ -15,8 +16,15 @@ import java.util.function.Consumer;
 final class Shortfall {
   /** A partition's changes, which can be read any number of times. */
   interface Stretch {
-    void forEachPiece(Consumer<List<Logged>> reader);
+    /** It may leave out the keys that are not {@code needed}. A piece is valid during its call. */
+    void forEachPiece(@Nullable KeyFilter needed, Consumer<List<Logged>> reader);
+
+    default void forEachPiece(Consumer<List<Logged>> reader) {
+      forEachPiece(null, reader);
+    }
   }
+
+  private static final int FILTERED_KEYS = 1 << 13;
 
   private final Stamp stamp;
   private final Doubts doubts;
@@ -28,10 +36,33 @@ final class Shortfall {
     this.stamp = stamp;
     this.table = table;
     // A stamp by position holds nothing after a change that it lacks.
-    if (stamp.offsets() != null) {
-      stretch.forEachPiece(piece -> piece.forEach(this::survey));
+    KeyFilter suspects = stamp.offsets() == null ? null : suspects(stretch);
+    if (suspects != null) {
+      stretch.forEachPiece(
+          suspects,
+          piece ->
+              piece.stream()
+                  .filter(one -> suspects.mayContain(one.keyHash()))
+                  .forEach(this::survey));
       crossings.values().removeIf(row -> !row.crossed());
     }
+  }
+
+  /** The keys that may have a change which the stamp holds after one that it lacks; or null. */
+  private @Nullable KeyFilter suspects(Stretch stretch) {
+    var lacking = new KeyFilter(FILTERED_KEYS);
+    var suspects = new KeyFilter(FILTERED_KEYS);
+    stretch.forEachPiece(piece -> {
+      for (Logged logged : piece) {
+        long hash = logged.keyHash();
+        if (stamp.lacks(logged)) {
+          lacking.add(hash);
+        } else if (lacking.mayContain(hash)) {
+          suspects.add(hash);
+        }
+      }
+    });
+    return suspects.isEmpty() ? null : suspects;
   }
 
   private void survey(Logged logged) {

@@ -18,7 +18,7 @@ final class Witness implements Closeable {
   private final Spill rows;
 
   Witness(BuildSite site) throws IOException {
-    this.site = site;
+    this.site = site.unsifted();
     rows = new Spill(site.scratch());
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.api.publish.Block;
 import io.tidemark.core.Batch;
 import io.tidemark.net.Urgency;
 import java.util.ArrayDeque;
@@ -14,6 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -22,8 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads that publishes, rollbacks and exports share. */
 public final class Workers implements AutoCloseable {
-  private static final int GROUP_BYTES = 2 << 20;
-  private static final int GROUP_CHANGES = 50_000;
+  private static final int LEAST_STRETCH_BYTES = 2 << 20;
+
+  /** Sorted into partitions, so much of the log makes segments of 64 KB. */
+  private static final int MOST_STRETCH_BYTES = 32 << 20;
+
+  /** A tiny change counts as this much, for its objects. */
+  private static final int CHANGE_BYTES = 40;
 
   /** A stretch of log is unpacked, decoded, and then written into buffers that grow by doubling. */
   private static final int COPIES = 8;
@@ -105,8 +110,7 @@ public final class Workers implements AutoCloseable {
     int jobs = RUNNING_JOBS.get();
     boolean fits =
         held.rows() <= ROWS_AT_ONCE / jobs
-            && held.bytes() + held.rows() * ROW_BYTES
-                <= Runtime.getRuntime().maxMemory() / 4 / jobs;
+            && held.bytes() + held.rows() * ROW_BYTES <= budgetBytes() / jobs;
     return running.size() == 2 * threads || (!running.isEmpty() && (!fits || isHeapFilling()));
   }
 
@@ -145,9 +149,7 @@ public final class Workers implements AutoCloseable {
         results);
   }
 
-  /**
-   * Makes a task for each few unpacked megabytes of the batches that overlap a range of the log.
-   */
+  /** Makes a task for each stretch of the batches that overlap a range of the log. */
   public <T> void eachStretch(
       Job job,
       Log log,
@@ -156,32 +158,43 @@ public final class Workers implements AutoCloseable {
       Function<List<Batch>, T> task,
       Consumer<T> results) {
     Iterator<Batch> batches = log.range(after, through);
+    long most =
+        Math.clamp(budgetBytes() / COPIES / (threads + 1), LEAST_STRETCH_BYTES, MOST_STRETCH_BYTES);
+    var read = new AtomicLong();
     inOrder(
         job,
         () -> {
-          List<Batch> group = group(batches);
+          // Stretches grow as it goes, so that a short range too is shared among the threads.
+          List<Batch> group =
+              group(batches, Math.clamp(read.get() / (4L * threads), LEAST_STRETCH_BYTES, most));
           if (group.isEmpty()) {
             return null;
           }
           job.report(
               "reading the log", (double) (group.getLast().after() - after) / (through - after));
-          long rawBytes = group.stream().mapToLong(Batch::rawLength).sum();
-          return new Task<>(
-              new Weight(Math.max(4L * Block.FULL_BYTES, COPIES * rawBytes), 0),
-              () -> task.apply(group));
+          long rawBytes = group.stream().mapToLong(Workers::bytesOf).sum();
+          read.addAndGet(rawBytes);
+          return new Task<>(new Weight(COPIES * rawBytes, 0), () -> task.apply(group));
         },
         results);
   }
 
-  private static List<Batch> group(Iterator<Batch> batches) {
+  private static List<Batch> group(Iterator<Batch> batches, long mostBytes) {
     var group = new ArrayList<Batch>();
-    for (int bytes = 0, count = 0;
-        bytes < GROUP_BYTES && count < GROUP_CHANGES && batches.hasNext(); ) {
+    for (long bytes = 0; bytes < mostBytes && batches.hasNext(); ) {
       group.add(batches.next());
-      bytes += group.getLast().rawLength();
-      count += group.getLast().count();
+      bytes += bytesOf(group.getLast());
     }
     return group;
+  }
+
+  private static long bytesOf(Batch batch) {
+    return Math.max(batch.rawLength(), (long) CHANGE_BYTES * batch.count());
+  }
+
+  /** What the tasks of all jobs may hold. */
+  private static long budgetBytes() {
+    return Runtime.getRuntime().maxMemory() / 4;
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.tidemark.publish.Publication;
 import io.tidemark.publish.audit.WrongStampException;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.OffsetIndex;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -140,9 +141,17 @@ public final class PublishRoutes {
     }
   }
 
-  /** Lets go of the prints of a cut that has ended. For a chore to call often. */
+  /** Lets go of the prints of a cut that has ended, and indexes new log. For a chore. */
   public void tidy() throws IOException {
     preparation.dropIfEnded();
+    OffsetIndex offsets = site.log().offsets();
+    try {
+      if (offsets != null) {
+        offsets.follow();
+      }
+    } catch (RuntimeException e) {
+      LOG.debug("a stretch of the log is left to be indexed by the build that needs it", e);
+    }
   }
 
   private static void checkFollower(Request request, boolean leads) {

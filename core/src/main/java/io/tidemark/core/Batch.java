@@ -147,16 +147,25 @@ public record Batch(
   public void verify(Selection needed) {
     byte[] raw = raw();
     requireChain(hash(raw, raw.length, count));
-    Decoder.require(selection(raw).covers(needed), LACKS_GROUPS);
+    Decoder.require(selection(new Decoder(raw)).covers(needed), LACKS_GROUPS);
   }
 
   /** What it says that it holds. That is not checked against the chain. */
   public Selection selection() {
-    return selection(raw());
+    var in = new Decoder(packed);
+    int length = in.upTo(Limits.BATCH_BYTES);
+    boolean asIs = in.count() == length;
+    return selection(asIs ? in : new Decoder(raw()));
   }
 
-  private static Selection selection(byte[] raw) {
-    return isGrouped(raw, raw.length) ? GroupedLayout.selection(new Decoder(raw)) : Selection.WHOLE;
+  /** Throws {@link MalformedException} unless it says that it has all that is needed. */
+  public void require(Selection needed) {
+    Decoder.require(selection().covers(needed), LACKS_GROUPS);
+  }
+
+  private static Selection selection(Decoder raw) {
+    boolean grouped = raw.hasMore() && GroupedLayout.beginsWith(raw.array()[raw.offset()]);
+    return grouped ? GroupedLayout.selection(raw) : Selection.WHOLE;
   }
 
   /** The encoded writes, over which the chain runs. They are not checked against it. */

@@ -16,6 +16,9 @@ public final class BatchIndex {
   /** The outline, and the place in the whole batch of each change that is held. */
   private record Places(Outline outline, int[] ofChange) {}
 
+  private static final int OWN_BYTES = 1000;
+  private static final int BYTES_A_CHANGE = 21;
+
   private final Batch batch;
   private final GroupedLayout layout;
   private final ChangeList changes;
@@ -36,6 +39,12 @@ public final class BatchIndex {
     return of(batch, batch.raw());
   }
 
+  /** The same, but null for a {@link PlainLayout}, which it does not check. */
+  public static @Nullable BatchIndex ifItHasExcerpts(Batch batch) {
+    byte[] raw = batch.raw();
+    return Batch.isGrouped(raw, raw.length) ? of(batch, raw) : null;
+  }
+
   static BatchIndex of(Batch batch, byte[] raw) {
     boolean grouped = Batch.isGrouped(raw, raw.length);
     // A plain batch is read only until the log has dropped it, so it needs no quick way of its own.
@@ -49,6 +58,11 @@ public final class BatchIndex {
 
   public Batch batch() {
     return batch;
+  }
+
+  /** About the memory that it takes, besides its batch. */
+  public long heapBytes() {
+    return OWN_BYTES + batch.rawLength() + (long) BYTES_A_CHANGE * size();
   }
 
   public Selection selection() {

@@ -173,11 +173,16 @@ class FieldsTest {
     byte[] manifest = new Encoder().raw(samples.manifest().toBytes()).raw(needs).toBytes();
     assertThatThrownBy(() -> Manifest.fromBytes(manifest)).hasMessageContaining("feature later");
 
-    Batch plain = samples.batch();
-    byte[] raw = new Encoder().raw(plain.raw()).u8(3).raw(needs).toBytes();
-    assertThatThrownBy(Batch.ofRaw(0, plain.count(), 0, 0, raw)::writes)
-        .isInstanceOf(MissingFeatureException.class)
-        .hasMessageContaining("feature later");
+    Batch batch = samples.batch();
+    Batch plain = PlainLayout.batch(0, 0, 0, batch.contents());
+    var grouped = new Decoder(batch.raw());
+    var withField = new Encoder().raw(grouped.raw(4));
+    withField.bytes(new Encoder().raw(grouped.bytes()).raw(needs).toBytes()).raw(grouped.rest());
+    for (Encoder raw : List.of(new Encoder().raw(plain.raw()).u8(3).raw(needs), withField)) {
+      assertThatThrownBy(Batch.ofRaw(0, batch.count(), 0, 0, raw.toBytes())::writes)
+          .isInstanceOf(MissingFeatureException.class)
+          .hasMessageContaining("feature later");
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.stream;
 
+import io.tidemark.core.Selection;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
@@ -38,8 +39,14 @@ public final class Follower extends LocalFeed {
   /** Takes over the disk folder, and passes every catalog on to the bulk plane. */
   public Follower(
       Env env, Disk disk, Node self, Directory directory, Bulk bulk, StreamSettings settings) {
+    this(env, disk, self, Selection.of(self.slice()), directory, bulk, settings);
+  }
+
+  /** The same for one that takes another part of the log than its slice. */
+  public Follower(
+      Env env, Disk disk, Node self, Selection selection, Directory directory, Bulk bulk, StreamSettings settings) {
     this.env = env;
-    this.uplink = new Uplink(env, disk, self, directory, bulk, settings);
+    this.uplink = new Uplink(env, disk, self, selection, directory, bulk, settings);
     this.diskBytes = settings.diskBytes();
     this.standIn =
         new HistoryServer(

@@ -2,6 +2,8 @@ package io.tidemark.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.PlainLayout;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
@@ -48,6 +50,10 @@ final class FakeOrigins implements Directory {
   final List<Long> savedNanos = new ArrayList<>();
   UUID logId = new UUID(0, 1);
   boolean paused;
+
+  /** Whether it saves batches as release 0.4.1 does. */
+  boolean plain;
+
   boolean answering = true;
   Supplier<Catalog> lookedUp = this::catalog;
   int changesPerStep = 20;
@@ -128,8 +134,12 @@ final class FakeOrigins implements Directory {
               ("user-" + sim.random().nextInt(1000)).getBytes(UTF_8),
               new Tags.Builder().put(new byte[] {'t'}, value).build()));
     }
+    long millis = logMillis.applyAsLong(sim.nanos());
+    var contents = new Batch.Contents(List.of(Write.of(list)), Cursors.none(0));
     var batch =
-        Batch.of(head(), chain(), logMillis.applyAsLong(sim.nanos()), List.of(Write.of(list)));
+        plain
+            ? PlainLayout.batch(head(), chain(), millis, contents)
+            : Batch.of(head(), chain(), millis, contents);
     log.add(batch);
     savedNanos.add(sim.nanos());
     running().forEach((_, feed) -> feed.append(batch));

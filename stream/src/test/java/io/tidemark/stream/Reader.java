@@ -1,5 +1,6 @@
 package io.tidemark.stream;
 
+import io.tidemark.core.Groups;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
@@ -28,6 +29,7 @@ final class Reader {
   private final Simulation sim;
   private final FakeOrigins origins;
   private final Env env;
+  private final Groups groups;
   private String upstream = "";
   private boolean reading;
 
@@ -36,6 +38,7 @@ final class Reader {
     this.origins = origins;
     host = sim.host(node.name());
     this.env = env;
+    groups = node.slice().groups();
     feed =
         new Follower(
             env, host.disk().folder("log"), node, origins, Tree.bulk(host, node), settings);
@@ -101,6 +104,9 @@ final class Reader {
           || batch.chainBefore() != chain
           || batch.chain() != origins.log.get(index).chain()) {
         throw new AssertionError(host + " was given another batch than the one after " + position);
+      }
+      if (!groups.isAll() && !batch.changes(groups).equals(origins.log.get(index).changes(groups))) {
+        throw new AssertionError(host + " was given other changes than those after " + position);
       }
       from(batch);
       worstLagNanos = Math.max(worstLagNanos, sim.nanos() - origins.savedNanos.get(index));

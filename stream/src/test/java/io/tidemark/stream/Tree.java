@@ -2,6 +2,7 @@ package io.tidemark.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Slice;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Node;
@@ -44,6 +45,12 @@ final class Tree {
 
   /** Is shown every message that a relay sends a child. */
   Consumer<byte[]> onMessageDown = _ -> {};
+
+  /** May change it. */
+  BiFunction<Link, byte[], byte[]> changeDown = (_, message) -> message;
+
+  /** What subscribers hold when they start, if not the whole table. */
+  final Map<String, Slice> slices = new LinkedHashMap<>();
 
   /** Is told which relay sent it. */
   Consumer<String> onSendBy = _ -> {};
@@ -162,7 +169,7 @@ final class Tree {
           relayLinks.add(link);
           onMessageDown.accept(message);
           onSendBy.accept(name);
-          link.send(message);
+          link.send(changeDown.apply(link, message));
         });
   }
 
@@ -171,7 +178,7 @@ final class Tree {
   }
 
   Reader startReader(String name, StreamSettings own) {
-    Node node = node(name, Role.SUBSCRIBER);
+    Node node = node(name, Role.SUBSCRIBER).holding(slices.getOrDefault(name, Slice.WHOLE));
     Env answering =
         TappedLink.around(
             sim.host(name).env(),

@@ -1,5 +1,6 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
@@ -31,11 +32,13 @@ final class Connections {
 
   private final Env env;
   private final Role role;
+  private final Selection selection;
   private final Map<Node, Connection> connections = new LinkedHashMap<>();
   private long nextId;
   private long progressNanos = Long.MIN_VALUE;
 
-  Connections(Env env, Role role) {
+  Connections(Env env, Role role, Selection selection) {
+    this.selection = selection;
     this.env = env;
     this.role = role;
   }
@@ -64,7 +67,7 @@ final class Connections {
       connection.replaceFlow(nextId);
     }
     connection.open.put(nextId, new Open(question, then, false));
-    connection.link.send(new HistoryRequest(nextId++, role, logId, question).toBytes());
+    connection.link.send(new HistoryRequest(nextId++, role, logId, selection, question).toBytes());
   }
 
   /**
@@ -114,7 +117,7 @@ final class Connections {
       Open asked;
       try {
         Decoder.require(link.peerMayBe(node), "its credentials are for another node");
-        response = HistoryResponse.fromBytes(frame);
+        response = HistoryResponse.fromBytes(frame, selection);
         asked = open.get(response.id());
         if (asked == null && response.id() <= flowId) {
           onProgress(); // It was on its way when its flow ended.
@@ -136,7 +139,7 @@ final class Connections {
       asked.then().accept(response.answer());
       if (flowNext != null) {
         flowNext = null;
-        link.send(new HistoryRequest(flowId, role, null, new HistoryRequest.Stop()).toBytes());
+        link.send(new HistoryRequest(flowId, role, null, selection, new HistoryRequest.Stop()).toBytes());
       }
     }
 

@@ -120,11 +120,11 @@ public final class History {
     this.log = log;
     this.bulk = bulk;
     this.sources = sources;
-    this.connections = new Connections(env, role);
+    this.connections = new Connections(env, role, live.selection());
     this.cache =
         new StretchCache(env.loop(), () -> settings.windowBytes(role), settings.heapShareBytes());
     this.turn = new Turn(env, Turn.Work.FETCH_LARGE_BATCH, () -> {});
-    this.unfinished = new Unfinished(env, () -> completing);
+    this.unfinished = new Unfinished(env, live.selection(), () -> completing);
     this.aheadChanges = settings.sealedChanges();
   }
 
@@ -440,6 +440,7 @@ public final class History {
     return SealedDownload.run(
             env,
             download,
+            live.selection(),
             batches -> {
               if (era == askedIn) {
                 log.add(batches);

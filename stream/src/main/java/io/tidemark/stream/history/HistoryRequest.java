@@ -1,5 +1,6 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id repeated in the {@link HistoryResponse}
  * @param logId null only from an origin that has yet to learn it
+ * @param selection what the asker takes of each batch
  */
-record HistoryRequest(long id, Role role, @Nullable UUID logId, Question question) {
+record HistoryRequest(long id, Role role, @Nullable UUID logId, Selection selection, Question question) {
 
   /** What is asked. */
   sealed interface Question {}
@@ -48,7 +50,10 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
 
   byte[] toBytes() {
     return FieldWriter.toBytes(
-        out -> out.uint(1, id).constant(2, role).uuid(3, logId).message(4, this::writeQuestion));
+        out -> {
+          out.uint(1, id).constant(2, role).uuid(3, logId).message(4, this::writeQuestion);
+          selection.write(out, 5);
+        });
   }
 
   private void writeQuestion(FieldWriter out) {
@@ -72,6 +77,7 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Question questio
         in.uint(1),
         in.constant(2, Role.values()),
         in.optionalUuid(3),
+        Selection.read(in, 5),
         in.message(4, question -> question.oneOf("question", HistoryRequest::readQuestion)));
   }
 

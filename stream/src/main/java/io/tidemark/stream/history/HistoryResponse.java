@@ -1,5 +1,6 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
@@ -57,15 +58,15 @@ record HistoryResponse(long id, Answer answer) {
     }
   }
 
-  static HistoryResponse fromBytes(byte[] frame) {
+  static HistoryResponse fromBytes(byte[] frame, Selection needed) {
     var in = FieldReader.of(frame);
     return new HistoryResponse(
-        in.uint(1), in.message(2, answer -> answer.oneOf("answer", HistoryResponse::readAnswer)));
+        in.uint(1), in.message(2, answer -> answer.oneOf("answer", (kind, fields) -> readAnswer(kind, fields, needed))));
   }
 
-  private static Answer readAnswer(int kind, FieldReader in) {
+  private static Answer readAnswer(int kind, FieldReader in, Selection needed) {
     return switch (kind) {
-      case 1 -> new Log(in.value(1, Batches::decodeVerified));
+      case 1 -> new Log(in.value(1, run -> Batches.decodeVerified(run, needed)));
       case 2 -> new Sealed(in.value(1, ChunkId::decode));
       case 3 -> new Digests(ShardDigests.read(in));
       case 4 -> new Busy(in.upTo(1, 60_000));

@@ -2,6 +2,8 @@ package io.tidemark.stream.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tidemark.core.Selection;
+import io.tidemark.stream.log.Excerpts;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -65,6 +67,7 @@ public final class HistoryServer {
   private final @Nullable Sealer sealer;
   private final LongFunction<CompletableFuture<ShardDigests>> digests;
   private final Pace budget;
+  private final Excerpts excerpts;
   private final Set<Client> clients = new LinkedHashSet<>();
 
   /**
@@ -91,6 +94,7 @@ public final class HistoryServer {
     this.history = history;
     this.sealer = sealer;
     this.digests = digests;
+    this.excerpts = new Excerpts(env, () -> settings.windowBytes(history.role()));
     this.budget = settings.catchUp().get();
     this.rereads = new Pace(Math.ceilDiv(settings.historyBytesPerSecond(), 2), Duration.ZERO);
   }
@@ -131,31 +135,31 @@ public final class HistoryServer {
               ? completedFuture(BUSY)
               : digests.apply(asked.version()).thenApply(HistoryResponse.Digests::new);
       case HistoryRequest.Log asked -> {
-        CompletableFuture<ChunkId> sealed = seal(asked);
+        CompletableFuture<ChunkId> sealed = seal(asked, request.selection());
         yield sealed == null
-            ? read(asked, peer)
+            ? read(asked, request.selection(), peer)
             : sealed
                 .<HistoryResponse.Answer>thenApply(HistoryResponse.Sealed::new)
-                .exceptionallyCompose(_ -> read(asked, peer));
+                .exceptionallyCompose(_ -> read(asked, request.selection(), peer));
       }
     };
   }
 
-  private @Nullable CompletableFuture<ChunkId> seal(HistoryRequest.Log asked) {
+  private @Nullable CompletableFuture<ChunkId> seal(HistoryRequest.Log asked, Selection wanted) {
     if (sealer == null || !asked.takesSealed()) {
       return null;
     }
-    CompletableFuture<ChunkId> whole = sealer.seal(asked.after(), asked.through());
+    CompletableFuture<ChunkId> whole = sealer.seal(asked.after(), asked.through(), wanted);
     return whole != null || !isLarge(asked)
         ? whole
-        : sealer.sealPart(asked.after(), asked.through(), backlogNanos() > CROWDED_NANOS);
+        : sealer.sealPart(asked.after(), asked.through(), wanted, backlogNanos() > CROWDED_NANOS);
   }
 
   private static boolean isLarge(HistoryRequest.Log asked) {
     return asked.through() - asked.after() > SMALL_CHANGES;
   }
 
-  private CompletableFuture<HistoryResponse.Answer> read(HistoryRequest.Log asked, boolean peer) {
+  private CompletableFuture<HistoryResponse.Answer> read(HistoryRequest.Log asked, Selection wanted, boolean peer) {
     if (!peer && asked.after() >= live.head()) {
       return completedFuture(
           new HistoryResponse.Unavailable("it is itself at position " + live.head()));
@@ -167,7 +171,7 @@ public final class HistoryServer {
     long through = peer ? asked.through() : Math.min(asked.through(), live.head());
     List<Batch> recent = history.readMemory(asked.after(), through);
     if (!recent.isEmpty()) {
-      return completedFuture(cut(recent, asked));
+      return select(recent, wanted).thenApply(selected -> cut(selected, asked));
     }
     if (readsAtOnce >= MAX_READS_AT_ONCE
         || (resumed && (rereading || rereads.waitNanos(env.clock().nanos()) > 0))) {
@@ -182,13 +186,30 @@ public final class HistoryServer {
             ? history.readHeld(asked.after(), through)
             : history.read(asked.after(), through))
         .whenComplete((batches, failure) -> {
-          readsAtOnce--;
           if (resumed) {
             rereading = false;
             rereads.spend(failure == null ? Batches.weight(batches) : 0, env.clock().nanos());
           }
         })
+        .thenCompose(batches -> select(batches, wanted))
+        .whenComplete((_, _) -> readsAtOnce--)
         .thenApply(batches -> batches.isEmpty() ? lack(asked.after(), peer) : cut(batches, asked));
+  }
+
+  /** Exactly what is wanted of the first few. It fails if the first lacks some of that. */
+  private CompletableFuture<List<Batch>> select(List<Batch> batches, Selection wanted) {
+    if (batches.isEmpty() || (wanted.isWhole() && live.selection().isWhole())) {
+      return completedFuture(batches);
+    }
+    Batch first = batches.getFirst();
+    if (first.after() < live.window().after() && !Excerpts.isLarge(first)) {
+      return excerpts.ofOld(batches, wanted, maxAnswerBytes());
+    }
+    List<Batch> few = Batches.take(batches, Long.MAX_VALUE, Excerpts.ON_LOOP_BYTES);
+    return excerpts
+        .of(first, wanted)
+        .thenApply(cut ->
+            Excerpts.isLarge(first) ? List.of(cut) : excerpts.ofRecent(few, wanted, maxAnswerBytes()));
   }
 
   private int maxAnswerBytes() {
@@ -324,7 +345,7 @@ public final class HistoryServer {
     private void send(HistoryRequest request, byte[] answer, HistoryRequest.@Nullable Log next) {
       open--;
       if (next != null && request.id() == flowId) {
-        flowNext = new HistoryRequest(flowId, request.role(), request.logId(), next);
+        flowNext = new HistoryRequest(flowId, request.role(), request.logId(), request.selection(), next);
       }
       link.send(answer);
       if (link.queuedBytes() == 0) {

@@ -1,5 +1,6 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
@@ -38,10 +39,10 @@ public final class PeerLog {
   private final Connections connections;
   private final Unfinished unfinished;
 
-  public PeerLog(Env env) {
+  public PeerLog(Env env, Selection selection) {
     this.env = env;
-    this.connections = new Connections(env, Role.SUBSCRIBER);
-    this.unfinished = new Unfinished(env, () -> true);
+    this.connections = new Connections(env, Role.SUBSCRIBER, selection);
+    this.unfinished = new Unfinished(env, selection, () -> true);
   }
 
   /**

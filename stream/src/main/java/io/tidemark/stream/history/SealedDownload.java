@@ -1,5 +1,6 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.core.Selection;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Batch;
 import io.tidemark.core.io.Env;
@@ -22,20 +23,22 @@ final class SealedDownload {
 
   private final Env env;
   private final Download download;
+  private final Selection needed;
   private final Function<List<Batch>, CompletableFuture<Void>> store;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
 
   private SealedDownload(
-      Env env, Download download, Function<List<Batch>, CompletableFuture<Void>> store) {
+      Env env, Download download, Selection needed, Function<List<Batch>, CompletableFuture<Void>> store) {
     this.env = env;
     this.download = download;
+    this.needed = needed;
     this.store = store;
   }
 
   /** Completes on the loop once every chunk is stored, and fails if they stop coming. */
   static CompletableFuture<Void> run(
-      Env env, Download download, Function<List<Batch>, CompletableFuture<Void>> store) {
-    var sealed = new SealedDownload(env, download, store);
+      Env env, Download download, Selection needed, Function<List<Batch>, CompletableFuture<Void>> store) {
+    var sealed = new SealedDownload(env, download, needed, store);
     sealed.done.whenComplete((_, failure) ->
         env.loop().schedule(failure == null ? SHARE_FOR : Duration.ZERO, download::close));
     sealed.takeNext();
@@ -64,7 +67,7 @@ final class SealedDownload {
   }
 
   private CompletableFuture<Void> unpackAndStore(Download.Piece piece) {
-    return env.compute(() -> Sealer.unpack(piece.bytes())).thenCompose(store);
+    return env.compute(() -> Sealer.unpack(piece.bytes(), needed)).thenCompose(store);
   }
 
   /** The step's outcome, on the loop. If that comes late, the whole download fails. */

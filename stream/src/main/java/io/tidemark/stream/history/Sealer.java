@@ -1,5 +1,9 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.core.Selection;
+import java.util.function.Predicate;
+import io.tidemark.stream.log.Excerpts;
+import io.tidemark.core.Groups;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Batch;
@@ -35,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A stretch is the batches that start within one multiple of a fixed length, and its chunks are
  * cut by size from its start. So every child gets the same manifest, from whichever relay. Where a
  * whole stretch is not yet there or not wanted, a crowd is given a half, down to a sixteenth.
+ * Each {@link Selection} has stretches of its own, which hold its excerpts.
  */
 public final class Sealer {
   private static final int FORMAT = 1;
@@ -44,11 +49,20 @@ public final class Sealer {
   /** A chunk holds whole batches, and sealing makes several copies. Larger ones go in fragments. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
+  // These two count whole stretches. One of a selection counts as its share, and at least an eighth.
   private static final int STRETCHES_KEPT = 32;
   private static final int MAX_AT_ONCE = 2;
+
   private static final int MAX_HALVINGS = 4;
   private static final Duration DISK_DEADLINE = Duration.ofSeconds(5);
   private static final Duration RETRY_AFTER = Duration.ofSeconds(30);
+
+  /** A stretch, and what is sealed of its batches. */
+  private record Part(Stretch stretch, Selection selection) {
+    double share() {
+      return Math.max(1.0 / 8, (double) selection.groups().size() / Groups.COUNT);
+    }
+  }
 
   private final Env env;
   private final Live live;
@@ -57,7 +71,7 @@ public final class Sealer {
   private final long length;
 
   /** Least recently asked for first. */
-  private final Map<Stretch, CompletableFuture<ChunkId>> stretches =
+  private final Map<Part, CompletableFuture<ChunkId>> stretches =
       new LinkedHashMap<>(16, 0.75f, true);
 
   private int era;
@@ -74,16 +88,16 @@ public final class Sealer {
    * The manifest of the whole stretch that holds what follows the position; null if little of one
    * is wanted.
    */
-  @Nullable CompletableFuture<ChunkId> seal(long after, long through) {
-    return around(after, through, 0).findFirst().map(this::seal).orElse(null);
+  @Nullable CompletableFuture<ChunkId> seal(long after, long through, Selection wanted) {
+    return around(after, through, wanted, 0).findFirst().map(this::seal).orElse(null);
   }
 
   /**
    * The same for a stretch of any length. A swarm is slower than direct answers until a crowd waits
    * for those, so without one this gives only what is sealed already.
    */
-  @Nullable CompletableFuture<ChunkId> sealPart(long after, long through, boolean crowded) {
-    List<Stretch> fitting = around(after, through, MAX_HALVINGS).toList();
+  @Nullable CompletableFuture<ChunkId> sealPart(long after, long through, Selection wanted, boolean crowded) {
+    List<Part> fitting = around(after, through, wanted, MAX_HALVINGS).toList();
     return fitting.stream()
         .filter(stretches::containsKey)
         .findFirst()
@@ -93,17 +107,18 @@ public final class Sealer {
   }
 
   /** The stretches that can be sealed and of which an eighth is wanted, longest first. */
-  private Stream<Stretch> around(long after, long through, int mostHalvings) {
+  private Stream<Part> around(long after, long through, Selection wanted, int mostHalvings) {
     return IntStream.rangeClosed(0, mostHalvings)
         .mapToLong(halvings -> Math.max(1, length >> halvings))
         .mapToObj(size -> new Stretch(after - after % size, after - after % size + size))
         .filter(stretch -> stretch.after() >= live.logAfter() && stretch.through() <= live.head())
         .filter(stretch ->
             Math.min(through, stretch.through()) - after
-                >= (stretch.through() - stretch.after()) / 8);
+                >= (stretch.through() - stretch.after()) / 8)
+        .map(stretch -> new Part(stretch, wanted));
   }
 
-  private @Nullable CompletableFuture<ChunkId> seal(Stretch stretch) {
+  private @Nullable CompletableFuture<ChunkId> seal(Part part) {
     if (history.isDiskStalled()) {
       return null;
     }
@@ -111,30 +126,36 @@ public final class Sealer {
       era = history.era();
       stretches.clear();
     }
-    CompletableFuture<ChunkId> known = stretches.get(stretch);
-    if (known != null
-        || stretches.values().stream().filter(other -> !other.isDone()).count() >= MAX_AT_ONCE) {
+    CompletableFuture<ChunkId> known = stretches.get(part);
+    if (known != null || count(other -> !other.isDone()) >= MAX_AT_ONCE) {
       return known;
     }
-    if (stretches.size() == STRETCHES_KEPT) {
+    while (count(_ -> true) + part.share() > STRETCHES_KEPT) {
       stretches.remove(stretches.keySet().iterator().next());
     }
-    var job = new Job(stretch.after(), stretch.through());
-    CompletableFuture<ChunkId> sealed = job.sealAfter(stretch.after());
-    stretches.put(stretch, sealed);
+    var job = new Job(part);
+    CompletableFuture<ChunkId> sealed = job.sealAfter(job.from);
+    stretches.put(part, sealed);
     sealed.whenComplete((_, failure) -> {
       retain();
       env.workers().execute(job.writer::close);
       if (failure != null) {
-        env.loop().schedule(RETRY_AFTER, () -> stretches.remove(stretch, sealed));
+        env.loop().schedule(RETRY_AFTER, () -> stretches.remove(part, sealed));
       }
     });
     return sealed;
   }
 
+  private double count(Predicate<CompletableFuture<ChunkId>> which) {
+    return stretches.entrySet().stream()
+        .filter(each -> which.test(each.getValue()))
+        .mapToDouble(each -> each.getKey().share())
+        .sum();
+  }
+
   /** Lets go of the stretches that start before the log that the origins keep. */
   public void trim() {
-    if (stretches.keySet().removeIf(stretch -> stretch.after() < live.logAfter())) {
+    if (stretches.keySet().removeIf(part -> part.stretch.after() < live.logAfter())) {
       retain();
     }
   }
@@ -146,12 +167,12 @@ public final class Sealer {
     return packed.toBytes();
   }
 
-  static List<Batch> unpack(byte[] chunk) {
+  static List<Batch> unpack(byte[] chunk, Selection needed) {
     byte[] raw =
         Decoder.whole(
             chunk,
             in -> Compression.unpack(in.format("sealed log", FORMAT), 2 * Limits.BATCH_BYTES));
-    return Decoder.whole(raw, Batches::decodeVerified);
+    return Decoder.whole(raw, in -> Batches.decodeVerified(in, needed));
   }
 
   private void retain() {
@@ -166,15 +187,17 @@ public final class Sealer {
   private final class Job {
     final long from;
     final long to;
+    final Selection selection;
     final Chunks.Writer writer = bulk.write();
     final List<Manifest.Chunk> chunks = new ArrayList<>();
     final List<Batch> next = new ArrayList<>();
     long nextBytes;
     long totalBytes;
 
-    Job(long from, long to) {
-      this.from = from;
-      this.to = to;
+    Job(Part part) {
+      this.from = part.stretch.after();
+      this.to = part.stretch.through();
+      this.selection = part.selection;
     }
 
     CompletableFuture<ChunkId> sealAfter(long position) {
@@ -208,8 +231,8 @@ public final class Sealer {
           if (Batches.weight(batch) > MAX_BATCH_BYTES) {
             throw new IOException("a batch is too large to seal");
           }
-          next.add(batch);
-          nextBytes += Batches.weight(batch);
+          next.add(selection.isWhole() ? batch : Excerpts.cut(batch, selection));
+          nextBytes += Batches.weight(next.getLast());
         }
         if (nextBytes >= CHUNK_BYTES) {
           writeChunk();

@@ -1,5 +1,6 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.io.Env;
@@ -25,12 +26,14 @@ final class Unfinished {
   private static final Duration CLAIM_EVERY = Duration.ofMillis(500);
 
   private final Env env;
+  private final Selection needed;
   private final BooleanSupplier isBeingCompleted;
   private final ArrayDeque<Assembly> oldestFirst = new ArrayDeque<>();
   private Loop.@Nullable Timer expiry;
   private boolean claiming;
 
-  Unfinished(Env env, BooleanSupplier isBeingCompleted) {
+  Unfinished(Env env, Selection needed, BooleanSupplier isBeingCompleted) {
+    this.needed = needed;
     this.isBeingCompleted = isBeingCompleted;
     this.env = env;
   }
@@ -88,7 +91,7 @@ final class Unfinished {
       return null;
     }
     if (assembly.isWhole()) {
-      return assembly.verified();
+      return assembly.verified(needed);
     }
     keep(assembly);
     return null;

@@ -1,5 +1,6 @@
 package io.tidemark.stream.log;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
@@ -53,9 +54,9 @@ public final class Assembly {
     filled = Math.max(filled, fragment.end());
   }
 
-  /** The batch, once it is whole. Throws {@link MalformedException} if it fails its chain. */
-  public Batch verified() {
-    batch.verify();
+  /** The batch, once it is whole. Throws as {@link Batch#verify} does. */
+  public Batch verified(Selection needed) {
+    batch.verify(needed);
     return batch;
   }
 }

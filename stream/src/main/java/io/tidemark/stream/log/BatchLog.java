@@ -1,5 +1,6 @@
 package io.tidemark.stream.log;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Failures;
 import io.tidemark.core.io.Disk;
@@ -56,6 +57,7 @@ public final class BatchLog {
   private final Disk disk;
   private final long segmentBytes;
   private final boolean durable;
+  private final Selection selection;
 
   /** Held across disk access, so never taken on the loop. */
   private final Object diskLock = new Object();
@@ -78,6 +80,13 @@ public final class BatchLog {
 
   /** A durable log keeps batches that it failed to write, and tries them again. */
   public BatchLog(Env env, Disk disk, StreamSettings settings, boolean durable) {
+    this(env, disk, settings, durable, Selection.WHOLE);
+  }
+
+  /** The same for batches that hold at least this. Files that may hold less are deleted. */
+  public BatchLog(
+      Env env, Disk disk, StreamSettings settings, boolean durable, Selection selection) {
+    this.selection = selection;
     this.env = env;
     this.disk = disk;
     this.segmentBytes = settings.segmentBytes();
@@ -137,7 +146,7 @@ public final class BatchLog {
   }
 
   private Target target(String logName, Step opening) {
-    return new Target(new Segments(disk, logName, segmentBytes, durable), opening);
+    return new Target(new Segments(disk, logName, selection, segmentBytes, durable), opening);
   }
 
   private synchronized void start(Target empty) {

@@ -1,5 +1,6 @@
 package io.tidemark.stream.log;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
 import java.util.List;
@@ -69,12 +70,15 @@ public final class Batches {
     return batches.subList(indexAfter(batches, position), batches.size());
   }
 
-  /** Decodes batches from a peer, and refuses any that fail their chain or do not join up. */
-  public static List<Batch> decodeVerified(Decoder in) {
+  /**
+   * Decodes batches from a peer, and refuses any that fail their chain, lack some of what is
+   * needed, or do not join up.
+   */
+  public static List<Batch> decodeVerified(Decoder in, Selection needed) {
     List<Batch> batches = in.list(Batch::decode);
     for (int i = 0; i < batches.size(); i++) {
       Batch batch = batches.get(i);
-      batch.verify();
+      batch.verify(needed);
       Decoder.require(i == 0 || follows(batch, batches.get(i - 1)), "batches do not join up");
     }
     return batches;

@@ -1,5 +1,6 @@
 package io.tidemark.stream.log;
 
+import io.tidemark.core.Selection;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictTrainer;
@@ -116,11 +117,11 @@ public final class Codebook {
   /**
    * Reads what {@link #write} wrote.
    *
-   * @throws MalformedException if the batches fail their chain or do not join up
+   * @throws MalformedException if the batches fail their chain, lack some of what is needed, or do not join up
    */
-  public List<Batch> read(Decoder in) {
+  public List<Batch> read(Decoder in, Selection needed) {
     if (in.upTo(CODED) == STORED) {
-      return Batches.decodeVerified(in);
+      return Batches.decodeVerified(in, needed);
     }
     Decoder.require(dictionary.length > 0, "coded batches came before their codebook");
     long after = position + in.signed();
@@ -128,6 +129,7 @@ public final class Codebook {
     byte[] check = in.raw(Integer.BYTES);
     List<Batch> batches = unpack(in.bytes(), after, chain);
     Decoder.require(Arrays.equals(check, check(batches.getLast())), "batch fails its chain");
+    batches.forEach(batch -> batch.require(needed));
     return batches;
   }
 

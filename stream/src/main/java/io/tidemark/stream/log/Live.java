@@ -1,5 +1,6 @@
 package io.tidemark.stream.log;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.StateDigest;
@@ -26,6 +27,7 @@ public final class Live {
   private static final int VERSIONS = 8;
 
   private final Window window;
+  private final Selection selection;
 
   /** In order of position, and so of time. Nearly every look is at the last. */
   private final ArrayList<Tick> ticks = new ArrayList<>();
@@ -42,7 +44,17 @@ public final class Live {
   }
 
   public Live(Window window) {
+    this(window, Selection.WHOLE);
+  }
+
+  public Live(Window window, Selection selection) {
     this.window = window;
+    this.selection = selection;
+  }
+
+  /** What this node takes. Every batch that it holds has at least that. */
+  public Selection selection() {
+    return selection;
   }
 
   public Window window() {

@@ -1,5 +1,8 @@
 package io.tidemark.stream.log;
 
+import io.tidemark.core.Selection;
+import java.util.HexFormat;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Disk;
@@ -22,18 +25,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One file of consecutive batches, in {@link SegmentBlock}s. While it grows its name gives where it
- * starts; once closed, also where it ends, so that opening a long log reads no closed file.
+ * starts; once closed, also where it ends, so that opening a long log reads no closed file. The
+ * name of a file of excerpts also gives the {@link Selection} that they all have.
  */
 final class Segment {
   /** Releases up to 0.2.0 wrote the digits of the default locale. */
   private static final Pattern NAME =
-      Pattern.compile("(.+)_(\\p{Nd}{18})_(\\p{Nd}{18}|open)\\.log");
+      Pattern.compile("(.+)_(\\p{Nd}{18})_(\\p{Nd}{18}|open)(?:\\.([0-9a-f]{16})(-outline)?)?\\.log");
 
   private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
   private static final int INDEX_EVERY_BYTES = 64 << 10;
 
   private final Disk disk;
   private final String logName;
+  private final Selection selection;
   private final long after;
 
   /** Offsets of some blocks by the position they follow. Reads extend it as they pass. */
@@ -54,7 +59,8 @@ final class Segment {
   private long hour;
   private Disk.@Nullable File growing;
 
-  private Segment(Disk disk, String logName, String name, long after, long through) {
+  private Segment(Disk disk, String logName, Selection selection, String name, long after, long through) {
+    this.selection = selection;
     this.disk = disk;
     this.logName = logName;
     this.name = name;
@@ -64,18 +70,27 @@ final class Segment {
     index.put(after, 0L);
   }
 
-  static Segment create(Disk disk, String logName, long after, long hour) throws IOException {
-    var segment =
-        new Segment(
-            disk,
-            logName,
-            String.format(Locale.ROOT, "%s_%018d_open.log", logName, after),
-            after,
-            after);
+  static Segment create(Disk disk, String logName, Selection selection, long after, long hour)
+      throws IOException {
+    String name = nameOf(logName, selection, after, "open");
+    var segment = new Segment(disk, logName, selection, name, after, after);
     segment.hour = hour;
     disk.delete(segment.name);
     segment.growing = disk.open(segment.name);
     return segment;
+  }
+
+  private static String nameOf(String logName, Selection selection, long after, String end) {
+    String part =
+        "." + HexFormat.of().toHexDigits(selection.groups().bits()) + (selection.outline() ? "-outline" : "");
+    return String.format(
+        Locale.ROOT, "%s_%018d_%s%s.log", logName, after, end, selection.isWhole() ? "" : part);
+  }
+
+  private static Selection selectionIn(Matcher name) {
+    return name.group(4) == null
+        ? Selection.WHOLE
+        : new Selection(new Groups(HexFormat.fromHexDigitsToLong(name.group(4))), name.group(5) != null);
   }
 
   String name() {
@@ -88,12 +103,12 @@ final class Segment {
 
   /**
    * The segment in a file, closed at its last whole block if it was growing; null if of another
-   * log.
+   * log, or if it may lack some of what is needed.
    */
-  static @Nullable Segment find(Disk disk, String logName, String fileName, boolean durable)
+  static @Nullable Segment find(Disk disk, String logName, Selection needed, String fileName, boolean durable)
       throws IOException {
     Matcher parts = NAME.matcher(fileName);
-    if (!parts.matches() || !parts.group(1).equals(logName)) {
+    if (!parts.matches() || !parts.group(1).equals(logName) || !selectionIn(parts).covers(needed)) {
       return null;
     }
     boolean wasGrowing = parts.group(3).equals("open");
@@ -101,6 +116,7 @@ final class Segment {
         new Segment(
             disk,
             logName,
+            selectionIn(parts),
             fileName,
             Long.parseLong(parts.group(2)),
             wasGrowing ? Long.MAX_VALUE : Long.parseLong(parts.group(3)));
@@ -192,7 +208,7 @@ final class Segment {
       }
     }
     doubted = false;
-    String closedName = String.format(Locale.ROOT, "%s_%018d_%018d.log", logName, after, through);
+    String closedName = nameOf(logName, selection, after, String.format(Locale.ROOT, "%018d", through));
     if (through == after) {
       disk.delete(name);
     } else if (!closedName.equals(name)) {

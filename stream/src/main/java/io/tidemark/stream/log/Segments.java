@@ -1,5 +1,6 @@
 package io.tidemark.stream.log;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
@@ -28,6 +29,7 @@ final class Segments {
 
   private final Disk disk;
   private final String logName;
+  private final Selection selection;
   private final long segmentBytes;
   private final boolean durable;
   private final Stretches held = new Stretches();
@@ -47,9 +49,10 @@ final class Segments {
   private long writtenChain = Batch.FIRST_CHAIN;
 
   /** A durable log syncs each segment before closing it, and checks what is written twice. */
-  Segments(Disk disk, String logName, long segmentBytes, boolean durable) {
+  Segments(Disk disk, String logName, Selection selection, long segmentBytes, boolean durable) {
     this.disk = disk;
     this.logName = logName;
+    this.selection = selection;
     this.segmentBytes = segmentBytes;
     this.durable = durable;
   }
@@ -68,7 +71,7 @@ final class Segments {
   void open(boolean keep) throws IOException {
     var files = new ArrayList<Segment>();
     for (String name : disk.list()) {
-      Segment segment = keep ? Segment.find(disk, logName, name, durable) : null;
+      Segment segment = keep ? Segment.find(disk, logName, selection, name, durable) : null;
       if (segment == null && Segment.isSegment(name)) {
         disk.delete(name);
       } else if (segment != null && segment.through() > segment.after()) {
@@ -374,7 +377,7 @@ final class Segments {
       if (growing.size() == MAX_GROWING) {
         finish(growing.getFirst());
       }
-      segment = Segment.create(disk, logName, after, Segment.hourOf(block.getFirst()));
+      segment = Segment.create(disk, logName, selection, after, Segment.hourOf(block.getFirst()));
     }
     growing.remove(segment);
     growing.add(segment);

@@ -1,5 +1,8 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Selection;
+import java.util.Map;
+import java.util.HashMap;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.log.Live;
@@ -90,8 +93,8 @@ final class AdmissionQueue {
 
   private final SequencedSet<Child> line = new LinkedHashSet<>();
 
-  /** Those that are fed, copied at most once for each look. */
-  private List<Child> standIns = List.of();
+  /** Those that are fed and have all of a selection, listed at most once for each look. */
+  private final Map<Selection, List<Child>> standInsWith = new HashMap<>();
 
   private volatile int waiting;
   private long delayedNanos = Live.NEVER;
@@ -147,9 +150,7 @@ final class AdmissionQueue {
    * be frozen.
    */
   @Nullable Node standInFor(Child child) {
-    if (standIns.isEmpty()) {
-      standIns = List.copyOf(fed);
-    }
+    List<Child> standIns = standInsFor(child);
     return Stream.generate(() -> standIns.get(env.random().nextInt(standIns.size())))
         .limit(Math.min(MAX_DRAWS, standIns.size()))
         .max(
@@ -158,6 +159,23 @@ final class AdmissionQueue {
                 .thenComparingLong(it -> it.heardNanos))
         .map(it -> it.node)
         .orElse(null);
+  }
+
+  private List<Child> standInsFor(Child child) {
+    return standInsWith.computeIfAbsent(
+        child.selection, wanted -> fed.stream().filter(it -> it.selection.covers(wanted)).toList());
+  }
+
+  /**
+   * Feeds one that waits, however full the link is, if none that is fed has its groups. It then
+   * stands in for the rest of its slice.
+   */
+  boolean startIfFirstOfItsKind(Child child) {
+    boolean first = !fed.isEmpty() && standInsFor(child).isEmpty();
+    if (first) {
+      start(child);
+    }
+    return first;
   }
 
   /** How many are in line. Safe on any thread. */
@@ -182,7 +200,7 @@ final class AdmissionQueue {
 
   private void look(long dueNanos) {
     looking = false;
-    standIns = List.of();
+    standInsWith.clear();
     long now = env.clock().nanos();
     long linkNanos = linkDelayNanos();
     if (linkNanos >= Overload.TARGET_NANOS && now >= easedUntilNanos) {
@@ -332,6 +350,7 @@ final class AdmissionQueue {
     long before = child.sentBytes;
     remove(child);
     fed.add(child);
+    standInsWith.values().removeIf(List::isEmpty);
     feeder.start(child);
     charge(Math.max(MIN_CHARGE_BYTES, child.sentBytes - before));
   }

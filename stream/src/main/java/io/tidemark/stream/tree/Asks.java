@@ -78,7 +78,7 @@ final class Asks {
 
   /** Returns the bytes to charge. */
   private long answer(Child child, long now) {
-    long bytes = window.bytesAfter(child.cursor);
+    long bytes = frames.bytesAfter(child);
     boolean large = bytes > MIN_CHARGE_BYTES;
     if (large && largeAnswers.waitNanos(now) > 0) {
       return 0;

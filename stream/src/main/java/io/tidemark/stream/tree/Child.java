@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Limits;
@@ -27,6 +28,9 @@ final class Child implements Link.Receiver {
   private final Children owner;
 
   @Nullable Node node;
+
+  /** What it is sent of each batch. */
+  Selection selection = Selection.WHOLE;
 
   /** Null while this node is its standby, or it waits for room. */
   @Nullable Lane lane;
@@ -58,6 +62,9 @@ final class Child implements Link.Receiver {
 
   /** Whether the last round took it to the head, so that it shares its next frame with others. */
   boolean inStep;
+
+  /** Whether it will be served again once a worker has cut its next batch. */
+  boolean awaitsCut;
 
   long sentBytes;
   long heardNanos;
@@ -156,6 +163,7 @@ final class Child implements Link.Receiver {
             link.peerMayBe(hello.node()),
             "its credentials are not those of a " + hello.node().role().word() + " of that name");
         ownMillis = hello.intervalMillis();
+        selection = hello.selection();
         owner.greet(this, hello.node());
       }
       case Up.Ping ping -> {

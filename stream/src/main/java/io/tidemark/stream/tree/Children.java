@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.stream.log.Excerpts;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -77,6 +78,9 @@ public final class Children {
         new Frames(
             env,
             live,
+            new SelectedWindow(
+                live.window(), new Excerpts(env, () -> settings.windowBytes(self.role()))),
+            this::onCut,
             () -> offered.get(),
             rooted,
             () -> draining,
@@ -195,7 +199,7 @@ public final class Children {
   }
 
   void onVouch(Child child, Up.Vouch asked) {
-    if (admission.isWaiting(child) && child.hasRoom()) {
+    if (admission.isWaiting(child) && child.hasRoom() && !admission.startIfFirstOfItsKind(child)) {
       frames.sendVoucher(child, asked, admission.standInFor(child), admission.isDelayed());
       frames.endRound();
     }
@@ -203,6 +207,16 @@ public final class Children {
 
   void serveNow(Child child) {
     serve(List.of(child), /* coded= */ false);
+  }
+
+  /** As a task, so that no round is under way, and a failure is not lost in a future. */
+  private void onCut(Child child) {
+    env.loop()
+        .execute(() -> {
+          if (child.lane != null) {
+            serveNow(child);
+          }
+        });
   }
 
   void onSent(int bytes) {

@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -83,8 +84,8 @@ sealed interface Down {
       out.value(9, last == null ? null : batches, book::write).bool(10, full);
     }
 
-    private static Frame read(Codebook book, FieldReader in) {
-      List<Batch> batches = in.has(9) ? in.value(9, book::read) : List.of();
+    private static Frame read(Codebook book, Selection needed, FieldReader in) {
+      List<Batch> batches = in.has(9) ? in.value(9, run -> book.read(run, needed)) : List.of();
       boolean endsAtHead = !in.has(5);
       Decoder.require(!endsAtHead || !batches.isEmpty(), "a frame with no head");
       return new Frame(
@@ -168,17 +169,17 @@ sealed interface Down {
   }
 
   /** Null for a message that only a later release knows. */
-  static @Nullable Down fromBytes(byte[] frame, Codebook book) {
-    return FieldReader.of(frame).oneOf((kind, in) -> read(kind, in, book));
+  static @Nullable Down fromBytes(byte[] frame, Codebook book, Selection needed) {
+    return FieldReader.of(frame).oneOf((kind, in) -> read(kind, in, book, needed));
   }
 
-  private static @Nullable Down read(int kind, FieldReader in, Codebook book) {
+  private static @Nullable Down read(int kind, FieldReader in, Codebook book, Selection needed) {
     return switch (kind) {
       case 1 -> new Refusal(in.string(1), in.upTo(2, 60_000));
       case 2 -> new Pong(in.fixed(1), in.fixed(2));
       case 3 -> new NewCatalog(Catalog.fromBytesOrTree(in.bytes(1)));
       case 4 -> new Jump(in.uint(1), in.fixed(2));
-      case 5 -> Frame.read(book, in);
+      case 5 -> Frame.read(book, needed, in);
       case 6 -> new Part(in.bool(1), in.bytes(2));
       case 7 -> new NewCodebook(in.value(1, Codebook::decode));
       case 8 -> new Fragmented(Fragment.read(in));

@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.io.Env;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FragmentIntake {
   private final Env env;
+  private final Selection needed;
   private final Consumer<Assembly> onUnfinished;
   private @Nullable Assembly assembly;
   private long beganNanos;
@@ -22,7 +24,8 @@ final class FragmentIntake {
   /** The last that came of a batch which is being passed over. */
   private @Nullable Fragment skipped;
 
-  FragmentIntake(Env env, Consumer<Assembly> onUnfinished) {
+  FragmentIntake(Env env, Selection needed, Consumer<Assembly> onUnfinished) {
+    this.needed = needed;
     this.env = env;
     this.onUnfinished = onUnfinished;
   }
@@ -69,7 +72,7 @@ final class FragmentIntake {
     Assembly whole = assembly;
     assembly = null;
     Decoder.require(frame.batches().isEmpty(), "other batches between fragments and their frame");
-    Batch batch = whole.verified();
+    Batch batch = whole.verified(needed);
     return frame.with(List.of(batch));
   }
 

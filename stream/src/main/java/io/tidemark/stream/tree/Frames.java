@@ -1,5 +1,7 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Selection;
+import java.util.function.Consumer;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
@@ -47,6 +49,7 @@ final class Frames {
   /** What a child is to be sent: the batches after its cursor, and what else is new to it. */
   private record Need(
       long cursor,
+      Selection selection,
       boolean tick,
       boolean digests,
       boolean full,
@@ -57,10 +60,12 @@ final class Frames {
   private record Encoded(List<byte[]> wire, long cursor) {}
 
   /** Where a fragment starts. */
-  private record Cut(long after, int offset) {}
+  private record Cut(long after, Selection selection, int offset) {}
 
   private final Clock clock;
   private final Live live;
+  private final SelectedWindow selected;
+  private final Consumer<Child> onCut;
   private final Codebooks books;
   private final Vouchers vouchers;
   private final Supplier<@Nullable Catalog> offered;
@@ -73,9 +78,12 @@ final class Frames {
   private @Nullable Catalog encodedCatalog;
   private List<byte[]> catalogWire = List.of();
 
+  /** {@code onCut} is given a child that can go on, as its next batch has been cut. */
   Frames(
       Env env,
       Live live,
+      SelectedWindow selected,
+      Consumer<Child> onCut,
       Supplier<@Nullable Catalog> offered,
       BooleanSupplier rooted,
       BooleanSupplier draining,
@@ -84,7 +92,9 @@ final class Frames {
     this.usualMillis = usualMillis;
     this.clock = env.clock();
     this.books = new Codebooks(env, live.window());
-    this.vouchers = new Vouchers(live.window());
+    this.selected = selected;
+    this.onCut = onCut;
+    this.vouchers = new Vouchers();
     this.live = live;
     this.offered = offered;
     this.rooted = rooted;
@@ -99,7 +109,7 @@ final class Frames {
     child.send(
         frame(
                 new Need(
-                    HEAD_ONLY, true, false, isFullFor.test(child), interval(child), Codebook.NONE))
+                    HEAD_ONLY, Selection.WHOLE, true, false, isFullFor.test(child), interval(child), Codebook.NONE))
             .wire());
   }
 
@@ -114,7 +124,7 @@ final class Frames {
     // Stand-ins may hold far less than this window. The gap costs this link, so it waits for room.
     boolean skips =
         child.cursor < window.after()
-            || (asked.maySkip() && window.isFarBehind(child.cursor, CATCH_UP_BYTES))
+            || (asked.maySkip() && isFarBehind(child))
             || (asked.standInsLack() && !delayed && child.cursor < window.head());
     if (skips) {
       jump(child);
@@ -122,10 +132,35 @@ final class Frames {
     boolean digests = child.sentDigests != live.lastDigests();
     child.sentDigests = live.lastDigests();
     child.send(
-        frame(new Need(HEAD_ONLY, true, digests, true, interval(child), Codebook.NONE)).wire());
-    if (!skips && standIn != null && window.next(asked.after()) != null) {
-      child.send(vouchers.after(asked.after(), standIn).toWire(Codebook.NONE));
+        frame(new Need(HEAD_ONLY, Selection.WHOLE, true, digests, true, interval(child), Codebook.NONE)).wire());
+    if (!skips && standIn != null) {
+      selected.whenCut(asked.after(), child.selection, () -> vouch(child, asked.after(), standIn));
     }
+  }
+
+  private void vouch(Child child, long after, Node standIn) {
+    List<Batch> batches = selected.read(after, child.selection, Vouchers.MAX_BYTES);
+    if (!batches.isEmpty()) {
+      child.send(vouchers.of(after, batches, standIn).toWire(Codebook.NONE));
+    }
+  }
+
+  private boolean isFarBehind(Child child) {
+    return selected.isFarBehind(child.cursor, child.selection, CATCH_UP_BYTES);
+  }
+
+  /** About how much the child lacks, if it is below the head. */
+  long bytesAfter(Child child) {
+    return selected.bytesAfter(child.cursor, child.selection);
+  }
+
+  /** Whether it lacks more than this, and what comes next is ready to go in a frame. */
+  private boolean lacksFrames(Child child, long bytes) {
+    if (child.cursor >= live.head() || bytesAfter(child) <= bytes) {
+      return false;
+    }
+    Batch next = selected.next(child.cursor, child.selection);
+    return next != null && !isFragmented(next);
   }
 
   private void jump(Child child) {
@@ -135,19 +170,14 @@ final class Frames {
 
   /** Whether the child lacks many frames that would be made for it alone. */
   boolean isCatchingUp(Child child) {
-    Window window = live.window();
-    Batch next = child.inStep || child.isRelay() ? null : window.next(child.cursor);
-    return next != null
-        && !isFragmented(next)
-        && window.bytesAfter(child.cursor) > AT_ONCE_BYTES
-        && !window.isFarBehind(child.cursor, CATCH_UP_BYTES);
+    return !child.inStep
+        && !child.isRelay()
+        && lacksFrames(child, AT_ONCE_BYTES)
+        && !isFarBehind(child);
   }
 
   boolean lacksSeveralFrames(Child child) {
-    Batch next = live.window().next(child.cursor);
-    return next != null
-        && !isFragmented(next)
-        && live.window().bytesAfter(child.cursor) > FRAME_BYTES;
+    return lacksFrames(child, FRAME_BYTES);
   }
 
   void sendOneFrame(Child child) {
@@ -174,7 +204,7 @@ final class Frames {
     Window window = live.window();
     sendCatalog(child);
     boolean midBatch = fragmentedBytes(child) > 0 && child.cursor >= window.after();
-    if (!midBatch && window.isFarBehind(child.cursor, CATCH_UP_BYTES)) {
+    if (!midBatch && isFarBehind(child)) {
       jump(child);
     }
     sendBatches(child, coded ? sendCodebook(child) : Codebook.NONE);
@@ -200,12 +230,18 @@ final class Frames {
     } while (sent && child.cursor < live.head() && child.hasRoom());
   }
 
-  /** Returns false if the child ran out of room for the fragments that go before the frame. */
+  /**
+   * Returns false if the child ran out of room for the fragments that go before the frame, or its
+   * next batch is still being cut.
+   */
   private boolean sendFrame(Child child, Codebook book) {
     sendCatalog(child);
     Tick tick = live.newestTick();
     List<StateDigest> digests = live.lastDigests();
-    Batch next = live.window().next(child.cursor);
+    Batch next = selected.next(child.cursor, child.selection);
+    if (next == null && live.window().next(child.cursor) != null && !awaitCut(child)) {
+      return false;
+    }
     boolean fragmented = isFragmented(next);
     if (next != null && fragmented && !sendFragments(child, next)) {
       return false;
@@ -214,6 +250,7 @@ final class Frames {
         frame(
             new Need(
                 fragmented ? HEAD_ONLY : child.cursor,
+                child.selection,
                 child.sentTick != tick,
                 child.sentDigests != digests,
                 isFullFor.test(child),
@@ -224,7 +261,22 @@ final class Frames {
     child.fragmentedBytes = 0;
     child.sentTick = tick;
     child.sentDigests = digests;
-    return true;
+    return next != null;
+  }
+
+  /** Returns whether the child may have a frame meanwhile, which would break off its fragments. */
+  private boolean awaitCut(Child child) {
+    if (!child.awaitsCut) {
+      child.awaitsCut = true;
+      selected.whenCut(
+          child.cursor,
+          child.selection,
+          () -> {
+            child.awaitsCut = false;
+            onCut.accept(child);
+          });
+    }
+    return fragmentedBytes(child) == 0;
   }
 
   private static boolean isFragmented(@Nullable Batch batch) {
@@ -250,7 +302,7 @@ final class Frames {
       int bytes = sent == 0 ? Down.FIRST_PART_BYTES : Down.BACKLOG_PART_BYTES;
       child.send(
           roundFragments.computeIfAbsent(
-              new Cut(batch.after(), sent),
+              new Cut(batch.after(), child.selection, sent),
               cut ->
                   List.of(new Down.Fragmented(Fragment.of(batch, cut.offset(), bytes)).toBytes())));
       sent += bytes;
@@ -295,7 +347,7 @@ final class Frames {
 
   private Encoded encode(Need need) {
     Window window = live.window();
-    List<Batch> batches = window.read(need.cursor(), Long.MAX_VALUE, FRAME_BYTES);
+    List<Batch> batches = selected.read(need.cursor(), need.selection(), FRAME_BYTES);
     var frame =
         new Down.Frame(
             clock.nanos(),

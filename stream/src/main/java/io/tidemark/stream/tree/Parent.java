@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -62,6 +63,7 @@ final class Parent implements Link.Receiver {
   final double luck;
 
   private final Env env;
+  private final Selection selection;
   private final Owner owner;
   private final Link link;
   private final PeerClock clock = new PeerClock();
@@ -101,7 +103,8 @@ final class Parent implements Link.Receiver {
     this.env = env;
     this.node = node;
     this.owner = owner;
-    this.fragments = new FragmentIntake(env, owner::onUnfinished);
+    this.selection = hello.selection();
+    this.fragments = new FragmentIntake(env, selection, owner::onUnfinished);
     this.link = env.network().connect(node.address(), Plane.STREAM, priority, this);
     openedNanos = env.clock().nanos();
     owingSinceNanos = openedNanos;
@@ -316,7 +319,7 @@ final class Parent implements Link.Receiver {
     }
     owingSinceNanos = isFeeding() || !hasAnswered() ? heardNanos : NOT_OWING;
     try {
-      handle(Down.fromBytes(frame, book));
+      handle(Down.fromBytes(frame, book, selection));
     } catch (MalformedException e) {
       owner.onLost(this, "it sent bad data: " + e.getMessage(), Duration.ofSeconds(2));
     }
@@ -423,7 +426,7 @@ final class Parent implements Link.Receiver {
     Decoder.require(whole.length() <= 2 * Limits.BATCH_BYTES, "an oversized frame");
     parts = part.last() ? null : whole;
     if (part.last()) {
-      Down message = Down.fromBytes(whole.toBytes(), book);
+      Down message = Down.fromBytes(whole.toBytes(), book, selection);
       Decoder.require(!(message instanceof Down.Part), "a part within a part");
       handle(message);
     }

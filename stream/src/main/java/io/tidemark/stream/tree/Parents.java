@@ -70,7 +70,7 @@ final class Parents implements Parent.Owner {
     this.habits = Habits.of(self.role());
     this.patience = settings.patience();
     this.askedMillis = () -> (int) settings.askedInterval().toMillis();
-    var hello = new Up.Hello(self, (int) settings.frameInterval().toMillis());
+    var hello = new Up.Hello(self, (int) settings.frameInterval().toMillis(), live.selection());
     this.roster = new ParentSet(env, hello, live, this);
     this.hedge = new Hedge(env, live, roster::primary, this::askable, settings);
     this.standIns = new StandInIntake(env, live, intake, roster::primary);

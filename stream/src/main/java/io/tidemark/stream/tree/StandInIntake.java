@@ -57,7 +57,7 @@ final class StandInIntake {
     this.live = live;
     this.intake = intake;
     this.primary = primary;
-    this.peers = new PeerLog(env);
+    this.peers = new PeerLog(env, live.selection());
   }
 
   /** Starts a round, if this node is waiting in line and one is due. */

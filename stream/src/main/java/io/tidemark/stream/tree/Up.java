@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
@@ -17,8 +18,9 @@ public sealed interface Up {
    * The first message.
    *
    * @param intervalMillis a relay's own least time between frames: it has no use for more of them
+   * @param selection what it is to be sent of each batch
    */
-  record Hello(Node node, int intervalMillis) implements Up {}
+  record Hello(Node node, int intervalMillis, Selection selection) implements Up {}
 
   /** Asks for a {@link Down.Pong}, and polls a standby for its head. */
   record Ping(long childNanos) implements Up {}
@@ -58,7 +60,7 @@ public sealed interface Up {
   private void write(FieldWriter out) {
     switch (this) {
       case Hello m ->
-          out.message(1, to -> to.message(1, m.node, Node::write).uint(2, m.intervalMillis));
+          out.message(1, to -> m.selection.write(to.message(1, m.node, Node::write).uint(2, m.intervalMillis), 3));
       case Ping m -> out.message(2, to -> to.fixed(1, m.childNanos));
       case Follow m -> out.message(3, to -> to.uint(1, m.after).bool(2, m.primary));
       case Standby _ -> out.message(4, _ -> {});
@@ -77,7 +79,7 @@ public sealed interface Up {
 
   private static @Nullable Up read(int kind, FieldReader in) {
     return switch (kind) {
-      case 1 -> new Hello(in.message(1, Node::read), in.upTo(2, LONGEST_INTERVAL_MILLIS));
+      case 1 -> new Hello(in.message(1, Node::read), in.upTo(2, LONGEST_INTERVAL_MILLIS), Selection.read(in, 3));
       case 2 -> new Ping(in.fixed(1));
       case 3 -> new Follow(in.uint(1), in.bool(2));
       case 4 -> new Standby();

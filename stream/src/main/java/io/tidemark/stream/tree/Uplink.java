@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Selection;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Features;
@@ -61,16 +62,22 @@ public final class Uplink {
   private boolean leaving;
   private boolean closed;
 
-  /** Does nothing until it is started. */
+  /** One that takes whole batches. */
   public Uplink(
       Env env, Disk disk, Node self, Directory directory, Bulk bulk, StreamSettings settings) {
+    this(env, disk, self, Selection.WHOLE, directory, bulk, settings);
+  }
+
+  /** Does nothing until it is started. */
+  public Uplink(
+      Env env, Disk disk, Node self, Selection selection, Directory directory, Bulk bulk, StreamSettings settings) {
     this.env = env;
     this.bulk = bulk;
     Role role = self.role();
     // A relay passes reports on at each review.
     reviewWhenIdle = role == Role.RELAY ? REVIEW_EVERY : Duration.ofSeconds(1);
-    live = new Live(settings.newWindow(env.clock(), role));
-    log = new BatchLog(env, disk, settings, false);
+    live = new Live(settings.newWindow(env.clock(), role), selection);
+    log = new BatchLog(env, disk, settings, false, selection);
     history = new History(env, role, live, log, bulk, this::sources, settings);
     catalogFile =
         new CatalogFile(

@@ -4,7 +4,6 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Node;
-import io.tidemark.stream.log.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -16,20 +15,13 @@ import java.util.function.Function;
  */
 final class Vouchers {
   /** None of a stretch counts until all has come, and a stand-in may itself be behind. */
-  private static final int MAX_BYTES = 256 << 10;
-
-  private final Window window;
+  static final int MAX_BYTES = 256 << 10;
 
   /** Thousands of children ask about the same batches, in stretches that all differ. */
   private final Map<Batch, ChunkId> hashes = new WeakHashMap<>();
 
-  Vouchers(Window window) {
-    this.window = window;
-  }
-
-  /** For batches after a position that is in the window and below its head. */
-  Down.Voucher after(long position, Node standIn) {
-    List<Batch> batches = window.read(position, Long.MAX_VALUE, MAX_BYTES);
+  /** For the batches after a position, exactly as the child is to get them. */
+  Down.Voucher of(long position, List<Batch> batches, Node standIn) {
     return new Down.Voucher(
         position,
         batches.getLast().through(),

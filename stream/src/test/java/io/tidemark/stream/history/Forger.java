@@ -1,5 +1,8 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.stream.tree.FaultyRelay;
+import java.util.function.UnaryOperator;
+import java.util.List;
 import io.tidemark.core.Batch;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,17 +13,25 @@ public final class Forger {
 
   /** Changes a value in an answer's last batch, gives that a chain that fits, and counts it. */
   public static byte[] forge(byte[] answer, AtomicInteger count) {
-    HistoryResponse response = HistoryResponse.fromBytes(answer);
-    if (!(response.answer() instanceof HistoryResponse.Log log)) {
-      return answer;
-    }
-    var batches = new ArrayList<>(log.batches());
+    return change(answer, batches -> forge(batches, count));
+  }
+
+  /** The answer with other batches, if it has any. */
+  public static byte[] change(byte[] answer, UnaryOperator<List<Batch>> change) {
+    HistoryResponse response = HistoryResponse.fromBytes(answer, FaultyRelay.ANY);
+    return response.answer() instanceof HistoryResponse.Log(List<Batch> batches)
+        ? new HistoryResponse(response.id(), new HistoryResponse.Log(change.apply(batches))).toBytes()
+        : answer;
+  }
+
+  private static List<Batch> forge(List<Batch> honest, AtomicInteger count) {
+    var batches = new ArrayList<>(honest);
     Batch last = batches.removeLast();
     byte[] raw = last.raw();
     raw[raw.length - 1] ^= 1;
     batches.add(
         Batch.ofRaw(last.after(), last.count(), last.chainBefore(), last.savedAtMillis(), raw));
     count.incrementAndGet();
-    return new HistoryResponse(response.id(), new HistoryResponse.Log(batches)).toBytes();
+    return batches;
   }
 }

@@ -2,6 +2,8 @@ package io.tidemark.stream.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Slice;
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
@@ -25,7 +27,7 @@ class QuestionsTest {
                 new HistoryRequest.Log(1, 9, true, 7, true),
                 new HistoryRequest.Stop(),
                 new HistoryRequest.Digests(1))
-            .map(question -> new HistoryRequest(1, Role.RELAY, new UUID(1, 2), question).toBytes())
+            .map(question -> new HistoryRequest(1, Role.RELAY, new UUID(1, 2), Selection.of(new Slice(1, 3)), question).toBytes())
             .toList(),
         HistoryRequest::fromBytes);
     Fuzz.decoder(
@@ -38,10 +40,10 @@ class QuestionsTest {
                 new HistoryResponse.Unavailable("no"))
             .map(answer -> new HistoryResponse(1, answer).toBytes())
             .toList(),
-        HistoryResponse::fromBytes);
+        bytes -> HistoryResponse.fromBytes(bytes, Selection.WHOLE));
 
     byte[] chunk = Sealer.pack(new Encoder().list(batches, Batch::encode));
-    Fuzz.decoder(random, List.of(chunk), Sealer::unpack);
+    Fuzz.decoder(random, List.of(chunk), bytes -> Sealer.unpack(bytes, Selection.WHOLE));
   }
 
   @Test

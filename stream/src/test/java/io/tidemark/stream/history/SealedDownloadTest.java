@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Selection;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.bulk.Chunks;
@@ -30,14 +31,14 @@ class SealedDownloadTest {
 
   @Test
   void aSlowDiskIsWaitedFor() throws IOException {
-    var done = SealedDownload.run(env, oneChunk(), _ -> env.after(ofSeconds(20)));
+    var done = SealedDownload.run(env, oneChunk(), Selection.WHOLE, _ -> env.after(ofSeconds(20)));
     sim.runFor(ofSeconds(21));
     assertThat(done).isCompleted();
   }
 
   @Test
   void aDiskThatHangsFailsTheDownloadSoThatTheReaderAsksDirectly() throws IOException {
-    var done = SealedDownload.run(env, oneChunk(), _ -> new CompletableFuture<>());
+    var done = SealedDownload.run(env, oneChunk(), Selection.WHOLE, _ -> new CompletableFuture<>());
     assertThatThrownBy(() -> sim.await(done, ofSeconds(60))).hasMessageContaining("the disk");
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.stream.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
@@ -34,9 +35,9 @@ class CodebookTest {
     for (List<Batch> run :
         List.of(List.<Batch>of(), older, save(1, 1), save(5, 8), save(1, 60), save(3, 400))) {
       for (Codebook used : List.of(book, Codebook.NONE)) {
-        List<Batch> got = Decoder.whole(write(used, run), sent(used)::read);
+        List<Batch> got = read(write(used, run), sent(used));
         byte[] stored = new Encoder().list(got, Batch::encode).toBytes();
-        List<Batch> reopened = Decoder.whole(stored, Batches::decodeVerified);
+        List<Batch> reopened = Decoder.whole(stored, in -> Batches.decodeVerified(in, Selection.WHOLE));
         assertThat(reopened.stream().map(Batch::repacked).toList())
             .as("relays must seal the same bytes")
             .usingRecursiveComparison()
@@ -56,14 +57,14 @@ class CodebookTest {
       byte[] damaged = wire.clone();
       damaged[bit / 8] ^= (byte) (1 << bit % 8);
       try {
-        assertThat(Decoder.whole(damaged, book::read).stream().map(Batch::changes).toList())
+        assertThat(read(damaged, book).stream().map(Batch::changes).toList())
             .isEqualTo(run.stream().map(Batch::changes).toList());
       } catch (MalformedException _) {
         // Refused, which is as good.
       }
     }
     for (Codebook other : List.of(Codebook.NONE, learnt(book))) {
-      assertThatThrownBy(() -> Decoder.whole(wire, other::read))
+      assertThatThrownBy(() -> read(wire, other))
           .isInstanceOf(MalformedException.class);
     }
   }
@@ -77,7 +78,7 @@ class CodebookTest {
       book.encode(out);
       out.array()[sim.random().nextInt(200)] ^= (byte) (1 + sim.random().nextInt(255));
       try {
-        Decoder.whole(wire, Decoder.whole(out.toBytes(), Codebook::decode)::read)
+        read(wire, Decoder.whole(out.toBytes(), Codebook::decode))
             .forEach(Batch::verify);
       } catch (MalformedException _) {
         // Any other exception would stop the node.
@@ -147,6 +148,10 @@ class CodebookTest {
       window.append(run.getLast());
     }
     return run;
+  }
+
+  private static List<Batch> read(byte[] wire, Codebook book) {
+    return Decoder.whole(wire, in -> book.read(in, Selection.WHOLE));
   }
 
   private static byte[] write(Codebook book, List<Batch> run) {

@@ -3,6 +3,7 @@ package io.tidemark.stream.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
@@ -74,7 +75,7 @@ class SegmentsTest {
 
   @Test
   void whatIsReadBackAfterAFailedSyncIsDurableOnlyOnceItIsWrittenAgain() throws IOException {
-    var large = new Segments(host.disk(), "test", 1 << 30, true);
+    var large = new Segments(host.disk(), "test", Selection.WHOLE, 1 << 30, true);
     large.write(log.subList(0, 5));
     host.disk().failSyncs(true);
     try (Disk.File file = host.disk().open(host.disk().list().getLast())) {
@@ -188,7 +189,7 @@ class SegmentsTest {
   }
 
   private Segments open(boolean durable) throws IOException {
-    var segments = new Segments(host.disk(), "test", 4096, durable);
+    var segments = new Segments(host.disk(), "test", Selection.WHOLE, 4096, durable);
     segments.open(true);
     return segments;
   }
@@ -203,7 +204,7 @@ class SegmentsTest {
 
   @Test
   void aBadSectorBecomesAGapAtTheStartAndInTheScrub() throws IOException {
-    var large = new Segments(host.disk(), "test", 1 << 30, true);
+    var large = new Segments(host.disk(), "test", Selection.WHOLE, 1 << 30, true);
     large.write(log.subList(0, 5));
     long second = large.bytes();
     large.write(log.subList(5, 10));

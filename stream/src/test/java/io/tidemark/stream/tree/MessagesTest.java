@@ -3,6 +3,8 @@ package io.tidemark.stream.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.Slice;
+import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -37,7 +39,7 @@ class MessagesTest {
     Fuzz.decoder(
         random,
         Stream.of(
-                new Up.Hello(NODE, 20),
+                new Up.Hello(NODE, 20, Selection.of(new Slice(1, 3))),
                 new Up.Pace(5),
                 new Up.Ping(1),
                 new Up.Follow(2, true),
@@ -95,7 +97,7 @@ class MessagesTest {
   }
 
   private static Down read(byte[] frame) {
-    return Down.fromBytes(frame, Codebook.NONE);
+    return Down.fromBytes(frame, Codebook.NONE, Selection.WHOLE);
   }
 
   private static Down frame(List<Batch> batches) {

@@ -149,7 +149,8 @@ class EvictedLoadsTest {
             Erased.ASK,
             Erased.ASK,
             List.of(Change.increment("k", "n", 1)),
-            false);
+            false,
+            "");
     assertThatThrownBy(
             () -> cluster.call(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, first.toBytes())))
         .hasMessageContaining("`write` of 0.5.0");

@@ -36,6 +36,7 @@ public final class BookmarkClient {
   private final Carrier carrier;
   private final Duration timeout;
   private final String name;
+  private final String load;
   private final long sender = ThreadLocalRandom.current().nextLong();
   private final Erased erased;
   private boolean vouched;
@@ -49,10 +50,13 @@ public final class BookmarkClient {
   private long highestSeq;
 
   public BookmarkClient(Carrier carrier, Duration timeout, String name) {
-    this(carrier, timeout, name, Erased.ASK);
+    this(carrier, timeout, name, Erased.ASK, "");
   }
 
-  public BookmarkClient(Carrier carrier, Duration timeout, String name, Erased erased) {
+  /** The log names {@code load} as the writer, unless that is empty. */
+  public BookmarkClient(
+      Carrier carrier, Duration timeout, String name, Erased erased, String load) {
+    this.load = load;
     this.erased = erased;
     this.carrier = carrier;
     this.timeout = timeout;
@@ -170,7 +174,7 @@ public final class BookmarkClient {
     Erased choice = vouched ? Erased.SAVE : erased;
     return deliver(
         new BookmarkedWrite(
-            name, number, Follows.of(note), next, sender, choice, erased, changes, true),
+            name, number, Follows.of(note), next, sender, choice, erased, changes, true, load),
         patience);
   }
 

@@ -32,8 +32,8 @@ public interface Feed {
   /**
    * Some consecutive batches, about a megabyte at most unless one is larger, starting exactly after
    * a position at which a batch ends. They come from memory (the future is then already complete),
-   * from disk or from upstream, and have passed their checksums. Each holds at least the
-   * node's selection, so a slice reads them by group.
+   * from disk or from upstream, and have passed their checksums. Each holds at least the node's
+   * selection, so a slice reads them by group.
    *
    * <p>The list is empty if {@code after} is not below the head. The future fails, within a bounded
    * time, if no source could give them; the reader may ask again. It fails with {@link

@@ -1,10 +1,10 @@
 package io.tidemark.stream;
 
-import io.tidemark.core.Selection;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
@@ -44,7 +44,13 @@ public final class Follower extends LocalFeed {
 
   /** The same for one that takes another part of the log than its slice. */
   public Follower(
-      Env env, Disk disk, Node self, Selection selection, Directory directory, Bulk bulk, StreamSettings settings) {
+      Env env,
+      Disk disk,
+      Node self,
+      Selection selection,
+      Directory directory,
+      Bulk bulk,
+      StreamSettings settings) {
     this.env = env;
     this.uplink = new Uplink(env, disk, self, selection, directory, bulk, settings);
     this.diskBytes = settings.diskBytes();

@@ -3,16 +3,16 @@ package io.tidemark.stream;
 import static io.tidemark.stream.Tree.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.stream.log.Excerpts;
-import io.tidemark.stream.history.PeerLog;
-import io.tidemark.core.Role;
 import io.tidemark.core.Batch;
+import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
 import io.tidemark.core.Slice;
 import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.stream.history.Forger;
+import io.tidemark.stream.history.PeerLog;
 import io.tidemark.stream.log.Batches;
+import io.tidemark.stream.log.Excerpts;
 import io.tidemark.stream.tree.FaultyRelay;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,7 +61,8 @@ class ExcerptStreamTest {
     assertThat(tree.relayBulks.get("relay-0").bytesSent() > 0).isEqualTo(sealed);
     assertThat(readers)
         .allSatisfy(reader ->
-            assertThat(reader.host.bytesReceived()).isLessThan(Batches.weight(tree.origins.log) / 4));
+            assertThat(reader.host.bytesReceived())
+                .isLessThan(Batches.weight(tree.origins.log) / 4));
   }
 
   @ParameterizedTest(name = "they were away: {0}")
@@ -145,6 +146,23 @@ class ExcerptStreamTest {
     assertThat(second.position).isEqualTo(keeps ? first.position : 0);
     tree.sim.network().heal();
     tree.awaitLive();
+  }
+
+  @Test
+  void aLogOfAnEarlierReleaseServesAnySlice() {
+    var tree = new Tree(0, 0);
+    tree.origins.plain = true;
+    Reader first = start(tree, 0, new Slice(1, 4)).from(tree.origins.log.getLast());
+    Batch loaded = tree.origins.log.getLast();
+    tree.sim.runFor(seconds(2));
+    tree.sim.await(first.feed.leave(), seconds(5));
+    first.host.kill();
+    tree.stopOrigins();
+
+    Reader second = start(tree, 0, Slice.WHOLE).from(loaded);
+    tree.sim.runFor(seconds(1));
+
+    assertThat(second.position).isEqualTo(first.position).isGreaterThan(loaded.through());
   }
 
   @Test

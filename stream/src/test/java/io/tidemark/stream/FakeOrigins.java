@@ -2,14 +2,14 @@ package io.tidemark.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.PlainLayout;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Node;
+import io.tidemark.core.PlainLayout;
 import io.tidemark.core.Role;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;

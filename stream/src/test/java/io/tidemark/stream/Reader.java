@@ -1,7 +1,7 @@
 package io.tidemark.stream;
 
-import io.tidemark.core.Groups;
 import io.tidemark.core.Batch;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Tick;
@@ -105,7 +105,8 @@ final class Reader {
           || batch.chain() != origins.log.get(index).chain()) {
         throw new AssertionError(host + " was given another batch than the one after " + position);
       }
-      if (!groups.isAll() && !batch.changes(groups).equals(origins.log.get(index).changes(groups))) {
+      if (!groups.isAll()
+          && !batch.changes(groups).equals(origins.log.get(index).changes(groups))) {
         throw new AssertionError(host + " was given other changes than those after " + position);
       }
       from(batch);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param erasedMeanwhile for keys that were erased while a followed file's lines waited
  * @param knowsEvictions whether the sender looks up all that it depends on in the {@link
  *     EvictedNames}, as releases before 0.5.0 did not
+ * @param load the name that its user gave the work, for the log; or empty
  */
 public record BookmarkedWrite(
     String name,
@@ -30,7 +31,8 @@ public record BookmarkedWrite(
     Erased erased,
     Erased erasedMeanwhile,
     List<Change> changes,
-    boolean knowsEvictions) {
+    boolean knowsEvictions,
+    String load) {
   public static final String PATH = "/v1/bookmarks";
   private static final int FORMAT = 2;
 
@@ -42,7 +44,7 @@ public record BookmarkedWrite(
       long sender,
       Erased erased,
       List<Change> changes) {
-    this(name, seq, follows, note, sender, erased, erased, changes, true);
+    this(name, seq, follows, note, sender, erased, erased, changes, true, "");
   }
 
   /**
@@ -74,7 +76,8 @@ public record BookmarkedWrite(
     out.string(note).i64(sender).list(changes, Change::encode);
     new FieldWriter(out)
         .uint(1, erasedMeanwhile.ordinal(), erased.ordinal())
-        .bool(2, knowsEvictions);
+        .bool(2, knowsEvictions)
+        .string(3, load);
     return out.toBytes();
   }
 
@@ -105,7 +108,8 @@ public record BookmarkedWrite(
               erased,
               Erased.values()[(int) meanwhile],
               changes,
-              fields.bool(2));
+              fields.bool(2),
+              fields.string(3));
         });
   }
 }

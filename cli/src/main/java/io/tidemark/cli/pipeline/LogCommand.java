@@ -35,7 +35,9 @@ public final class LogCommand extends LinesCommand {
       description = "End with this position. Default: the head.")
   @Nullable Long typedThrough;
 
-  @Option(names = "--positions", description = "Add each change's position, source and offset.")
+  @Option(
+      names = "--positions",
+      description = "Add each change's position, writer, source and offset.")
   boolean positions;
 
   @Override

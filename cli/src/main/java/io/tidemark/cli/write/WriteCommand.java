@@ -306,7 +306,7 @@ public final class WriteCommand extends TablesAction {
     Call earlier = Call.get(Bookmark.EARLIER_FOLLOWERS_PATH).retryFor(timeout());
     return new Bookmarks(
         under,
-        each -> new BookmarkClient(sender, timeout(), each, erased),
+        each -> new BookmarkClient(sender, timeout(), each, erased, under),
         () ->
             Replies.as(LogCursors.class, Replies.tree(origins.call(earlier))).cursors().bookmarks(),
         forgetOldest);

@@ -1,10 +1,10 @@
 package io.tidemark.cli.accidents;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
@@ -40,7 +40,9 @@ final class PretendRelay implements AutoCloseable {
     env.loop()
         .execute(() -> {
           Link link = env.network().connect("127.0.0.1:" + origin.port, Plane.STREAM, new Deaf());
-          link.send(new Up.Hello(new Node("pretend", Role.RELAY, "z1", "", ""), 20, Selection.WHOLE).toBytes());
+          link.send(
+              new Up.Hello(new Node("pretend", Role.RELAY, "z1", "", ""), 20, Selection.WHOLE)
+                  .toBytes());
           env.every(Duration.ofMillis(500), () -> report(link));
         });
   }

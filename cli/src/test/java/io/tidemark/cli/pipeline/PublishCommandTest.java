@@ -207,7 +207,8 @@ class PublishCommandTest {
             "{\"key\":\"u1\",\"tags\":{\"v\":\"cut\"}}",
             "{\"key\":\"u2\",\"tags\":{\"v\":\"old\"}}");
     assertThat(origin.run("log", "--after", 1, "--positions").out())
-        .matches("\\{\"op\":\"delete\",\"key\":\"u2\",\"position\":2,\"time\":\\d{10}}\n");
+        .matches(
+            "\\{\"op\":\"delete\",\"key\":\"u2\",\"position\":2,\"time\":\\d{10},\"writer\":\"w\"}\n");
     assertThat(origin.run("rollback", "--wait").code()).isZero();
     assertThat(origin.rows())
         .containsExactlyInAnyOrderElementsOf(

@@ -93,7 +93,9 @@ final class WriteBody {
         false,
         List.of(),
         false,
-        write.erasedMeanwhile());
+        write.erasedMeanwhile(),
+        // A load may have a name of any length. The log then gives its bookmark's.
+        write.load().getBytes(UTF_8).length > IdempotencyKey.NAME_BYTES ? "" : write.load());
   }
 
   private static void countSent(WriteSize size, Change change) {

@@ -1,10 +1,10 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
@@ -139,7 +139,8 @@ final class Connections {
       asked.then().accept(response.answer());
       if (flowNext != null) {
         flowNext = null;
-        link.send(new HistoryRequest(flowId, role, null, selection, new HistoryRequest.Stop()).toBytes());
+        link.send(
+            new HistoryRequest(flowId, role, null, selection, new HistoryRequest.Stop()).toBytes());
       }
     }
 

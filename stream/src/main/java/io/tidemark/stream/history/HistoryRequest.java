@@ -1,10 +1,10 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Role;
+import io.tidemark.core.Selection;
 import io.tidemark.stream.log.Fragment;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param logId null only from an origin that has yet to learn it
  * @param selection what the asker takes of each batch
  */
-record HistoryRequest(long id, Role role, @Nullable UUID logId, Selection selection, Question question) {
+record HistoryRequest(
+    long id, Role role, @Nullable UUID logId, Selection selection, Question question) {
 
   /** What is asked. */
   sealed interface Question {}
@@ -49,11 +50,10 @@ record HistoryRequest(long id, Role role, @Nullable UUID logId, Selection select
   record Unknown(int kind) implements Question {}
 
   byte[] toBytes() {
-    return FieldWriter.toBytes(
-        out -> {
-          out.uint(1, id).constant(2, role).uuid(3, logId).message(4, this::writeQuestion);
-          selection.write(out, 5);
-        });
+    return FieldWriter.toBytes(out -> {
+      out.uint(1, id).constant(2, role).uuid(3, logId).message(4, this::writeQuestion);
+      selection.write(out, 5);
+    });
   }
 
   private void writeQuestion(FieldWriter out) {

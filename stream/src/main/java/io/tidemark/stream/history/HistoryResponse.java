@@ -1,11 +1,11 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Selection;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Fragment;
@@ -61,7 +61,10 @@ record HistoryResponse(long id, Answer answer) {
   static HistoryResponse fromBytes(byte[] frame, Selection needed) {
     var in = FieldReader.of(frame);
     return new HistoryResponse(
-        in.uint(1), in.message(2, answer -> answer.oneOf("answer", (kind, fields) -> readAnswer(kind, fields, needed))));
+        in.uint(1),
+        in.message(
+            2,
+            answer -> answer.oneOf("answer", (kind, fields) -> readAnswer(kind, fields, needed))));
   }
 
   private static Answer readAnswer(int kind, FieldReader in, Selection needed) {

@@ -2,8 +2,6 @@ package io.tidemark.stream.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tidemark.core.Selection;
-import io.tidemark.stream.log.Excerpts;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -11,12 +9,14 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
+import io.tidemark.core.Selection;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Batches;
+import io.tidemark.stream.log.Excerpts;
 import io.tidemark.stream.log.Fragment;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
@@ -159,7 +159,8 @@ public final class HistoryServer {
     return asked.through() - asked.after() > SMALL_CHANGES;
   }
 
-  private CompletableFuture<HistoryResponse.Answer> read(HistoryRequest.Log asked, Selection wanted, boolean peer) {
+  private CompletableFuture<HistoryResponse.Answer> read(
+      HistoryRequest.Log asked, Selection wanted, boolean peer) {
     if (!peer && asked.after() >= live.head()) {
       return completedFuture(
           new HistoryResponse.Unavailable("it is itself at position " + live.head()));
@@ -209,7 +210,9 @@ public final class HistoryServer {
     return excerpts
         .of(first, wanted)
         .thenApply(cut ->
-            Excerpts.isLarge(first) ? List.of(cut) : excerpts.ofRecent(few, wanted, maxAnswerBytes()));
+            Excerpts.isLarge(first)
+                ? List.of(cut)
+                : excerpts.ofRecent(few, wanted, maxAnswerBytes()));
   }
 
   private int maxAnswerBytes() {
@@ -345,7 +348,8 @@ public final class HistoryServer {
     private void send(HistoryRequest request, byte[] answer, HistoryRequest.@Nullable Log next) {
       open--;
       if (next != null && request.id() == flowId) {
-        flowNext = new HistoryRequest(flowId, request.role(), request.logId(), request.selection(), next);
+        flowNext =
+            new HistoryRequest(flowId, request.role(), request.logId(), request.selection(), next);
       }
       link.send(answer);
       if (link.queuedBytes() == 0) {

@@ -1,8 +1,8 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.core.Selection;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Batch;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
 import java.io.IOException;
@@ -28,7 +28,10 @@ final class SealedDownload {
   private final CompletableFuture<Void> done = new CompletableFuture<>();
 
   private SealedDownload(
-      Env env, Download download, Selection needed, Function<List<Batch>, CompletableFuture<Void>> store) {
+      Env env,
+      Download download,
+      Selection needed,
+      Function<List<Batch>, CompletableFuture<Void>> store) {
     this.env = env;
     this.download = download;
     this.needed = needed;
@@ -37,7 +40,10 @@ final class SealedDownload {
 
   /** Completes on the loop once every chunk is stored, and fails if they stop coming. */
   static CompletableFuture<Void> run(
-      Env env, Download download, Selection needed, Function<List<Batch>, CompletableFuture<Void>> store) {
+      Env env,
+      Download download,
+      Selection needed,
+      Function<List<Batch>, CompletableFuture<Void>> store) {
     var sealed = new SealedDownload(env, download, needed, store);
     sealed.done.whenComplete((_, failure) ->
         env.loop().schedule(failure == null ? SHARE_FOR : Duration.ZERO, download::close));

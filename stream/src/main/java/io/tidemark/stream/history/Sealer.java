@@ -1,9 +1,5 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.core.Selection;
-import java.util.function.Predicate;
-import io.tidemark.stream.log.Excerpts;
-import io.tidemark.core.Groups;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Batch;
@@ -11,12 +7,15 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Compression;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Batches;
+import io.tidemark.stream.log.Excerpts;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Stretches.Stretch;
 import java.io.IOException;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A stretch is the batches that start within one multiple of a fixed length, and its chunks are
  * cut by size from its start. So every child gets the same manifest, from whichever relay. Where a
- * whole stretch is not yet there or not wanted, a crowd is given a half, down to a sixteenth.
- * Each {@link Selection} has stretches of its own, which hold its excerpts.
+ * whole stretch is not yet there or not wanted, a crowd is given a half, down to a sixteenth. Each
+ * {@link Selection} has stretches of its own, which hold its excerpts.
  */
 public final class Sealer {
   private static final int FORMAT = 1;
@@ -49,7 +49,8 @@ public final class Sealer {
   /** A chunk holds whole batches, and sealing makes several copies. Larger ones go in fragments. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
-  // These two count whole stretches. One of a selection counts as its share, and at least an eighth.
+  // These two count whole stretches. One of a selection counts as its share, and at least an
+  // eighth.
   private static final int STRETCHES_KEPT = 32;
   private static final int MAX_AT_ONCE = 2;
 
@@ -96,7 +97,8 @@ public final class Sealer {
    * The same for a stretch of any length. A swarm is slower than direct answers until a crowd waits
    * for those, so without one this gives only what is sealed already.
    */
-  @Nullable CompletableFuture<ChunkId> sealPart(long after, long through, Selection wanted, boolean crowded) {
+  @Nullable CompletableFuture<ChunkId> sealPart(
+      long after, long through, Selection wanted, boolean crowded) {
     List<Part> fitting = around(after, through, wanted, MAX_HALVINGS).toList();
     return fitting.stream()
         .filter(stretches::containsKey)

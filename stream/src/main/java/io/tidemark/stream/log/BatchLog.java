@@ -1,8 +1,8 @@
 package io.tidemark.stream.log;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.LogRoom;

@@ -1,6 +1,5 @@
 package io.tidemark.stream.log;
 
-import io.tidemark.core.Selection;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictTrainer;
@@ -9,6 +8,7 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.Selection;
 import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -117,7 +117,8 @@ public final class Codebook {
   /**
    * Reads what {@link #write} wrote.
    *
-   * @throws MalformedException if the batches fail their chain, lack some of what is needed, or do not join up
+   * @throws MalformedException if the batches fail their chain, lack some of what is needed, or do
+   *     not join up
    */
   public List<Batch> read(Decoder in, Selection needed) {
     if (in.upTo(CODED) == STORED) {

@@ -2,10 +2,10 @@ package io.tidemark.stream.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tidemark.core.Limits;
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.BatchIndex;
+import io.tidemark.core.Limits;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Selection;
 import io.tidemark.core.io.Env;

@@ -1,8 +1,8 @@
 package io.tidemark.stream.log;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Selection;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;

@@ -1,13 +1,13 @@
 package io.tidemark.stream.log;
 
-import io.tidemark.core.Selection;
-import java.util.HexFormat;
-import io.tidemark.core.Groups;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Groups;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
 final class Segment {
   /** Releases up to 0.2.0 wrote the digits of the default locale. */
   private static final Pattern NAME =
-      Pattern.compile("(.+)_(\\p{Nd}{18})_(\\p{Nd}{18}|open)(?:\\.([0-9a-f]{16})(-outline)?)?\\.log");
+      Pattern.compile(
+          "(.+)_(\\p{Nd}{18})_(\\p{Nd}{18}|open)(?:\\.([0-9a-f]{16})(-outline)?)?\\.log");
 
   private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
   private static final int INDEX_EVERY_BYTES = 64 << 10;
@@ -59,7 +60,8 @@ final class Segment {
   private long hour;
   private Disk.@Nullable File growing;
 
-  private Segment(Disk disk, String logName, Selection selection, String name, long after, long through) {
+  private Segment(
+      Disk disk, String logName, Selection selection, String name, long after, long through) {
     this.selection = selection;
     this.disk = disk;
     this.logName = logName;
@@ -82,7 +84,9 @@ final class Segment {
 
   private static String nameOf(String logName, Selection selection, long after, String end) {
     String part =
-        "." + HexFormat.of().toHexDigits(selection.groups().bits()) + (selection.outline() ? "-outline" : "");
+        "."
+            + HexFormat.of().toHexDigits(selection.groups().bits())
+            + (selection.outline() ? "-outline" : "");
     return String.format(
         Locale.ROOT, "%s_%018d_%s%s.log", logName, after, end, selection.isWhole() ? "" : part);
   }
@@ -90,7 +94,13 @@ final class Segment {
   private static Selection selectionIn(Matcher name) {
     return name.group(4) == null
         ? Selection.WHOLE
-        : new Selection(new Groups(HexFormat.fromHexDigitsToLong(name.group(4))), name.group(5) != null);
+        : new Selection(
+            new Groups(HexFormat.fromHexDigitsToLong(name.group(4))), name.group(5) != null);
+  }
+
+  /** Each of its batches holds at least this. */
+  Selection selection() {
+    return selection;
   }
 
   String name() {
@@ -105,7 +115,8 @@ final class Segment {
    * The segment in a file, closed at its last whole block if it was growing; null if of another
    * log, or if it may lack some of what is needed.
    */
-  static @Nullable Segment find(Disk disk, String logName, Selection needed, String fileName, boolean durable)
+  static @Nullable Segment find(
+      Disk disk, String logName, Selection needed, String fileName, boolean durable)
       throws IOException {
     Matcher parts = NAME.matcher(fileName);
     if (!parts.matches() || !parts.group(1).equals(logName) || !selectionIn(parts).covers(needed)) {
@@ -208,7 +219,8 @@ final class Segment {
       }
     }
     doubted = false;
-    String closedName = nameOf(logName, selection, after, String.format(Locale.ROOT, "%018d", through));
+    String closedName =
+        nameOf(logName, selection, after, String.format(Locale.ROOT, "%018d", through));
     if (through == after) {
       disk.delete(name);
     } else if (!closedName.equals(name)) {

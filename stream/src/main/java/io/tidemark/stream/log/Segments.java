@@ -1,7 +1,7 @@
 package io.tidemark.stream.log;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -369,7 +369,10 @@ final class Segments {
     long after = block.getFirst().after();
     Segment segment =
         growing.stream().filter(open -> open.through() == after).findAny().orElse(null);
-    if (segment != null && segment.hour() != Segment.hourOf(block.getFirst())) {
+    Selection common = commonTo(block);
+    if (segment != null
+        && (segment.hour() != Segment.hourOf(block.getFirst())
+            || !common.covers(segment.selection()))) {
       finish(segment);
       segment = null;
     }
@@ -377,7 +380,7 @@ final class Segments {
       if (growing.size() == MAX_GROWING) {
         finish(growing.getFirst());
       }
-      segment = Segment.create(disk, logName, selection, after, Segment.hourOf(block.getFirst()));
+      segment = Segment.create(disk, logName, common, after, Segment.hourOf(block.getFirst()));
     }
     growing.remove(segment);
     growing.add(segment);
@@ -390,6 +393,13 @@ final class Segments {
     if (segment.bytes() >= segmentBytes) {
       finish(segment);
     }
+  }
+
+  /** Whole batches go in files that serve any slice, and that release 0.4.1 still reads. */
+  private Selection commonTo(List<Batch> block) {
+    return selection.isWhole() || block.stream().allMatch(batch -> batch.selection().isWhole())
+        ? Selection.WHOLE
+        : selection;
   }
 
   private void finish(Segment segment) throws IOException {

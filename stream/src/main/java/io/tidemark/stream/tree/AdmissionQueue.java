@@ -1,15 +1,15 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.Selection;
-import java.util.Map;
-import java.util.HashMap;
 import io.tidemark.core.Node;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.stream.log.Excerpts;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -9,6 +8,7 @@ import io.tidemark.core.io.Plane;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.history.SpareLink;
+import io.tidemark.stream.log.Excerpts;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,6 +1,5 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -9,6 +8,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
+import io.tidemark.core.Selection;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.stream.log.Batches;

@@ -1,10 +1,9 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.Selection;
-import java.util.function.Consumer;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
+import io.tidemark.core.Selection;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -109,7 +109,13 @@ final class Frames {
     child.send(
         frame(
                 new Need(
-                    HEAD_ONLY, Selection.WHOLE, true, false, isFullFor.test(child), interval(child), Codebook.NONE))
+                    HEAD_ONLY,
+                    Selection.WHOLE,
+                    true,
+                    false,
+                    isFullFor.test(child),
+                    interval(child),
+                    Codebook.NONE))
             .wire());
   }
 
@@ -132,7 +138,16 @@ final class Frames {
     boolean digests = child.sentDigests != live.lastDigests();
     child.sentDigests = live.lastDigests();
     child.send(
-        frame(new Need(HEAD_ONLY, Selection.WHOLE, true, digests, true, interval(child), Codebook.NONE)).wire());
+        frame(
+                new Need(
+                    HEAD_ONLY,
+                    Selection.WHOLE,
+                    true,
+                    digests,
+                    true,
+                    interval(child),
+                    Codebook.NONE))
+            .wire());
     if (!skips && standIn != null) {
       selected.whenCut(asked.after(), child.selection, () -> vouch(child, asked.after(), standIn));
     }

@@ -1,6 +1,5 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -9,6 +8,7 @@ import io.tidemark.core.Limits;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.PeerClock;
+import io.tidemark.core.Selection;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;

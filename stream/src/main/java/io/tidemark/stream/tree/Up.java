@@ -1,9 +1,9 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
+import io.tidemark.core.Selection;
 import io.tidemark.stream.Report;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,11 @@ public sealed interface Up {
   private void write(FieldWriter out) {
     switch (this) {
       case Hello m ->
-          out.message(1, to -> m.selection.write(to.message(1, m.node, Node::write).uint(2, m.intervalMillis), 3));
+          out.message(
+              1,
+              to ->
+                  m.selection.write(
+                      to.message(1, m.node, Node::write).uint(2, m.intervalMillis), 3));
       case Ping m -> out.message(2, to -> to.fixed(1, m.childNanos));
       case Follow m -> out.message(3, to -> to.uint(1, m.after).bool(2, m.primary));
       case Standby _ -> out.message(4, _ -> {});
@@ -79,7 +83,11 @@ public sealed interface Up {
 
   private static @Nullable Up read(int kind, FieldReader in) {
     return switch (kind) {
-      case 1 -> new Hello(in.message(1, Node::read), in.upTo(2, LONGEST_INTERVAL_MILLIS), Selection.read(in, 3));
+      case 1 ->
+          new Hello(
+              in.message(1, Node::read),
+              in.upTo(2, LONGEST_INTERVAL_MILLIS),
+              Selection.read(in, 3));
       case 2 -> new Ping(in.fixed(1));
       case 3 -> new Follow(in.uint(1), in.bool(2));
       case 4 -> new Standby();

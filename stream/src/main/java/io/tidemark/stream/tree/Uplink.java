@@ -1,6 +1,5 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.Selection;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Features;
@@ -9,6 +8,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.Directory;
@@ -70,7 +70,13 @@ public final class Uplink {
 
   /** Does nothing until it is started. */
   public Uplink(
-      Env env, Disk disk, Node self, Selection selection, Directory directory, Bulk bulk, StreamSettings settings) {
+      Env env,
+      Disk disk,
+      Node self,
+      Selection selection,
+      Directory directory,
+      Bulk bulk,
+      StreamSettings settings) {
     this.env = env;
     this.bulk = bulk;
     Role role = self.role();

@@ -1,11 +1,11 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.stream.tree.FaultyRelay;
-import java.util.function.UnaryOperator;
-import java.util.List;
 import io.tidemark.core.Batch;
+import io.tidemark.stream.tree.FaultyRelay;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 
 /** Plays a stand-in whose copy of the log is wrong. */
 public final class Forger {
@@ -20,7 +20,8 @@ public final class Forger {
   public static byte[] change(byte[] answer, UnaryOperator<List<Batch>> change) {
     HistoryResponse response = HistoryResponse.fromBytes(answer, FaultyRelay.ANY);
     return response.answer() instanceof HistoryResponse.Log(List<Batch> batches)
-        ? new HistoryResponse(response.id(), new HistoryResponse.Log(change.apply(batches))).toBytes()
+        ? new HistoryResponse(response.id(), new HistoryResponse.Log(change.apply(batches)))
+            .toBytes()
         : answer;
   }
 

@@ -2,12 +2,12 @@ package io.tidemark.stream.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Slice;
-import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Role;
+import io.tidemark.core.Selection;
+import io.tidemark.core.Slice;
 import io.tidemark.stream.Fuzz;
 import io.tidemark.stream.log.Fragment;
 import java.util.List;
@@ -27,7 +27,10 @@ class QuestionsTest {
                 new HistoryRequest.Log(1, 9, true, 7, true),
                 new HistoryRequest.Stop(),
                 new HistoryRequest.Digests(1))
-            .map(question -> new HistoryRequest(1, Role.RELAY, new UUID(1, 2), Selection.of(new Slice(1, 3)), question).toBytes())
+            .map(question ->
+                new HistoryRequest(
+                        1, Role.RELAY, new UUID(1, 2), Selection.of(new Slice(1, 3)), question)
+                    .toBytes())
             .toList(),
         HistoryRequest::fromBytes);
     Fuzz.decoder(

@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.Selection;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.bulk.Chunks;
@@ -15,6 +14,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Selection;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;

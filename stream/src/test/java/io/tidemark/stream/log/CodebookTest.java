@@ -3,12 +3,12 @@ package io.tidemark.stream.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.Selection;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.Seed;
@@ -37,7 +37,8 @@ class CodebookTest {
       for (Codebook used : List.of(book, Codebook.NONE)) {
         List<Batch> got = read(write(used, run), sent(used));
         byte[] stored = new Encoder().list(got, Batch::encode).toBytes();
-        List<Batch> reopened = Decoder.whole(stored, in -> Batches.decodeVerified(in, Selection.WHOLE));
+        List<Batch> reopened =
+            Decoder.whole(stored, in -> Batches.decodeVerified(in, Selection.WHOLE));
         assertThat(reopened.stream().map(Batch::repacked).toList())
             .as("relays must seal the same bytes")
             .usingRecursiveComparison()
@@ -64,8 +65,7 @@ class CodebookTest {
       }
     }
     for (Codebook other : List.of(Codebook.NONE, learnt(book))) {
-      assertThatThrownBy(() -> read(wire, other))
-          .isInstanceOf(MalformedException.class);
+      assertThatThrownBy(() -> read(wire, other)).isInstanceOf(MalformedException.class);
     }
   }
 
@@ -78,8 +78,7 @@ class CodebookTest {
       book.encode(out);
       out.array()[sim.random().nextInt(200)] ^= (byte) (1 + sim.random().nextInt(255));
       try {
-        read(wire, Decoder.whole(out.toBytes(), Codebook::decode))
-            .forEach(Batch::verify);
+        read(wire, Decoder.whole(out.toBytes(), Codebook::decode)).forEach(Batch::verify);
       } catch (MalformedException _) {
         // Any other exception would stop the node.
       }

@@ -3,10 +3,10 @@ package io.tidemark.stream.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Selection;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Disk;

@@ -84,7 +84,8 @@ public final class FaultyRelay {
     changes.addAll(index.changes(rest));
     byte[] raw = batch.raw();
     var forged = new Encoder().raw(raw, 0, raw.length - list(all).length).raw(list(changes));
-    return batch.withPacked(new Encoder().varint(forged.length()).bytes(forged.toBytes()).toBytes());
+    return batch.withPacked(
+        new Encoder().varint(forged.length()).bytes(forged.toBytes()).toBytes());
   }
 
   /** The end of an excerpt whose changes all have its latest time. */

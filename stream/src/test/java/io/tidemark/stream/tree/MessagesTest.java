@@ -3,8 +3,6 @@ package io.tidemark.stream.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.Slice;
-import io.tidemark.core.Selection;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -15,6 +13,8 @@ import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
+import io.tidemark.core.Selection;
+import io.tidemark.core.Slice;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Validity;

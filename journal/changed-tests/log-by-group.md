@@ -1,0 +1,10 @@
+# Tests changed for the log by group
+
+`Batch.of` now makes the layout whose chain covers the groups, so every test that makes its own batches runs on that. Tests of earlier releases' data still get the plain one from the ledger.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `CursorsTest`, where an entry of release 0.1 is applied | It compares with `PlainLayout.batch` | That is the code that `Batch.of` was, so the chain that it expects is the same |
+| `FieldsTest.aManifestOrBatchThatNeedsAMissingFeatureIsRefusedByItsName` | It tries both layouts | The old case is unchanged, and one is added |
+| `PublishCommandTest`, where it reads `log --positions` | The line ends with `"writer":"w"` | It still matches the whole line |
+| `CodebookTest`, `SegmentsTest`, `QuestionsTest`, `SealedDownloadTest`, `MessagesTest`, `CursorTrackerTest` | They pass a `Selection` or a `CursorMove` | Only the signatures changed |

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Changes that are saved and shown all or nothing, as the log holds them.
@@ -17,7 +18,7 @@ import java.util.function.UnaryOperator;
  *     replay, and where a source has gone back
  * @param writer the name in its sender's own certificate, or else that of its source, load or named
  *     writer. The origins set it. It is empty if there is none, and before {@link
- *     Features#RELEASE_5}. Only a batch encodes it
+ *     Features#RELEASE_5}. A write's own encoding leaves it out
  */
 public record Write(
     List<Change> changes, String source, List<Long> offsets, long gap, String writer) {
@@ -131,6 +132,24 @@ public record Write(
       timed.add(writes.get(i).at(time));
     }
     return timed;
+  }
+
+  /** Their writers, which are encoded beside them; none if they have none. */
+  public static List<String> writers(List<Write> writes) {
+    return writes.stream().allMatch(write -> write.writer.isEmpty())
+        ? List.of()
+        : writes.stream().map(Write::writer).toList();
+  }
+
+  /** Gives decoded writes their {@link #writers}. */
+  public static List<Write> by(List<Write> writes, List<String> writers) {
+    Decoder.require(
+        writers.isEmpty() || writers.size() == writes.size(), "each write needs a writer");
+    return writers.isEmpty()
+        ? writes
+        : IntStream.range(0, writes.size())
+            .mapToObj(i -> writes.get(i).by(writers.get(i)))
+            .toList();
   }
 
   /** How many changes they have between them. */

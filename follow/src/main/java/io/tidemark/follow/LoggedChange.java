@@ -19,7 +19,7 @@ import tools.jackson.core.JsonParser;
 /**
  * One line of {@code GET /v1/log} with positions.
  *
- * @param source empty if it has none
+ * @param writer empty if it has none, as is the source
  * @param endsWrite whether it is the last of its write
  * @param repeated whether it starts a write whose first offset is not past every earlier change's
  * @param rewound whether that is because its source had gone back, rather than a replay
@@ -32,6 +32,7 @@ import tools.jackson.core.JsonParser;
 record LoggedChange(
     Change change,
     long position,
+    String writer,
     String source,
     long offset,
     boolean endsWrite,
@@ -60,6 +61,7 @@ record LoggedChange(
     return new LoggedChange(
         change.at(Long.parseLong(place.getOrDefault("time", "0"))),
         Long.parseLong(place.getOrDefault("position", "")),
+        place.getOrDefault("writer", ""),
         place.getOrDefault("source", ""),
         Long.parseLong(place.getOrDefault("offset", "0")),
         place.containsKey("ends_write"),

@@ -68,8 +68,8 @@ final class Stretch {
   }
 
   /**
-   * A piece as writes: one for each run of changes with one source and time. A sweep stands alone.
-   * So does a repeated write, as it is copied even where its offsets have been saved.
+   * A piece as writes: one for each run of changes with one writer, source and time. A sweep stands
+   * alone. So does a repeated write, as it is copied even where its offsets have been saved.
    */
   static List<Write> writes(List<LoggedChange> piece) {
     var writes = new ArrayList<Write>();
@@ -85,12 +85,14 @@ final class Stretch {
         }
       } while (++end < piece.size()
           && piece.get(end).source().equals(first.source())
+          && piece.get(end).writer().equals(first.writer())
           && !piece.get(end).repeated()
           && piece.get(end).change().time() == first.change().time()
           && !first.isSweep()
           && !piece.get(end).isSweep()
           && !(first.repeated() && piece.get(end - 1).endsWrite()));
-      writes.add(new Write(changes, first.source(), offsets, first.repeated() ? -1 : 0));
+      writes.add(
+          new Write(changes, first.source(), offsets, first.repeated() ? -1 : 0, first.writer()));
     }
     return writes;
   }

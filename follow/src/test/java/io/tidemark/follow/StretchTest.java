@@ -46,6 +46,7 @@ class StretchTest {
         CHANGE,
         at,
         "",
+        "",
         0,
         ends,
         false,
@@ -61,7 +62,7 @@ class StretchTest {
     assertThat(
             cut(at ->
                 new LoggedChange(
-                    CHANGE, at, "", 0, at % 7 == 0, false, false, null, null, null, List.of())))
+                    CHANGE, at, "", "", 0, at % 7 == 0, false, false, null, null, null, List.of())))
         .allMatch(end -> end % 7 == 0);
   }
 }

@@ -152,6 +152,7 @@ class ExcerptStreamTest {
   void aLogOfAnEarlierReleaseServesAnySlice() {
     var tree = new Tree(0, 0);
     tree.origins.plain = true;
+    tree.sim.runFor(seconds(4));
     Reader first = start(tree, 0, new Slice(1, 4)).from(tree.origins.log.getLast());
     Batch loaded = tree.origins.log.getLast();
     tree.sim.runFor(seconds(2));

@@ -139,7 +139,8 @@ public record Copy(
     out.message(9, standings, (all, to) -> to.messages(1, all, Standing::write));
     out.messages(10, writers, Cursors.Writer::write)
         .strings(11, retired)
-        .uints(12, Write.timeSteps(writes));
+        .uints(12, Write.timeSteps(writes))
+        .strings(13, Write.writers(writes));
   }
 
   public static Copy fromBytes(byte[] bytes) {
@@ -151,7 +152,7 @@ public record Copy(
         in.uint(3),
         in.string(4),
         in.messages(5, Reach::read),
-        Write.timed(in.values(6, Write::decode), in.uints(12)),
+        Write.by(Write.timed(in.values(6, Write::decode), in.uints(12)), in.strings(13)),
         in.messages(7, Cursors.Bookmark::read),
         in.bool(8),
         in.optionalMessage(9, all -> all.messages(1, Standing::read)),

@@ -144,7 +144,8 @@ record Copies(Sources sources) {
 
   private static Write slice(Write write, int from, int to) {
     return new Write(
-        write.changes().subList(from, to), write.source(), write.offsets().subList(from, to));
+            write.changes().subList(from, to), write.source(), write.offsets().subList(from, to))
+        .by(write.writer());
   }
 
   private static boolean isRepeated(Write write) {

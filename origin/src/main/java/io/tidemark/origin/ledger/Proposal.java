@@ -75,15 +75,16 @@ public sealed interface Proposal {
 
     /** The name that the log gives a part: see {@link Write#writer}. */
     public String writerOf(Write part) {
-      if (!writer.isEmpty()) {
-        return writer;
-      }
-      return switch (claim) {
-        case IdempotencyKey.Numbered numbered -> numbered.isGenerated() ? "" : numbered.writer();
-        case IdempotencyKey.Marked marked -> marked.name();
-        case IdempotencyKey.Offsets _, IdempotencyKey.Resolve _, IdempotencyKey.Copied _ ->
-            part.source();
-      };
+      String own =
+          switch (claim) {
+            case IdempotencyKey.Numbered numbered ->
+                numbered.isGenerated() ? "" : numbered.writer();
+            case IdempotencyKey.Marked marked -> marked.name();
+            case IdempotencyKey.Offsets _, IdempotencyKey.Resolve _ -> part.source();
+            case IdempotencyKey.Copied _ -> part.writer();
+          };
+      // A copy keeps the names that the followed log gave.
+      return writer.isEmpty() || claim instanceof IdempotencyKey.Copied ? own : writer;
     }
 
     /** Takes out more parts. The faults name them by their places among those that are left. */
@@ -237,7 +238,7 @@ public sealed interface Proposal {
       bytes += save.writer.length();
       bytes += save.claim instanceof IdempotencyKey.Offsets offsets ? offsets.notes().weight() : 0;
       for (Write part : save.parts) {
-        bytes += 14 + 10 * part.offsets().size();
+        bytes += 14 + part.writer().length() + 10 * part.offsets().size();
         for (Change change : part.changes()) {
           bytes += change.size();
         }
@@ -261,7 +262,7 @@ public sealed interface Proposal {
               to -> {
                 to.message(1, p.claim, IdempotencyKey::write).values(2, p.parts, Write::encode);
                 to.bool(3, p.separate).values(4, p.faults, Receipt.Fault::encode);
-                to.bool(5, p.unscreened).string(9, p.writer);
+                to.bool(5, p.unscreened).string(9, p.writer).strings(10, Write.writers(p.parts));
                 to.uints(6, Write.timeSteps(p.parts));
               });
       case Decline p ->
@@ -326,7 +327,7 @@ public sealed interface Proposal {
       case 1 ->
           new Save(
               in.message(1, IdempotencyKey::read),
-              Write.timed(in.values(2, Write::decode), in.uints(6)),
+              Write.by(Write.timed(in.values(2, Write::decode), in.uints(6)), in.strings(10)),
               in.bool(3),
               in.values(4, Receipt.Fault::decode),
               in.bool(5),

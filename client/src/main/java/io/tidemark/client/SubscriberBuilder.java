@@ -228,7 +228,7 @@ public final class SubscriberBuilder {
   }
 
   /**
-   * Asks that a busy table's changes be held back no longer than this, from 1 to 50 ms, to go
+   * Asks that a busy table's changes be held back no longer than this, from 1 to 100 ms, to go
    * together. Each delivery costs processor time. By default the relays decide, and take 20 ms.
    */
   public SubscriberBuilder frameInterval(Duration interval) {

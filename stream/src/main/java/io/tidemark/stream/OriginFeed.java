@@ -220,6 +220,11 @@ public final class OriginFeed extends LocalFeed {
     return children.following();
   }
 
+  /** The shortest time between frames that its children ask for; 0 if none asks for less. */
+  public int askedMillis() {
+    return children.askedMillis();
+  }
+
   /** How many subscribers wait for it to have room for them. */
   public int waitingChildren() {
     return children.waiting();

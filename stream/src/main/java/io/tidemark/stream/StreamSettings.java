@@ -4,6 +4,7 @@ import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Clock;
 import io.tidemark.stream.log.Window;
+import io.tidemark.stream.tree.Up;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -27,7 +28,7 @@ import java.util.function.Supplier;
  * @param askedBytesPerSecond what a standby spends on children whose primary is late
  * @param historyBytesPerSecond what a parent spends on children that are catching up
  * @param sealedChanges the length of a stretch of log that is sealed for the bulk plane
- * @param askedInterval the shorter time between frames that a subscriber asks for; zero for none
+ * @param askedInterval the time between frames that a subscriber asks for; zero for none
  * @param heapShareBytes the most that a window may take of a heap that other tables share
  * @param largeAnswers gives the budget for what a standby's answers take of the node's link
  * @param catchUp gives the same for children that are catching up
@@ -150,7 +151,7 @@ public record StreamSettings(
 
   /** The longest {@link #frameInterval} that may be set. */
   public Duration longestFrameInterval() {
-    return patience.multipliedBy(5).dividedBy(8);
+    return Duration.ofMillis(Up.LONGEST_INTERVAL_MILLIS);
   }
 
   public StreamSettings withFrames(Duration interval, Duration timePerChild) {

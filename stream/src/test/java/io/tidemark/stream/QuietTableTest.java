@@ -80,6 +80,36 @@ class QuietTableTest {
   }
 
   @Test
+  void aSubscriberThatAsksForALongerIntervalGetsFewerFramesAndItsSiblingsAreNoLater() {
+    var tree = idle(1, 4);
+    tree.sim.every(Duration.ofMillis(4), () -> tree.origins.save(2, 8));
+    Reader thrifty = tree.startReader("sub-9", Tree.SMALL.asking(Duration.ofMillis(100)));
+    tree.sim.runFor(seconds(2));
+    tree.forgetLag();
+    var messages = new AtomicInteger();
+    tree.onMessageDown = _ -> messages.incrementAndGet();
+
+    tree.sim.runFor(seconds(1));
+
+    assertThat(Duration.ofNanos(thrifty.worstLagNanos))
+        .isBetween(Duration.ofMillis(90), Duration.ofMillis(100));
+    assertThat(messages.get()).isBetween(10 + 4 * 49, 12 + 4 * 55);
+    assertThat(tree.origins.feeds.values().stream().map(OriginFeed::askedMillis)).containsOnly(0);
+  }
+
+  @Test
+  void theOriginsHearOfTheShortestIntervalForAsLongAsItIsAskedFor() {
+    var tree = idle(1, 4);
+    Reader eager = tree.startReader("sub-9", Tree.SMALL.asking(Duration.ofMillis(1)));
+    tree.sim.runFor(seconds(2));
+    assertThat(tree.origins.feeds.values().stream().map(OriginFeed::askedMillis)).containsOnly(1);
+
+    eager.host.kill();
+    tree.sim.runFor(seconds(2));
+    assertThat(tree.origins.feeds.values().stream().map(OriginFeed::askedMillis)).containsOnly(0);
+  }
+
+  @Test
   void aChangeSoonAfterAnotherGetsPastAFrozenRelayAsQuicklyAsOnABusyTable() {
     var tree = idle(3, 12);
     for (int change = 0; change < 60; change++) {

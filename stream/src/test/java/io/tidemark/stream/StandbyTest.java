@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What standbys cost, and that they still do their job at that price. */
 class StandbyTest {
@@ -41,23 +43,19 @@ class StandbyTest {
         .isBetween(10.0, 10.5 + 2 * MESSAGES_A_POLL / 4.0);
   }
 
-  @Test
-  void atTheLongestFrameIntervalNobodyAsksAndAFreezeIsStillCovered() {
-    StreamSettings usual = Tree.SMALL;
-    var tree =
-        new Tree(
-            Seed.fresh(),
-            3,
-            CHILDREN,
-            usual.withFrames(usual.longestFrameInterval(), Duration.ZERO));
+  @ParameterizedTest
+  @ValueSource(ints = {50, 100})
+  void atALongFrameIntervalNobodyAsksAndAFreezeIsStillCovered(int millis) {
+    var interval = Duration.ofMillis(millis);
+    var tree = new Tree(Seed.fresh(), 3, CHILDREN, Tree.SMALL.withFrames(interval, Duration.ZERO));
     tree.sim.runFor(seconds(4));
     assertThat(messagesPerChildSecond(tree, () -> tree.sim.runFor(seconds(4))))
-        .isBetween(20.0, 22.0 + 2 * MESSAGES_A_POLL);
+        .isBetween(1000.0 / millis, 1100.0 / millis + 2 * MESSAGES_A_POLL);
 
     tree.sim.host("relay-0").pause();
     tree.sim.runFor(seconds(1));
     assertThat(tree.childrenOf("relay-0")).isEmpty();
-    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(100));
+    assertThat(tree.worstLag()).isLessThan(interval.multipliedBy(2));
   }
 
   @Test

@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
     })
 public final class RelayCommand extends NodeCommand {
   private static final StreamSettings DEFAULTS = StreamSettings.defaults();
-  private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(2);
+  private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(1);
 
   @Mixin ClusterOptions cluster;
   @Mixin RelayOptions relays;
@@ -37,7 +37,7 @@ public final class RelayCommand extends NodeCommand {
       names = "--frame-interval",
       paramLabel = "DURATION",
       description =
-          "The least time between frames to subscribers, from 2ms to 50ms. Longer saves their processors, and delays changes. Default: 20ms.")
+          "The least time between frames to subscribers, from 1ms to 100ms. Longer saves their processors, and delays changes. Default: 20ms.")
   Duration frameInterval = DEFAULTS.frameInterval();
 
   @Override

@@ -76,7 +76,7 @@ public final class SubscriberCommand extends NodeCommand {
       names = "--frame-interval",
       paramLabel = "[TABLE=]DURATION",
       description =
-          "Ask for the changes of all busy tables, or of one, this often, from 1ms to 50ms. Shorter costs more processor time. Repeatable. Default: as the relays send them.")
+          "Ask for the changes of all busy tables, or of one, this often, from 1ms to 100ms. Shorter costs more processor time. Repeatable. Default: as the relays send them.")
   List<String> frameIntervals = List.of();
 
   @Override

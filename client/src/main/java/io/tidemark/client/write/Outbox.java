@@ -32,7 +32,7 @@ final class Outbox {
   private static final int MAX_LATE_WAITS = 5;
 
   /**
-   * The least time between requests under load. It is a little over the leader's beat, so a lone
+   * The usual time between requests under load. It is a little over the leader's beat, so a lone
    * writer's changes wait here and nowhere else: see journal/waiting-under-load.md.
    */
   static final Duration GAP = Duration.ofMillis(5);
@@ -59,6 +59,7 @@ final class Outbox {
   private final LongSupplier clock;
   private final LongSupplier paceClock;
   private final BatchPacer pace;
+  private volatile int askedMillis;
   private long takenNanos;
 
   /** How many more requests are paced, unless two writes overlap again. */
@@ -107,6 +108,11 @@ final class Outbox {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** See {@link BatchPacer#suit}. It counts from the next request. Takes no memory. */
+  void suit(int millis) {
+    askedMillis = millis;
   }
 
   /** The time by which its writes are due. */
@@ -195,6 +201,7 @@ final class Outbox {
       }
       queuedBytes -= bytes;
       takenNanos = paceClock.getAsLong();
+      pace.suit(askedMillis);
       pace.onSent(takenNanos);
       pacedRequests = Math.max(0, pacedRequests - 1);
       return flight;

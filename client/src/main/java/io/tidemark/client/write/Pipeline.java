@@ -145,7 +145,12 @@ public final class Pipeline {
       used = session(flight.deadlineNanos());
       CompletableFuture<Confirmation> receipt = used.send(flight.writes, erased);
       flight.sent(used, before, receipt);
-      receipt.whenComplete((_, _) -> callbacks.wake());
+      receipt.whenComplete((given, _) -> {
+        if (given != null) {
+          outbox.suit(given.askedMillis());
+        }
+        callbacks.wake();
+      });
     } catch (Throwable e) {
       if (used != null) {
         used.end();

@@ -48,6 +48,18 @@ class OutboxTest {
   }
 
   @Test
+  void forAHostThatAsksForEveryMillisecondAStreamLeavesWithEachAnswer()
+      throws InterruptedException {
+    paced.suit(1);
+    for (; now < 200 * Outbox.GAP.toNanos(); now += 700_000) {
+      put();
+      put();
+      assertThat(paced.nanosUntilDue()).isZero();
+      paced.release(paced.take());
+    }
+  }
+
+  @Test
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void withNoAnswersSmallRequestsStillLeaveAndSpanAnElection() throws InterruptedException {
     var outbox = new Outbox(1 << 20, 0, System::nanoTime, System::nanoTime);

@@ -18,6 +18,11 @@ import java.util.List;
 final class Progress {
   private static final long PROBE_AFTER = 50 * MS;
 
+  /** After so many appends, each this soon after the last, the next is left to tell of a commit. */
+  private static final int DENSE_APPENDS = 8;
+
+  private static final long DENSE_GAP = 3 * MS;
+
   final String peer;
   private final Self self;
   private final Log log;
@@ -35,6 +40,8 @@ final class Progress {
   private long toldCommit = -1;
   private long heardAt;
   private long movedAt;
+  private long appendedAt = Time.LONG_AGO;
+  private int denseAppends;
 
   Progress(Self self, String peer) {
     this.self = self;
@@ -133,11 +140,19 @@ final class Progress {
       List<LogEntry> entries = log.after(sent.index(), self.sizes.messageBytes());
       append(entries);
       sent = log.id(sent.index() + entries.size());
+      denseAppends = isSoonAfterAppend() ? Math.min(denseAppends + 1, DENSE_APPENDS) : 0;
+      appendedAt = self.time.now();
     }
-    if (toldCommit < Math.min(self.commit(), sent.index())) {
+    // If no append comes after all, the flush of the next tick tells.
+    if (toldCommit < Math.min(self.commit(), sent.index())
+        && !(denseAppends == DENSE_APPENDS && isSoonAfterAppend())) {
       toldCommit = self.commit();
       self.send(peer, new Commit(self.term(), toldCommit));
     }
+  }
+
+  private boolean isSoonAfterAppend() {
+    return self.time.since(appendedAt) < DENSE_GAP;
   }
 
   /** The index through which nothing is on its way. */

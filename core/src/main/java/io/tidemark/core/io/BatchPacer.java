@@ -6,7 +6,9 @@ import java.time.Duration;
  * Says when the next batch of writes may leave. It is a token bucket: after a quiet spell a few
  * leave at once, and then one in each gap. The gap is doubled for as long as its second half keeps
  * bringing more writes. Callers that await each answer bring none then, and would only be slowed.
- * See journal/waiting-under-load.md. For one thread at a time.
+ *
+ * <p>Every host pays for every batch, so batches are only as small as some host has a use for: see
+ * {@link #suit} and journal/pace-of-commits.md. For one thread at a time.
  */
 public final class BatchPacer {
   /** So many writes in one gap make it worth the wait. */
@@ -15,8 +17,12 @@ public final class BatchPacer {
   /** How many batches pass before a doubled gap is tried again, after one that was in vain. */
   private static final int BACK_OFF = 16;
 
-  private final long gapNanos;
-  private final long savedNanos;
+  /** The time between frames that the usual gap suits. */
+  private static final int USUAL_FRAME_MILLIS = 20;
+
+  private final long usualGapNanos;
+  private final int burst;
+  private long gapNanos;
 
   /** When the next batch may leave. The further that is past, the more may. */
   private long dueNanos;
@@ -29,9 +35,25 @@ public final class BatchPacer {
    * @param burst how many batches need not wait after a quiet spell
    */
   public BatchPacer(Duration gap, int burst, long nowNanos) {
-    gapNanos = gap.toNanos();
-    savedNanos = (burst - 1) * gapNanos;
-    dueNanos = nowNanos - savedNanos;
+    this.burst = burst;
+    usualGapNanos = gap.toNanos();
+    gapNanos = usualGapNanos;
+    dueNanos = nowNanos - savedNanos();
+  }
+
+  /**
+   * Shortens the gap in step with the frames that a host has asked for. At 1 ms it is less than a
+   * commit takes, so a batch that follows an answer never waits.
+   *
+   * @param askedMillis 0 if no host has asked
+   */
+  public void suit(int askedMillis) {
+    int millis = askedMillis > 0 ? Math.min(askedMillis, USUAL_FRAME_MILLIS) : USUAL_FRAME_MILLIS;
+    gapNanos = usualGapNanos * millis / USUAL_FRAME_MILLIS;
+  }
+
+  private long savedNanos() {
+    return (burst - 1) * gapNanos;
   }
 
   /** Notes when a write of the next batch came. */
@@ -54,6 +76,6 @@ public final class BatchPacer {
     backOff = doubled && !worthwhile ? BACK_OFF : Math.max(0, backOff - 1);
     doubled = worthwhile && backOff == 0;
     dueNanos =
-        nowNanos - Math.clamp(nowNanos - dueNanos, 0, savedNanos) + (doubled ? 2 : 1) * gapNanos;
+        nowNanos - Math.clamp(nowNanos - dueNanos, 0, savedNanos()) + (doubled ? 2 : 1) * gapNanos;
   }
 }

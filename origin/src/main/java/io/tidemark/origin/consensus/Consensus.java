@@ -243,6 +243,15 @@ public final class Consensus {
     env.loop().execute(group::rehearse);
   }
 
+  /** Takes the shortest time between frames that any origin is asked for; 0 if none is. */
+  public void onAsked(int millis) {
+    proposer.suit(millis);
+  }
+
+  public int askedMillis() {
+    return proposer.askedMillis();
+  }
+
   public RateLimits limits() {
     return replication.directory().limitsOf(number);
   }

@@ -24,6 +24,7 @@ import java.util.Set;
  * @param unopened why each table of the directory that it should have opened by now is not open
  * @param defect what keeps it from saving or checking this table's writes; otherwise empty
  * @param claimedBytes what its builds of all tables will take on each origin's disk
+ * @param askedMillis the shortest time between frames that its children ask for; 0 if none does
  */
 public record OriginStanding(
     NodeInfo nodeInfo,
@@ -40,7 +41,8 @@ public record OriginStanding(
     Map<String, String> unopened,
     String defect,
     Callers callers,
-    long claimedBytes) {
+    long claimedBytes,
+    int askedMillis) {
   /** Of an origin that has opened every table, and has no defect. */
   public OriginStanding(
       NodeInfo nodeInfo,
@@ -69,6 +71,7 @@ public record OriginStanding(
         Map.of(),
         "",
         Callers.NONE,
+        0,
         0);
   }
 
@@ -83,7 +86,7 @@ public record OriginStanding(
             to.value(1, each.getKey(), ChunkId::encode).value(2, each.getValue(), Lack::encode));
     out.uint(10, spareBytes).uint(11, cutBytes);
     out.map(20, unopened, (why, to) -> to.string(2, why)).string(21, defect);
-    out.message(25, callers::write).uint(30, claimedBytes);
+    out.message(25, callers::write).uint(30, claimedBytes).uint(41, askedMillis);
   }
 
   static OriginStanding read(FieldReader in) {
@@ -106,6 +109,7 @@ public record OriginStanding(
         in.map(20, each -> each.string(2)),
         in.string(21),
         Objects.requireNonNullElse(in.optionalMessage(25, Callers::read), Callers.NONE),
-        in.uint(30));
+        in.uint(30),
+        in.upTo(41, Integer.MAX_VALUE));
   }
 }

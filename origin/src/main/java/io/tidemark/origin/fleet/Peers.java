@@ -39,6 +39,9 @@ public final class Peers {
 
     List<StateDigest> digestsAt(long position);
 
+    /** Takes the least {@link OriginStanding#askedMillis} of all origins; 0 if none has any. */
+    default void onAsked(int millis) {}
+
     /** What its present epoch alone shows. Safe on any thread. */
     default Continuity continuity() {
       return Continuity.NONE;
@@ -272,6 +275,8 @@ public final class Peers {
     boolean repeat = told == null || now - told.atNanos() >= REPEAT_NANOS;
     var own = new Heard(local.standing(), now);
     hear(self, own, true);
+    local.onAsked(
+        standings().mapToInt(OriginStanding::askedMillis).filter(each -> each > 0).min().orElse(0));
     if (told == null || repeat || !told.standing().stored().equals(own.standing().stored())) {
       told = own;
       links.broadcast(new Gossip.Stands(own.standing()));

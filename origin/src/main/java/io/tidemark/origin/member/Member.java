@@ -228,7 +228,13 @@ public final class Member implements Peers.Local {
         unopened.get(),
         defect(),
         callers.callers(),
-        claimedBytes.getAsLong());
+        claimedBytes.getAsLong(),
+        feed.askedMillis());
+  }
+
+  @Override
+  public void onAsked(int millis) {
+    consensus.onAsked(millis);
   }
 
   @Override

@@ -36,7 +36,7 @@ public final class EntryBatcher {
   /**
    * An entry costs each member a sync and several wake-ups, whatever it holds, and each batch costs
    * every subscriber something too. It is a little under a {@code Writer}'s gap, so that one
-   * writer's changes do not wait twice. See journal/waiting-under-load.md.
+   * writer's changes do not wait twice. Hosts shorten both by asking for frames more often.
    */
   static final Duration BEAT = Duration.ofNanos(4_800_000);
 
@@ -115,6 +115,7 @@ public final class EntryBatcher {
 
   private final Deque<Flight> flights = new ArrayDeque<>();
   private final BatchPacer pace;
+  private volatile int askedMillis;
   private long wroteNanos;
   private long flowingUntilNanos;
   private Loop.@Nullable Timer ticksDue;
@@ -131,6 +132,16 @@ public final class EntryBatcher {
     pace = new BatchPacer(BEAT, BURST, now);
     wroteNanos = now - FLOWING_NANOS;
     flowingUntilNanos = now;
+  }
+
+  /** See {@link BatchPacer#suit}. Safe on any thread. */
+  public void suit(int millis) {
+    askedMillis = millis;
+  }
+
+  /** Safe on any thread. */
+  public int askedMillis() {
+    return askedMillis;
   }
 
   /** Safe on any thread, which encodes it. Entries keep the order of the calls. */
@@ -251,6 +262,7 @@ public final class EntryBatcher {
     long now = env.clock().nanos();
     flowingUntilNanos = now - wroteNanos < FLOWING_NANOS ? now + FLOWING_NANOS : now;
     wroteNanos = now;
+    pace.suit(askedMillis);
     pace.onSent(now);
     // A lone caller that waits for each answer would gain nothing from the beat.
     if (!awaitingBeat && pace.waitNanos(now) > 0 && hasSeveralCallers()) {

@@ -102,6 +102,20 @@ class EntryBatcherTest implements EntryBatcher.Log {
         .isSorted();
   }
 
+  @Test
+  void forAHostThatAsksForEveryMillisecondAStreamWaitsOnlyForItsCommits() {
+    proposer.suit(1);
+    var waits = new ArrayList<Long>();
+    for (int i = 0; i < 2000; i++) {
+      long at = sim.nanos();
+      write(10).thenRun(() -> waits.add(sim.nanos() - at));
+      sim.runFor(Duration.ofNanos(500_000));
+    }
+    sim.runFor(COMMIT.multipliedBy(2));
+
+    assertThat(waits).hasSize(2000).allMatch(nanos -> nanos <= COMMIT.plus(MOMENT).toNanos());
+  }
+
   private void writeTwoParts() {
     var write = Write.of(List.of(Change.delete("k")));
     var claim = new IdempotencyKey.Numbered("w", ++seq, 0);

@@ -98,8 +98,8 @@ final class Rehearsal implements Chores.Chore {
     List<List<Change>> parts = changes.stream().map(List::of).toList();
     // After an election, a writer's requests come all at once.
     var first =
-        WriteRoutes.submission("", new Submission(NAME, 1, parts).toBytes(), _ -> {}, intake);
-    WriteRoutes.submission("", new Submission(NAME, 2, parts).toBytes(), _ -> {}, intake).get();
+        WriteRoutes.submission("", new Submission(NAME, 1, parts).toBytes(), _ -> {}, intake, 0);
+    WriteRoutes.submission("", new Submission(NAME, 2, parts).toBytes(), _ -> {}, intake, 0).get();
     first.get();
     WriteRoutes.json("", fromSource(changes), _ -> {}, intake).get();
   }

@@ -228,7 +228,7 @@ public final class WriteRoutes {
   private CompletableFuture<Response> changes(
       String caller, @Nullable String contentType, byte[] body, LongConsumer hold) {
     return Submission.CONTENT_TYPE.equals(contentType)
-        ? submission(caller, body, hold, intake)
+        ? submission(caller, body, hold, intake, member.askedMillis())
         : json(caller, body, hold, intake);
   }
 
@@ -242,7 +242,7 @@ public final class WriteRoutes {
 
   /** Answers the body of a {@code Writer}'s request. */
   public static CompletableFuture<Response> submission(
-      String caller, byte[] body, LongConsumer hold, WriteIntake intake) {
+      String caller, byte[] body, LongConsumer hold, WriteIntake intake, int askedMillis) {
     return intake
         .submit(
             body,
@@ -251,7 +251,8 @@ public final class WriteRoutes {
             bytes -> WriteBody.fromSubmission(Submission.fromBytes(bytes)).by(caller))
         .thenApply(outcome ->
             Response.of(
-                Response.BINARY, new Confirmation(receipt(outcome), epoch(outcome)).toBytes()));
+                Response.BINARY,
+                new Confirmation(receipt(outcome), epoch(outcome), askedMillis).toBytes()));
   }
 
   Response save(Proposal.Save save) throws Exception {

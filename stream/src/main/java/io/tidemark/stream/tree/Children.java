@@ -187,8 +187,11 @@ public final class Children {
     }
   }
 
-  /** What this node asks of its own parents, for its children's sake: see {@link Up.Pace}. */
-  int askedMillis() {
+  /**
+   * What this node asks of its own parents, for its children's sake: see {@link Up.Pace}. Safe on
+   * any thread.
+   */
+  public int askedMillis() {
     return lanes.askedMillis();
   }
 
@@ -242,7 +245,7 @@ public final class Children {
 
   /** Whether the thread has so many children that it sends batches only in rounds. */
   private boolean isAtCapacity() {
-    return lanes.usualMillis() >= Lane.LONGEST_MILLIS;
+    return lanes.isAtCapacity();
   }
 
   private void stopFeeding(Child child) {
@@ -281,7 +284,7 @@ public final class Children {
         }
       } else {
         backlog.remove(child);
-        frames.sendNews(child, coded);
+        frames.sendNews(child, coded && child.lane.isWorthCoding());
         child.inStep = child.cursor >= live.head();
       }
     }

@@ -35,6 +35,8 @@ final class Lane {
   /** For a thread that is slower than it should be. Children allow for the interval it states. */
   private static final int STRAINED_MILLIS = 400;
 
+  private static final int CODED_MILLIS = 5;
+
   /** The length of a round to fewer children says more of the thread's other work. */
   private static final int CROWD = 200;
 
@@ -111,11 +113,27 @@ final class Lane {
    * children, by whole slots of this node's parents.
    */
   int intervalMillis() {
+    long needed = neededMillis();
+    long step = Math.max(1, leastMillis);
+    long slots = Math.max(leastMillis, Math.ceilDiv(needed, step) * step);
+    // Children take more than the longest for an overload.
+    return (int) (needed > LONGEST_MILLIS ? slots : Math.min(slots, LONGEST_MILLIS));
+  }
+
+  /** Whether it is the thread, and not a setting, that has made the slots as long as they get. */
+  boolean isAtCapacity() {
+    return intervalMillis() >= LONGEST_MILLIS && neededMillis() > LONGEST_MILLIS * 4 / 5;
+  }
+
+  private long neededMillis() {
     // A third of the time stays free: a cold JVM needs it to compile, and newcomers to get in.
     long strained = Math.min(STRAINED_MILLIS, NANOSECONDS.toMillis(roundNanos * 3 / 2));
-    long needed = Math.max(strained, Math.min(LONGEST_MILLIS, neededMillis.getAsLong()));
-    long step = Math.max(1, leastMillis);
-    return (int) Math.max(leastMillis, Math.ceilDiv(needed, step) * step);
+    return Math.max(strained, Math.min(LONGEST_MILLIS, neededMillis.getAsLong()));
+  }
+
+  /** Whether its frames are large enough for the bytes saved to be worth the wait for zstd. */
+  boolean isWorthCoding() {
+    return intervalMillis() >= CODED_MILLIS;
   }
 
   int leastMillis() {
@@ -208,7 +226,8 @@ final class Lane {
   }
 
   private void useSlot(long savedAtMillis, int interval) {
-    long holdNanos = MILLISECONDS.toNanos(interval) + SLACK_NANOS;
+    long slackNanos = Math.min(SLACK_NANOS, MILLISECONDS.toNanos(interval));
+    long holdNanos = MILLISECONDS.toNanos(interval) + slackNanos;
     boolean overdue = isOverdue();
     if (opensSlot()) {
       nextSlotMillis = slotAfter(Math.max(nextSlotMillis, savedAtMillis - SAVED_MILLIS), interval);
@@ -227,7 +246,7 @@ final class Lane {
       takenSlotMillis = interval > leastMillis ? Long.MAX_VALUE : nextSlotMillis;
       // A frame that the timer sent counts as the next slot's, or sparse writes would get two each.
       nextSlotMillis = slotAfter(savedAtMillis + interval, interval);
-      holdNanos -= SLACK_NANOS;
+      holdNanos -= slackNanos;
       spareSlots = Math.max(0, spareSlots - SLOTS_A_SPARE / 4);
     }
     servedMillis = savedAtMillis;

@@ -8,6 +8,7 @@ import io.tidemark.stream.Audience;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Live;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -18,9 +19,11 @@ import java.util.function.LongSupplier;
 /** A parent's lanes, and the share of its thread that each may take. */
 final class Lanes {
   /** What subscribers ask for is rounded down to one of these, so that few lanes serve them all. */
-  private static final int[] ASKED_MILLIS = {20, 10, 5, 2, 1};
+  private static final int[] ASKED_MILLIS = {100, 80, 60, 40, 20, 10, 5, 2, 1};
 
-  /** Those that ask add at most one part in so many to the frames that a parent may send. */
+  /**
+   * Those that ask for more add at most one part in so many to the frames that a parent may send.
+   */
   private static final int ASKERS_WEIGHT = 4;
 
   /** An origin's thread also carries the log to its tables, so it sends fewer frames. */
@@ -45,6 +48,7 @@ final class Lanes {
   private int askers;
   private int ofOtherTables;
   private long countedHead;
+  private volatile int askedMillis;
 
   Lanes(Env env, Role role, Live live, StreamSettings settings, Consumer<Collection<Child>> serve) {
     this.env = env;
@@ -54,24 +58,20 @@ final class Lanes {
     serveSubscribers = role == Role.ORIGIN ? new PacedRound(env.loop(), serve)::serve : serve;
     perRelayNanos = settings.frameTimePerChild().toNanos();
     perSubscriberNanos = perRelayNanos * (role == Role.ORIGIN ? ORIGIN_SLOWDOWN : 1);
-    usual =
-        open(
-            (int) settings.frameInterval().toMillis(),
-            () -> (subscribers + ofOtherTables) * perSubscriberNanos,
-            serveSubscribers);
+    usual = open((int) settings.frameInterval().toMillis(), this::roundNanos, serveSubscribers);
   }
 
   void add(Child child) {
     Lane lane = laneFor(child);
     child.lane = lane;
     lane.add(child);
-    count(child, 1);
+    count(child, lane, 1);
   }
 
   void remove(Child child) {
     if (child.lane != null) {
       child.lane.remove(child);
-      count(child, -1);
+      count(child, child.lane, -1);
       child.lane = null;
     }
   }
@@ -93,22 +93,31 @@ final class Lanes {
     return usual.intervalMillis();
   }
 
-  /** The shortest interval of a lane in use, if that is less than this node's own; or else 0. */
-  int askedMillis() {
-    int least = usual.leastMillis();
-    for (Lane lane : all) {
-      least = lane.isEmpty() ? least : Math.min(least, lane.leastMillis());
-    }
-    return least < usual.leastMillis() ? least : 0;
+  /** Whether the thread has so many children that it sends batches only in rounds. */
+  boolean isAtCapacity() {
+    return usual.isAtCapacity();
   }
 
-  private void count(Child child, int more) {
+  /**
+   * The shortest interval of a lane in use, if that is less than this node's own; or else 0. Safe
+   * on any thread.
+   */
+  int askedMillis() {
+    return askedMillis;
+  }
+
+  private void count(Child child, Lane its, int more) {
     if (child.isRelay()) {
       relays += more;
     } else {
       subscribers += more;
-      askers += usual.equals(child.lane) ? 0 : more;
+      askers += its.leastMillis() < usual.leastMillis() ? more : 0;
     }
+    int least = usual.leastMillis();
+    for (Lane lane : all) {
+      least = lane.isEmpty() ? least : Math.min(least, lane.leastMillis());
+    }
+    askedMillis = least < usual.leastMillis() ? least : 0;
   }
 
   private Lane laneFor(Child child) {
@@ -117,15 +126,22 @@ final class Lanes {
           child.askedMillis > 0 ? child.askedMillis : child.ownMillis,
           millis -> open(millis, () -> relays * perRelayNanos, serveRelays));
     }
-    if (child.askedMillis < usual.leastMillis()) {
-      for (int millis : ASKED_MILLIS) {
-        if (millis <= child.askedMillis) {
-          return ofAskers.computeIfAbsent(
-              millis, _ -> open(millis, this::askersRoundNanos, serveSubscribers));
-        }
-      }
+    int millis = roundedDown(child.askedMillis);
+    boolean sooner = millis > 0 && child.askedMillis < usual.leastMillis();
+    if (!sooner && millis <= usual.leastMillis()) {
+      return usual;
     }
-    return usual;
+    return ofAskers.computeIfAbsent(
+        millis,
+        _ -> open(millis, sooner ? this::askersRoundNanos : this::roundNanos, serveSubscribers));
+  }
+
+  private static int roundedDown(int askedMillis) {
+    return Arrays.stream(ASKED_MILLIS).filter(each -> each <= askedMillis).findFirst().orElse(0);
+  }
+
+  private long roundNanos() {
+    return (subscribers + ofOtherTables) * perSubscriberNanos;
   }
 
   private long askersRoundNanos() {

@@ -1,0 +1,89 @@
+"""The nodes: origins, two relays, three sidecars of which two are agents, and an embedded host."""
+
+import random
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from ..record import now
+from .node import Node
+from .run import Run, parsed, until
+
+
+class Fleet:
+    def __init__(self, run: Run) -> None:
+        self.run = run
+        roles = [("r1", "relay"), ("r2", "relay"), *((f"s{i}", "subscriber") for i in (1, 2, 3)), ("j1", "java")]
+        roles += [(f"o{i}", "origin") for i in range(1, 15)]
+        self.nodes = [Node(self, name, role, index) for index, (name, role) in enumerate(roles)]
+        self.relays, self.sidecars, self.hosts = self.nodes[:2], self.nodes[2:5], self.nodes[2:6]
+        self.agents = [node for node in self.hosts if node.share]
+        self.sliced = [node for node in self.hosts if node.name in ("s2", "j1")]
+        self.possible_origins = [node for node in self.nodes if node.role == "origin"]
+        self.members_changed: bool = False
+        for origin in self.possible_origins[: run.options.origins]:
+            origin.member.value = 1
+        for part in self.sliced[0].slices.values():
+            part[:] = [1, 2]
+
+    def origins(self) -> list[Node]:
+        return [origin for origin in self.possible_origins if origin.member.value]
+
+    def origin(self) -> Node:
+        return random.choice(self.origins())
+
+    def urls(self, but: Node | None = None) -> str:
+        return ",".join(origin.url for origin in self.origins() if origin is not but)
+
+    def claim(self, nodes: list[Node]) -> bool:
+        with self.run.lock:
+            if any(node.busy for node in nodes):
+                return False
+            for node in nodes:
+                node.busy = True
+            return True
+
+    def revive(self) -> None:
+        """Starts the nodes that have exited by themselves. The record shows that they did."""
+        for node in self.nodes:
+            if (process := node.process) and process.poll() is not None and self.claim([node]):
+                node.restart()
+                node.busy = False
+
+    def origins_ready(self) -> bool:
+        if until(lambda: all(origin.ready() for origin in self.origins()), 60):
+            return True
+        self.run.add("stuck", what="origins", status=[origin.ask("GET /v1/status") for origin in self.origins()])
+        self.run.note("STUCK origins")
+        return False
+
+    def command(self, *words: str) -> tuple[int, str]:
+        line = [self.run.tidemark(), *words, "--origin", self.urls()]
+        try:
+            done = subprocess.run(line, capture_output=True, text=True, env=self.run.env, timeout=70)
+            return done.returncode, (done.stdout + done.stderr)[-400:]
+        except subprocess.TimeoutExpired:
+            return -1, "timed out"
+
+    @contextmanager
+    def ticket(self, table: str | None, wait: float, lifetime_ms: int = 15000) -> Iterator[str | None]:
+        """A ticket for an order to a table, or for dropping one. It is None if no origin opened one in time."""
+        path = "/v1/tickets" if table else "/v1/table-tickets"
+        request = f"POST {path}?lifetime_ms={lifetime_ms}"
+        name = until(lambda: str(self.origin().ask(request, table).get("ticket", "")), wait)
+        try:
+            yield name
+        finally:
+            if name:
+                until(lambda: self.origin().call(f"DELETE {path}/{name}", table)[0] == 200, wait)
+
+    def order(self, what: str, table: str, line: str) -> bool:
+        """Sends an order that ends in `ticket=`, once."""
+        scope = None if what == "drop" else table
+        with self.ticket(scope, 0.1) as ticket:
+            if not ticket:
+                return False
+            t0 = now()
+            code, answer, _ = self.origin().call(line + ticket, scope)
+            self.run.add("order", table=table, what=what, t0=t0, code=code, error=parsed(answer).get("error"))
+            return code == 200

@@ -180,7 +180,7 @@ def _require_recovery(fleet: Fleet, final: bool) -> None:
 def _finish(fleet: Fleet) -> None:
     run = fleet.run
     run.enter(Stage.LAST_BUILDS)
-    if not until(lambda: run.pipelines_done.value == len(run.built) * run.options.rivals, 150):
+    if not until(lambda: int(run.pipelines_done.value) == len(run.built) * run.options.rivals, 150):
         run.add("stuck", what="pipelines", status="a last sound build was not published")
     _require_recovery(fleet, final=True)
     run.enter(Stage.NO_WRITES)

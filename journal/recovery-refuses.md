@@ -18,6 +18,8 @@ That may be the backup itself. Every remaining warning became a refusal, which `
 So each backup and list from the origins names the log that its table was seeded from, in `restored-from`. Release 0.4.1 noted that only in a set, and only after a drop, which is why a restored cluster's full backup was refused.
 A field in `backup.json` would miss `--only-erasures`, and one in the list would miss tables with no list. A set also names the log of a table with no version: without that, a namesake that awaited its first build still let the dropped table through.
 
+A table with no version had its own comparison, which refused any list of another log. It now joins two lists that share their secret, as the others do.
+
 Only one step is recorded. After two restores, the oldest backup with the newest list needs `--forget-erasures`, unless the lists share their secret.
 
 ## `adopt`
@@ -28,8 +30,12 @@ Changes that connectors will send again count, because the order between sources
 
 The check is at the origins, so that HTTP callers get it too. With no subscriber heard, an adoption could reach only hosts of which nothing is known, so none is opened.
 
-**Not built:** putting the seed's history in the invitation, so that each host refuses for itself. That would cover a host that is away while others are heard, and returns ahead of them all.
-It changes the control state, so it must wait for a feature, and a restored cluster holds its features back for just the minutes in which `adopt` runs.
+That count missed a host that was away or loading, and ahead of all others. So the invitation now names the restored state, and each host compares its own with it, by the code that makes the count (`HeldState`).
+A host decides only once it has replayed its own files, so loading needs no case of its own. `RecoveryRefusalsTest` starts one during an open adoption, ahead by a write or by a build.
+Counting loading hosts at the origins would have left those that are away. The invitation needs only origins that know it, so it does not wait for the fleet's features. The command refuses origins of 0.4.1.
+
+The refusal advised restoring a subscriber's backup into empty origins, which loses what the restored table has taken since. No command can stop an operator from emptying a disk, and the two histories cannot be merged:
+named writers resend some of the direct writes, and the log cannot always tell which. So the refusal now says whether the table has direct writes or erasures, and how to carry each over.
 
 A standby's seed does not say how far it has copied, so a failover always needs `--give-up`.
 

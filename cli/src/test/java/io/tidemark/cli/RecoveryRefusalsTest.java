@@ -1,5 +1,8 @@
 package io.tidemark.cli;
 
+import java.time.Duration;
+import java.nio.file.Files;
+import io.tidemark.client.Subscriber;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -205,6 +208,95 @@ class RecoveryRefusalsTest extends TableStory {
       run("adopt", "--table", "t", "--give-up");
       assertThat(adoptShare()).isPositive();
     }
+  }
+
+  /** It starts during the adoption, so the origins hear it only while it loads, if at all. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatReturnsAheadOfAllOthersKeepsWhatItHas(boolean isBuild) throws Exception {
+    run("table", "create", "t");
+    run("publish", build("old"), "--at", 0, "--table", "t", "--wait");
+    put("t", "old");
+    Path night = backUp("--table", "t");
+    ready(holding("t")).close();
+    if (isBuild) {
+      Path next = dir.resolve("next");
+      run("cut", "--table", "t", "--stamp", next);
+      Files.move(build("saved"), next.resolve("rows.jsonl"));
+      run("publish", next, "--table", "t", "--one-wave", "--wait");
+    } else {
+      put("t", "saved");
+    }
+    try (SidecarNode node = sidecar("t")) {
+      await().atMost(LIMIT).until(() -> "saved".equals(value(node.subscriber().table("t"))));
+    }
+    loseTheOrigin();
+    run("restore", "--from", night);
+    put("t", "restored");
+
+    try (Subscriber heard = holding("t").start()) {
+      awaitOrphan();
+      run("adopt", "--table", "t");
+      await().atMost(LIMIT).until(() -> adoptShare() == 1);
+      await().atMost(LIMIT).ignoreExceptions().until(() -> "restored".equals(value(heard.table("t"))));
+      try (SidecarNode node = startSidecar("t")) {
+        node.subscriber().awaitReady(LIMIT);
+        await()
+            .during(Duration.ofSeconds(3))
+            .atMost(LIMIT)
+            .until(() -> orphans() == 1 && "saved".equals(value(node.subscriber().table("t"))));
+        assertThat(adoptShare()).isEqualTo(1);
+
+        run("adopt", "--table", "t", "--give-up");
+        await().atMost(LIMIT).until(() -> "restored".equals(value(node.subscriber().table("t"))));
+      }
+    }
+  }
+
+  @Test
+  void theRefusalsWayOnKeepsWhatWasSavedSinceTheRestore() throws Exception {
+    create("t");
+    Path night = backUp("--table", "t");
+    write("t", List.of(Change.put("gone", Map.of("v", "1")), Change.put("only", Map.of("v", "1"))));
+    try (SidecarNode node = sidecar("t")) {
+      node.subscriber().table("t").awaitPosition(3, LIMIT);
+      loseTheOrigin();
+      run("restore", "--from", night);
+      awaitOrphan();
+      assertThat(refusal("adopt", "--table", "t")).doesNotContain("since this restore");
+      put("t", "direct");
+      erase("t", "gone");
+
+      assertThat(refusal("adopt", "--table", "t"))
+          .contains("backup --only-erasures", "log --table t --after 0 --positions");
+      Path list = backUp("--table", "t", "--only-erasures");
+      assertThat(run("log", "--after", 0, "--positions", "--table", "t").out()).contains("direct");
+      Path rescue = backUp("--table", "t", "--subscriber", node.node().http());
+      loseTheOrigin();
+      run("restore", "--from", rescue, "--erasures", list);
+      assertThat(List.of(has("only"), has("gone"))).containsExactly(true, false);
+    }
+  }
+
+  @Test
+  void aRestoredClustersListServesForATableWithNoVersion() throws IOException {
+    run("table", "create", "t");
+    erase("t", "early");
+    Path night = backUp("--all-tables");
+    loseTheOrigin();
+    run("restore", "--from", night, "--erasures", night);
+    erase("t", "k");
+    Path list = backUp("--all-tables", "--only-erasures");
+    loseTheOrigin();
+
+    assertThat(run("restore", "--from", night, "--erasures", list).out()).contains("2 erased keys");
+    Path rows = lines("{'key':'early','tags':{}}\n{'key':'k','tags':{}}\n{'key':'kept','tags':{}}");
+    run("publish", rows, "--at", 0, "--table", "t", "--wait");
+    assertThat(List.of(has("early"), has("k"), has("kept"))).containsExactly(false, false, true);
+  }
+
+  private boolean has(String key) {
+    return origin.run("get", key, "--table", "t", "--json").json().path("tags").isObject();
   }
 
   private double adoptShare() {

@@ -311,8 +311,8 @@ public record Catalog(
   }
 
   /** Whether this subscriber may now give up the log and history that it holds for this one. */
-  public boolean invites(String subscriber, UUID heldLog, EpochHistory held) {
-    return adopts(subscriber) && invitation.holdsFor(this, heldLog, held);
+  public boolean invites(String subscriber, HeldState held) {
+    return adopts(subscriber) && invitation.holdsFor(this, held);
   }
 
   /** Whether the waves of an adoption have reached this subscriber. */

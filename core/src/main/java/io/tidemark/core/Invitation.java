@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.UUID;
 
@@ -10,13 +11,20 @@ import java.util.UUID;
  * @param opened where it was given
  * @param formerLogs the other logs that subscribers were known to have then
  * @param formerEpochs the epochs that they were known to have. Any other may have begun since
+ * @param restored it holds only for those that have nothing beyond this state, which each judges
+ *     for itself. Null if the operator has given the rest up
  */
-public record Invitation(Point opened, List<UUID> formerLogs, List<Long> formerEpochs) {
+public record Invitation(Point opened, List<UUID> formerLogs, List<Long> formerEpochs, @Nullable HeldState restored) {
   /** Also stands for one that a release before 0.4.0 recorded. */
-  public static final Invitation NONE = new Invitation(Point.NONE, List.of(), List.of());
+  public static final Invitation NONE = new Invitation(Point.NONE, List.of(), List.of(), null);
 
-  /** Whether it holds, in a catalog, for a subscriber with this log and history. */
-  boolean holdsFor(Catalog catalog, UUID logId, EpochHistory held) {
+  /** Whether it holds, in a catalog, for a subscriber in this state. */
+  boolean holdsFor(Catalog catalog, HeldState state) {
+    if (restored != null && !state.isWithin(restored)) {
+      return false;
+    }
+    UUID logId = state.logId();
+    EpochHistory held = state.history();
     EpochHistory offered = catalog.history();
     if (opened.epoch() == offered.head().epoch()) {
       return true; // Its leader still leads, so no disk has gone back since.
@@ -35,10 +43,11 @@ public record Invitation(Point opened, List<UUID> formerLogs, List<Long> formerE
   public void write(FieldWriter out) {
     out.message(1, opened::write).values(2, formerLogs, (id, to) -> to.uuid(id));
     out.values(3, formerEpochs, (id, to) -> to.i64(id));
+    out.message(4, restored, HeldState::write);
   }
 
   public static Invitation read(FieldReader in) {
     return new Invitation(
-        in.message(1, Point::read), in.values(2, Decoder::uuid), in.values(3, Decoder::i64));
+        in.message(1, Point::read), in.values(2, Decoder::uuid), in.values(3, Decoder::i64), in.optionalMessage(4, HeldState::read));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.HeldState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
@@ -38,7 +39,7 @@ public final class Predecessor {
   }
 
   boolean isInvited(Catalog catalog, Target target) {
-    return target.adopts(catalog, Objects.requireNonNull(health.logId()), history);
+    return target.adopts(catalog, new HeldState(Objects.requireNonNull(health.logId()), history, health.version(), health.position()));
   }
 
   /** Whether a table of this version could take its place without an adoption. */

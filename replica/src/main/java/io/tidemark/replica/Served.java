@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.HeldState;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
@@ -519,7 +520,7 @@ final class Served {
 
   /** Whether the served state may be given up for the catalog's history. */
   boolean isInvited(Catalog catalog, Target target) {
-    return logId != null && target.adopts(catalog, logId, history());
+    return logId != null && target.adopts(catalog, new HeldState(logId, history(), table.version(), table.position()));
   }
 
   /** Whether the next batch cannot be had and the origins have dropped it. */

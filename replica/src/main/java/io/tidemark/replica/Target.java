@@ -2,9 +2,8 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Version;
-import io.tidemark.core.EpochHistory;
+import io.tidemark.core.HeldState;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +33,8 @@ sealed interface Target {
   /** What may be loaded. */
   List<Version> offered(Catalog catalog);
 
-  /** Whether this log and history may be given up for the catalog's. */
-  boolean adopts(Catalog catalog, UUID logId, EpochHistory held);
+  /** Whether this state may be given up for the catalog's. */
+  boolean adopts(Catalog catalog, HeldState held);
 
   /** Whether readers of a file that was not taken over have a later version of this history. */
   default boolean takesReadersBack(@Nullable Catalog catalog, long version) {
@@ -106,8 +105,8 @@ sealed interface Target {
     }
 
     @Override
-    public boolean adopts(Catalog catalog, UUID logId, EpochHistory held) {
-      return catalog.invites(name, logId, held);
+    public boolean adopts(Catalog catalog, HeldState held) {
+      return catalog.invites(name, held);
     }
   }
 
@@ -139,7 +138,7 @@ sealed interface Target {
     }
 
     @Override
-    public boolean adopts(Catalog catalog, UUID logId, EpochHistory held) {
+    public boolean adopts(Catalog catalog, HeldState held) {
       return false;
     }
   }

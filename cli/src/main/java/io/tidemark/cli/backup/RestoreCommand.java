@@ -131,7 +131,7 @@ public final class RestoreCommand extends TablesAction {
       throw usage("--as needs one --table");
     }
     var sources = new HashMap<TableName, Source>();
-    var lists = new HashMap<TableName, ErasureList>();
+    var lists = new HashMap<TableName, Restoration.Rowless>();
     for (TableName table : tables) {
       if (!set.get(table).unused()) {
         sources.put(table, check(from.resolve(table.value()), table));
@@ -216,29 +216,20 @@ public final class RestoreCommand extends TablesAction {
     }
   }
 
-  /** The newer of its own list and the given one. */
-  private Optional<ErasureList> listOfUnused(BackupSet.Entry entry) throws IOException {
+  private Optional<Restoration.Rowless> listOfUnused(BackupSet.Entry entry) throws IOException {
     String table = entry.table().name();
     ErasureList own =
         entry.hasFolder() ? BackupFolder.readErasures(from.resolve(table), table) : null;
     GivenErasures given = given(table, from.resolve(table), entry.logId());
-    ErasureList list = given == null ? own : given.list();
-    if (own != null && given == null && !forgetErasures) {
-      throw Restoration.needsErasures(table);
-    } else if (own != null
-        && (list == null
-            || !list.logId().equals(own.logId())
-            || list.position() < own.position())) {
-      throw Restoration.notNewer(table);
-    }
-    return Optional.ofNullable(list);
+    return Restoration.withoutRows(table, own, given, forgetErasures);
   }
 
-  private Result restoreErasures(TableSpec table, ErasureList list) throws IOException {
+  private Result restoreErasures(TableSpec table, Restoration.Rowless plan) throws IOException {
+    ErasureList list = plan.erasures();
     if (!dryRun) {
       createIfMissing(table, /* awaitRestore= */ true);
       try (Origins origins = cluster.connect(target(table))) {
-        Seeding.runWithoutRows(origins, list);
+        Seeding.runWithoutRows(origins, plan);
       }
     }
     return new Result(

@@ -1,5 +1,6 @@
 package io.tidemark.cli.fleet;
 
+import io.tidemark.transfer.Failure;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
@@ -57,6 +58,9 @@ public final class AdoptCommand extends TablesAction {
         return new Result(Map.of("unused", true), "It has no version to adopt.");
       }
       words(cost).forEach(this::progress);
+      if (!giveUp && cost.sparesUnheard() == null) {
+        throw new Failure(AdoptionCost.CANNOT_SPARE);
+      }
       JsonNode answer =
           Ticket.once(origins, Call.post("/v1/adopt").query("give_up", giveUp).retryFor(RECOUNT));
       return new Result(

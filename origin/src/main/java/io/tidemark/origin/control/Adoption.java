@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.HeldState;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
@@ -44,50 +45,42 @@ public final class Adoption {
 
   private Adoption() {}
 
-  public static AdoptionCost cost(Survey survey, UUID logId, @Nullable RestorePoint sown) {
-    RestorePoint seed = RestorePoint.ofRestore(sown);
+  public static AdoptionCost cost(Survey survey, UUID logId, @Nullable RestorePoint sown, boolean spares) {
+    HeldState seed = restored(sown);
     List<Report> waiting =
         survey.heard(Role.SUBSCRIBER).stream()
             .filter(report -> Audience.awaitsAdoption(report.health(), logId))
             .toList();
     List<Group> groups = groups(waiting);
-    int onNewerVersion = 0;
-    for (Group group : groups) {
-      if (seed != null && seed.formerLog().equals(group.logId())) {
-        boolean later =
-            seed.formerVersion() > 0 && group.furthest().version() > seed.formerVersion();
-        onNewerVersion += later ? group.subscribers() : 0;
-      }
-    }
+    List<HeldState> held = waiting.stream().map(Report::health).filter(Adoption::hasTable).map(HeldState::of).toList();
     return new AdoptionCost(
         logId,
         waiting.size(),
-        givenUp(waiting, seed),
-        onNewerVersion,
+        givenUp(held, seed),
+        (int) held.stream().filter(one -> one.hasBuildBeyond(seed)).count(),
         choose(groups),
         groups,
-        Math.max(0, ALL_HEARD.minus(survey.listened()).toMillis()));
+        Math.max(0, ALL_HEARD.minus(survey.listened()).toMillis()),
+ spares);
   }
 
   /** The most changes that any of them has and the backup lacks; null if that cannot be told. */
-  private static @Nullable Long givenUp(List<Report> waiting, @Nullable RestorePoint seed) {
-    long most = 0;
-    for (Report report : waiting) {
-      Health health = report.health();
-      if (!hasTable(health)) {
-        continue;
-      } else if (seed == null || !seed.formerLog().equals(health.logId())) {
-        return null;
-      }
-      OptionalLong shared =
-          EpochHistory.ofChange(seed.formerEpochs(), seed.formerPosition())
-              .sharedPosition(health.history());
-      if (shared.isEmpty() && seed.formerPosition() > 0 && health.position() > 0) {
-        return null;
-      }
-      most = Math.max(most, health.position() - shared.orElse(0));
-    }
-    return most;
+  private static @Nullable Long givenUp(List<HeldState> held, HeldState seed) {
+    List<OptionalLong> beyond = held.stream().map(one -> one.changesBeyond(seed)).toList();
+    return beyond.contains(OptionalLong.empty())
+        ? null
+        : beyond.stream().mapToLong(OptionalLong::getAsLong).max().orElse(0);
+  }
+
+  private static HeldState restored(@Nullable RestorePoint sown) {
+    RestorePoint seed = RestorePoint.ofRestore(sown);
+    return seed == null
+        ? HeldState.NONE
+        : new HeldState(
+            seed.formerLog(),
+            EpochHistory.ofChange(seed.formerEpochs(), seed.formerPosition()),
+            seed.formerVersion(),
+            seed.formerPosition());
   }
 
   private static boolean hasTable(Health health) {
@@ -130,7 +123,7 @@ public final class Adoption {
    * The command that opens adoption for the histories that were heard of, and the one restored
    * from.
    */
-  public static Command open(AdoptionCost cost, Survey survey, @Nullable RestorePoint restored) {
+  public static Command open(AdoptionCost cost, Survey survey, @Nullable RestorePoint restored, boolean giveUp) {
     Stream<Epoch> epochs =
         Stream.concat(
             survey.sightings().values().stream()
@@ -143,7 +136,7 @@ public final class Adoption {
             .filter(log -> !log.equals(cost.logId()))
             .distinct()
             .toList(),
-        epochs.map(Epoch::id).distinct().toList());
+        epochs.map(Epoch::id).distinct().toList(), giveUp ? null : restored(restored));
   }
 
   private static long staleness(Report report) {

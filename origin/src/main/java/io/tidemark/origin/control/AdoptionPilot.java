@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.HeldState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
@@ -55,6 +56,6 @@ final class AdoptionPilot implements Decider {
   private static boolean isInvited(Report report, Catalog catalog) {
     Health health = report.health();
     UUID held = Objects.requireNonNullElse(health.logId(), catalog.logId());
-    return catalog.invites(report.node().name(), held, health.history());
+    return catalog.invites(report.node().name(), new HeldState(held, health.history(), health.version(), health.position()));
   }
 }

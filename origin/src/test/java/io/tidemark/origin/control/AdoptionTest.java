@@ -71,7 +71,7 @@ class AdoptionTest {
   }
 
   private AdoptionCost cost(RestorePoint seed) {
-    return Adoption.cost(new Survey(0, Duration.ofMinutes(1), fleet, Map.of()), NEW, seed);
+    return Adoption.cost(new Survey(0, Duration.ofMinutes(1), fleet, Map.of()), NEW, seed, true);
   }
 
   private String named() {
@@ -114,7 +114,7 @@ class AdoptionTest {
   @Test
   void aCountIsCompleteOnlyOnceEveryRunningHostHasLookedForTheTable() {
     var early = new Survey(0, Duration.ofSeconds(12), fleet, Map.of());
-    assertThat(Adoption.cost(early, NEW, null).completeInMs()).isPositive();
+    assertThat(Adoption.cost(early, NEW, null, true).completeInMs()).isPositive();
     assertThat(cost(null).completeInMs()).isZero();
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.origin.control.FeatureGate;
+import io.tidemark.core.Features;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -34,7 +36,8 @@ public record AdminRoutes(
     CommandSender proposer,
     Rollbacks rollbacks,
     FleetWatch watch,
-    Supplier<@Nullable RestorePoint> seed) {
+    Supplier<@Nullable RestorePoint> seed,
+ FeatureGate features) {
 
   private static final long ANSWER_SECONDS = 2;
 
@@ -113,29 +116,50 @@ public record AdminRoutes(
           "no_version", "publish a table first: there is nothing for subscribers to load");
     }
     AdoptionCost cost = adoptionCost();
-    if (!request.queryFlag("give_up")) {
+    boolean giveUp = request.queryFlag("give_up");
+    if (!giveUp) {
       requireNoLoss(cost);
       if (cost.subscribers() == 0) {
-        // It could reach only those that are away, and nobody knows what they have.
+        // It could reach only those that are away, and one of release 0.4.1 would not refuse.
         return Response.json(cost);
       }
     }
-    ControlAnswers.await(sender(request).propose(Adoption.open(cost, watch.survey(), seed.get())));
+    ControlAnswers.await(sender(request).propose(Adoption.open(cost, watch.survey(), seed.get(), giveUp)));
     return Response.json(cost);
   }
 
   /** A subscriber's table may be the last copy of saved changes, and of their order. */
-  private static void requireNoLoss(AdoptionCost cost) {
+  private void requireNoLoss(AdoptionCost cost) {
     if (cost.givesUpData()) {
       throw new RefusedException(
           "would_give_up",
-          "nothing was done: subscribers have, or may have, changes that this table lacked. To keep them, back up the furthest with `tidemark backup --subscriber`, and restore that into empty origins. To give them up, add --give-up (give_up=true over HTTP)");
+          "nothing was done: subscribers have, or may have, changes that this table lacked. To give them up, add --give-up (give_up=true over HTTP). To keep them, back up the furthest with `tidemark backup --subscriber`, and restore that into empty origins" + ownChanges());
+    } else if (!Boolean.TRUE.equals(cost.sparesUnheard())) {
+      throw new RefusedException("would_give_up", AdoptionCost.CANNOT_SPARE);
     } else if (cost.completeInMs() > 0) {
       throw new ApiException(
           503,
           "unavailable",
           "subscribers are still being counted: ask again in %d ms".formatted(cost.completeInMs()));
     }
+  }
+
+  /** What emptying these origins would lose in its turn, and how to keep it. */
+  private String ownChanges() {
+    RestorePoint restored = seed.get();
+    if (restored == null) {
+      return ". Those must be others: whatever only these origins have is lost if you empty them";
+    }
+    String advice = "";
+    if (restored.lastDirectErasure() > 0) {
+      advice +=
+          ". Keys were erased since this restore, and would come back: first stop the writers, run `tidemark backup --only-erasures`, and give that to `restore --erasures`";
+    }
+    if (restored.lastDirectWrite() > 0) {
+      advice +=
+          ". Direct writes were saved since this restore, and would be lost: first stop the writers, and keep the output of `tidemark log --after 0 --positions`. Afterwards write again those of its changes that no source, named writer or load resends";
+    }
+    return advice;
   }
 
   private Response weighAdoption() {
@@ -145,6 +169,6 @@ public record AdminRoutes(
 
   private AdoptionCost adoptionCost() {
     UUID logId = Objects.requireNonNull(state.applied().catalog()).logId();
-    return Adoption.cost(watch.survey(), logId, seed.get());
+    return Adoption.cost(watch.survey(), logId, seed.get(), state.features().contains(Features.RELEASE_5) || features.votersLacking(Features.RELEASE_5).isEmpty());
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.transfer.backup;
 
+import java.util.UUID;
+import java.util.Optional;
 import io.tidemark.api.erasure.BacklogScreens;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
@@ -63,13 +65,13 @@ public record Restoration(
   }
 
   /** For a backup that shows erasures, since more may have followed it. */
-  public static Failure needsErasures(String table) {
+  private static Failure needsErasures(String table) {
     return new Failure(
         "keys are erased from the table %s, and any that were erased after this backup would come back. Add --erasures with the newest backup or list of erased keys from the origins. If that is this backup, name it there too"
             .formatted(table));
   }
 
-  public static Failure notNewer(String table) {
+  private static Failure notNewer(String table) {
     return new Failure(
         "those erasures of %s are not known to be newer than the backup's own: give --erasures a newer list, or this backup itself"
             .formatted(table));
@@ -194,11 +196,39 @@ public record Restoration(
     return with(id, checked, list, refuseUnless(forget, table, doubt));
   }
 
+  /** The same for a table that had no version. */
+  public record Rowless(String id, UUID formerLog, ErasureList erasures) {}
+
+  /** Empty if neither the backup nor the given one has a list. */
+  public static Optional<Rowless> withoutRows(
+      String table, @Nullable ErasureList own, @Nullable GivenErasures given, boolean forget) {
+    if (own != null && given == null && !forget) {
+      throw needsErasures(table);
+    }
+    ErasureList list = given == null ? own : given.list();
+    if (list == null && own == null) {
+      return Optional.empty();
+    } else if (list == null
+        || (own != null
+            && (list.logId().equals(own.logId())
+                ? list.position() < own.position()
+                : !list.sharesSecret(own)))) {
+      throw notNewer(table);
+    }
+    UUID log = own == null ? list.logId() : own.logId();
+    ErasureList seed = carriedToStart(list, log);
+    return Optional.of(
+        new Rowless(
+            ErasureList.SEED_PREFIX + list.logId() + "-" + list.position(),
+            log,
+            own == null || log.equals(list.logId()) ? seed : joined(carriedToStart(own, log), seed)));
+  }
+
   /** The list for a seed with no rows, which reflects none of the erasures that stand. */
-  static ErasureList carriedToStart(ErasureList list, Cursors none) {
-    var empty =
-        new Backup(Backup.FORMAT, list.logId(), 0, 0, 0, "", "", none, null, null, null, null);
-    ErasureList all = carried(list, Overlap.of(list, empty, null), empty);
+  private static ErasureList carriedToStart(ErasureList list, UUID log) {
+    Cursors none = Cursors.none(0).withSourceless(false);
+    var empty = new Backup(Backup.FORMAT, log, 0, 0, 0, "", "", none, null, null, null, null);
+    ErasureList all = carried(list, log.equals(list.logId()) ? Overlap.of(list, empty, null) : Overlap.NONE, empty);
     List<ErasureList.Entry> entries =
         all.entries()
             .map(key -> new ErasureList.Entry(key.hash(), key.lifted() ? 0 : SINCE, key.lifted()))

@@ -81,11 +81,10 @@ public final class Seeding {
   }
 
   /** For a table that had no version. Its first build takes the place of a backup's rows. */
-  public static void runWithoutRows(Origins origins, ErasureList list) throws IOException {
-    String id = ErasureList.SEED_PREFIX + list.logId() + "-" + list.position();
-    Cursors none = Cursors.none(0).withSourceless(false);
-    if (startRestore(origins, id, list.logId(), 0, none)) {
-      ErasureTransfer.startRestore(origins, id, Restoration.carriedToStart(list, none));
+  public static void runWithoutRows(Origins origins, Restoration.Rowless plan) throws IOException {
+    String id = plan.id();
+    if (startRestore(origins, id, plan.formerLog(), 0, Cursors.none(0).withSourceless(false))) {
+      ErasureTransfer.startRestore(origins, id, plan.erasures());
       finishWithoutRows(origins, id);
     }
   }

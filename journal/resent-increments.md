@@ -34,6 +34,9 @@ Both came from deciding by the live row alone.
 | A short-lived increment was dropped from a longer window | Any expired increment before a later deadline passed for overtaken. No row says when its window opened | The leader notes who opened each window, and when. The log marks those increments, and a new leader reads them when it first needs them |
 | A build's counter swallowed increments that came after its deadline | The leader ended a window by turning the increment into a `set_tags`, which was right only for the live version | The log holds `made` |
 
+An independent test then poured yesterday into a window that another source had reset with `set_tags`, or that another named writer had opened. So a set with a deadline opens a window too, and a write with no source goes by its writer.
+A set has no time in the log. To drop another sender's expired increment is to take it as coming before that set, which is one of the orders that the lost log may have had.
+
 Half of the stories with one partition now have lifetimes from a minute to two hours, and each is also replayed on a table that the leader never saw. None has a wrong counter.
 
 These were weighed and left:

@@ -2,7 +2,7 @@
 
 | Test | Change | Why it is as strict |
 |---|---|---|
-| `ResentIncrementsTest` | Events give their time by `madeAt`, and sites have `release-5`. Half of the stories with one partition mix lifetimes | The expected counts come from the same model. One test runs the stories without the feature |
+| `ResentIncrementsTest` | Events give their time by `madeAt`, and sites have `release-5`. Half of the stories with one partition mix lifetimes | The expected counts come from the same model. Each kind of story also runs without the feature |
 | `ResentIncrementsTest.anIncrementWithAShorterLifetime…` | No longer expected to fail | |
 | `AdvanceTest` | Reads the time by `Made.of`. It no longer expects `made` to be refused without an offset | Any writer may now give it |
 

@@ -1,17 +1,17 @@
 package io.tidemark.cli;
 
-import java.time.Duration;
-import java.nio.file.Files;
-import io.tidemark.client.Subscriber;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.client.Subscriber;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
 import io.tidemark.sidecar.SidecarNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -238,7 +238,10 @@ class RecoveryRefusalsTest extends TableStory {
       awaitOrphan();
       run("adopt", "--table", "t");
       await().atMost(LIMIT).until(() -> adoptShare() == 1);
-      await().atMost(LIMIT).ignoreExceptions().until(() -> "restored".equals(value(heard.table("t"))));
+      await()
+          .atMost(LIMIT)
+          .ignoreExceptions()
+          .until(() -> "restored".equals(value(heard.table("t"))));
       try (SidecarNode node = startSidecar("t")) {
         node.subscriber().awaitReady(LIMIT);
         await()

@@ -1,8 +1,8 @@
 package io.tidemark.core;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's word that subscribers may give up their history for the origins'. Old copies of the
@@ -14,7 +14,8 @@ import java.util.UUID;
  * @param restored it holds only for those that have nothing beyond this state, which each judges
  *     for itself. Null if the operator has given the rest up
  */
-public record Invitation(Point opened, List<UUID> formerLogs, List<Long> formerEpochs, @Nullable HeldState restored) {
+public record Invitation(
+    Point opened, List<UUID> formerLogs, List<Long> formerEpochs, @Nullable HeldState restored) {
   /** Also stands for one that a release before 0.4.0 recorded. */
   public static final Invitation NONE = new Invitation(Point.NONE, List.of(), List.of(), null);
 
@@ -48,6 +49,9 @@ public record Invitation(Point opened, List<UUID> formerLogs, List<Long> formerE
 
   public static Invitation read(FieldReader in) {
     return new Invitation(
-        in.message(1, Point::read), in.values(2, Decoder::uuid), in.values(3, Decoder::i64), in.optionalMessage(4, HeldState::read));
+        in.message(1, Point::read),
+        in.values(2, Decoder::uuid),
+        in.values(3, Decoder::i64),
+        in.optionalMessage(4, HeldState::read));
   }
 }

@@ -163,7 +163,13 @@ final class Samples {
             position(),
             random.nextDouble(),
             versionStates())
-        .at(history(), new Invitation(point(), list(this::uuid), list(this::anyLong), new HeldState(uuid(), history(), 3, 7)));
+        .at(
+            history(),
+            new Invitation(
+                point(),
+                list(this::uuid),
+                list(this::anyLong),
+                new HeldState(uuid(), history(), 3, 7)));
   }
 
   private VersionStates versionStates() {

@@ -1,8 +1,8 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.HeldState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.HeldState;
 import io.tidemark.store.Bookmark;
 import io.tidemark.store.LeftState;
 import io.tidemark.store.Table;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The state that attached readers still have, in a shared file that this agent could not take over.
  * It may be the last copy, so another history takes its place only by an adoption.
  */
-record Displaced(UUID logId, long version, EpochHistory commit, EpochHistory history, long position) {
+record Displaced(
+    UUID logId, long version, EpochHistory commit, EpochHistory history, long position) {
   static @Nullable Displaced by(Table table) {
     Bookmark bookmark = table.bookmark();
     LeftState left = bookmark == null ? null : bookmark.displaced();
@@ -25,11 +26,12 @@ record Displaced(UUID logId, long version, EpochHistory commit, EpochHistory his
             left.version(),
             note.commit(),
             note.history().reaching(0, left.position()),
- left.position());
+            left.position());
   }
 
   boolean awaitsAdoption(Catalog catalog, Target target) {
-    return isForeignTo(catalog) && !target.adopts(catalog, new HeldState(logId, history, version, position));
+    return isForeignTo(catalog)
+        && !target.adopts(catalog, new HeldState(logId, history, version, position));
   }
 
   boolean isForeignTo(Catalog catalog) {

@@ -1,9 +1,9 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.HeldState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
+import io.tidemark.core.HeldState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,10 @@ public final class Predecessor {
   }
 
   boolean isInvited(Catalog catalog, Target target) {
-    return target.adopts(catalog, new HeldState(Objects.requireNonNull(health.logId()), history, health.version(), health.position()));
+    return target.adopts(
+        catalog,
+        new HeldState(
+            Objects.requireNonNull(health.logId()), history, health.version(), health.position()));
   }
 
   /** Whether a table of this version could take its place without an adoption. */

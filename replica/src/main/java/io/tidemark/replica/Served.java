@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.HeldState;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
@@ -9,6 +8,7 @@ import io.tidemark.core.Cursors;
 import io.tidemark.core.Digest;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.GroupDigests;
+import io.tidemark.core.HeldState;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
@@ -520,7 +520,9 @@ final class Served {
 
   /** Whether the served state may be given up for the catalog's history. */
   boolean isInvited(Catalog catalog, Target target) {
-    return logId != null && target.adopts(catalog, new HeldState(logId, history(), table.version(), table.position()));
+    return logId != null
+        && target.adopts(
+            catalog, new HeldState(logId, history(), table.version(), table.position()));
   }
 
   /** Whether the next batch cannot be had and the origins have dropped it. */

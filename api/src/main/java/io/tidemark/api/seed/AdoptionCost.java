@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param furthest the one to back up; null if there is none, or if only a person can choose
  * @param groups the largest first
  * @param completeInMs how much longer running subscribers may take to be heard from
- * @param sparesUnheard whether an adoption can let each subscriber keep what the backup lacked, even
- *     one that is away or loading. Origins of release 0.4.1 cannot, and leave this null
+ * @param sparesUnheard whether an adoption can let each subscriber keep what the backup lacked,
+ *     even one that is away or loading. Origins of release 0.4.1 cannot, and leave this null
  */
 public record AdoptionCost(
     UUID logId,
@@ -25,7 +25,7 @@ public record AdoptionCost(
     @Nullable Furthest furthest,
     List<Group> groups,
     long completeInMs,
- @Nullable Boolean sparesUnheard) {
+    @Nullable Boolean sparesUnheard) {
   /** Why there is no adoption without {@code --give-up} unless {@link #sparesUnheard}. */
   public static final String CANNOT_SPARE =
       "nothing was done: while an origin runs release 0.4.1, or is not heard from, an adoption could take changes from subscribers that are away or loading. Upgrade or start it. To give up whatever they have, add --give-up (give_up=true over HTTP)";

@@ -1,12 +1,12 @@
 package io.tidemark.cli.fleet;
 
-import io.tidemark.transfer.Failure;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
+import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
 import java.io.IOException;

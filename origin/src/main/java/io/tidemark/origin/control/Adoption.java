@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.HeldState;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
@@ -10,6 +9,7 @@ import io.tidemark.api.seed.AdoptionCost.Group;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
+import io.tidemark.core.HeldState;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.origin.ledger.RestorePoint;
@@ -45,14 +45,16 @@ public final class Adoption {
 
   private Adoption() {}
 
-  public static AdoptionCost cost(Survey survey, UUID logId, @Nullable RestorePoint sown, boolean spares) {
+  public static AdoptionCost cost(
+      Survey survey, UUID logId, @Nullable RestorePoint sown, boolean spares) {
     HeldState seed = restored(sown);
     List<Report> waiting =
         survey.heard(Role.SUBSCRIBER).stream()
             .filter(report -> Audience.awaitsAdoption(report.health(), logId))
             .toList();
     List<Group> groups = groups(waiting);
-    List<HeldState> held = waiting.stream().map(Report::health).filter(Adoption::hasTable).map(HeldState::of).toList();
+    List<HeldState> held =
+        waiting.stream().map(Report::health).filter(Adoption::hasTable).map(HeldState::of).toList();
     return new AdoptionCost(
         logId,
         waiting.size(),
@@ -61,7 +63,7 @@ public final class Adoption {
         choose(groups),
         groups,
         Math.max(0, ALL_HEARD.minus(survey.listened()).toMillis()),
- spares);
+        spares);
   }
 
   /** The most changes that any of them has and the backup lacks; null if that cannot be told. */
@@ -123,7 +125,8 @@ public final class Adoption {
    * The command that opens adoption for the histories that were heard of, and the one restored
    * from.
    */
-  public static Command open(AdoptionCost cost, Survey survey, @Nullable RestorePoint restored, boolean giveUp) {
+  public static Command open(
+      AdoptionCost cost, Survey survey, @Nullable RestorePoint restored, boolean giveUp) {
     Stream<Epoch> epochs =
         Stream.concat(
             survey.sightings().values().stream()
@@ -136,7 +139,8 @@ public final class Adoption {
             .filter(log -> !log.equals(cost.logId()))
             .distinct()
             .toList(),
-        epochs.map(Epoch::id).distinct().toList(), giveUp ? null : restored(restored));
+        epochs.map(Epoch::id).distinct().toList(),
+        giveUp ? null : restored(restored));
   }
 
   private static long staleness(Report report) {

@@ -1,9 +1,9 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.HeldState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
+import io.tidemark.core.HeldState;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;
@@ -56,6 +56,8 @@ final class AdoptionPilot implements Decider {
   private static boolean isInvited(Report report, Catalog catalog) {
     Health health = report.health();
     UUID held = Objects.requireNonNullElse(health.logId(), catalog.logId());
-    return catalog.invites(report.node().name(), new HeldState(held, health.history(), health.version(), health.position()));
+    return catalog.invites(
+        report.node().name(),
+        new HeldState(held, health.history(), health.version(), health.position()));
   }
 }

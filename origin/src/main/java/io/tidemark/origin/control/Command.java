@@ -1,11 +1,11 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.HeldState;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.HeldState;
 import io.tidemark.core.Node;
 import io.tidemark.core.TablePolicy;
 import io.tidemark.core.VersionChain;
@@ -106,7 +106,8 @@ public sealed interface Command {
   }
 
   /** An operator opens adoption: see {@link io.tidemark.core.Invitation}. */
-  record OpenAdoption(List<UUID> formerLogs, List<Long> formerEpochs, @Nullable HeldState restored) implements Command {
+  record OpenAdoption(List<UUID> formerLogs, List<Long> formerEpochs, @Nullable HeldState restored)
+      implements Command {
     /** For subscribers that are to give up whatever they have. */
     public OpenAdoption(List<UUID> formerLogs, List<Long> formerEpochs) {
       this(formerLogs, formerEpochs, null);
@@ -201,7 +202,8 @@ public sealed interface Command {
               30,
               to ->
                   to.values(1, c.formerLogs, (id, bytes) -> bytes.uuid(id))
-                      .values(2, c.formerEpochs, (id, bytes) -> bytes.i64(id)).message(3, c.restored, HeldState::write));
+                      .values(2, c.formerEpochs, (id, bytes) -> bytes.i64(id))
+                      .message(3, c.restored, HeldState::write));
       case ListErasures c ->
           out.message(
               18, to -> to.message(1, c.list::write).uint(2, c.keys).bool(3, c.replacesLost));
@@ -252,7 +254,11 @@ public sealed interface Command {
       case 20 -> new RenewTicket(in.string(1), in.uint(2));
       case 21 -> new EndTicket(in.string(1));
       case 22 -> new Ticketed(in.string(1), in.message(2, Command::read));
-      case 30 -> new OpenAdoption(in.values(1, Decoder::uuid), in.values(2, Decoder::i64), in.optionalMessage(3, HeldState::read));
+      case 30 ->
+          new OpenAdoption(
+              in.values(1, Decoder::uuid),
+              in.values(2, Decoder::i64),
+              in.optionalMessage(3, HeldState::read));
       case 31 -> new EnableFeature(in.string(1));
       case 32 -> new Announce(TablePolicy.read(in));
       default -> null;

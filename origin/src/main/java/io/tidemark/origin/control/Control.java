@@ -111,7 +111,8 @@ public record Control(
       case Command.OpenAdoption c ->
           with(
               adoption.opened(
-                  new Invitation(context.point(), c.formerLogs(), c.formerEpochs(), c.restored()), now));
+                  new Invitation(context.point(), c.formerLogs(), c.formerEpochs(), c.restored()),
+                  now));
       case Command.Adopt c -> with(adoption.moved(c));
       case Command.ListErasures c -> listing(c, context);
     };

@@ -91,11 +91,9 @@ final class HeldTime {
   /**
    * A write of this cluster's own, as the log keeps it. While the time is held it ends no window,
    * so each increment says when it was made.
-   *
-   * @param understood whether every subscriber goes by that
    */
-  Write dated(Write write, boolean understood, long nowSeconds) {
-    if (seconds == 0 || !understood) {
+  Write dated(Write write, long nowSeconds) {
+    if (seconds == 0) {
       return allowed ? write.map(change -> Made.at(change, 0)) : write;
     }
     return write.map(change ->

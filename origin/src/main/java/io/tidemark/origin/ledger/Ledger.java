@@ -345,12 +345,7 @@ public final class Ledger {
           append(signed, 1000 * part.time(), 0, saved);
         } else {
           heldTime.saved(part, feeds, wallMillis);
-          boolean understood = control.features().contains(Features.RELEASE_5);
-          append(
-              heldTime.dated(signed, understood, unixMillis / 1000),
-              datingMillis(),
-              unixMillis,
-              saved);
+          append(heldTime.dated(signed, unixMillis / 1000), datingMillis(), unixMillis, saved);
         }
         if (seed != null && !copy && entry.level().has(SENDER_HISTORY)) {
           seed = seed.after(part, head);

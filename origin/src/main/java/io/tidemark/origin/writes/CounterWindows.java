@@ -66,7 +66,7 @@ final class CounterWindows {
       parts.add(
           part.map(change -> {
             Map<byte[], Long> counters = deadlines.get(rows.next());
-            return counters == null ? change : place(change, part.source(), counters);
+            return counters == null ? change : place(change, part, counters);
           }));
     }
     return save.withParts(parts);
@@ -87,22 +87,22 @@ final class CounterWindows {
     return counters;
   }
 
-  private Change place(Change change, String source, Map<byte[], Long> counters) {
+  private Change place(Change change, Write part, Map<byte[], Long> counters) {
     Change placed =
         change.op() == Change.Op.INCREMENT
-            ? inItsWindow(change, source, counters.getOrDefault(counter(change).name(), ABSENT))
+            ? inItsWindow(change, part, counters.getOrDefault(counter(change).name(), ABSENT))
             : change;
     follow(RowWrite.undated(placed), counters);
     return placed;
   }
 
-  private Change inItsWindow(Change sent, String source, long windowEnd) {
+  private Change inItsWindow(Change sent, Write part, long windowEnd) {
     long made = Made.of(sent) == 0 ? nowSeconds : Math.min(Made.of(sent), nowSeconds);
     TagCursor counter = counter(sent);
     long ownEnd = counter.deadline();
     if (windowEnd <= Math.max(made, view.time())) {
       Change opener = Made.opening(sent, made);
-      openers.note(opener, source);
+      openers.note(opener, part);
       if (hostsReadMade || windowEnd <= view.time()) {
         return opener;
       }
@@ -112,9 +112,7 @@ final class CounterWindows {
     }
     Change increment = Made.at(sent, made);
     boolean overtaken =
-        ownEnd <= nowSeconds
-            && ownEnd < windowEnd
-            && openers.overtook(increment, source, recent.missedThrough());
+        ownEnd <= nowSeconds && ownEnd < windowEnd && openers.overtook(increment, part);
     return overtaken ? new Change(Change.Op.INCREMENT, sent.key(), increment.tags(), 0) : increment;
   }
 

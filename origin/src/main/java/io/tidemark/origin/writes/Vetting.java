@@ -3,6 +3,7 @@ package io.tidemark.origin.writes;
 import io.tidemark.core.Change;
 import io.tidemark.core.Failures;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
@@ -153,10 +154,11 @@ final class Vetting {
       openers.forget();
     }
     wasHeld = heldSeconds != 0;
-    boolean held = heldSeconds != 0 && needsRows(sent);
+    boolean held = wasHeld && needsRows(sent);
+    Proposal.Save signed = wasHeld ? noteSets(sent) : sent;
     return unlessTableFails(
         () -> {
-          Proposal.Save save = held ? inWindows(sent, heldSeconds) : sent;
+          Proposal.Save save = held ? inWindows(signed, heldSeconds) : sent;
           TableView view = open(TableView::open);
           CheckedRows rows = view == null ? null : new ViewRows(view);
           try {
@@ -173,6 +175,21 @@ final class Vetting {
           }
         },
         () -> blind(sent, OWN_TABLE_BEHIND));
+  }
+
+  /** Returns the write with its writer named as the log will have it. */
+  private Proposal.Save noteSets(Proposal.Save save) {
+    openers.missed(recent.missedThrough());
+    List<Write> parts =
+        save.parts().stream()
+            .map(part -> applied.hasRelease5() ? part.by(save.writerOf(part)) : part)
+            .toList();
+    for (Write part : parts) {
+      part.changes().stream()
+          .filter(change -> change.op() != Change.Op.INCREMENT)
+          .forEach(change -> openers.note(change, part));
+    }
+    return save.withParts(parts);
   }
 
   private Proposal.Save inWindows(Proposal.Save save, long heldSeconds) {

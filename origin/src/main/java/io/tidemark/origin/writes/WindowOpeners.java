@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Made;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
@@ -20,11 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Who opened each counter's window while the log's time was held, and when, which no row says. The
- * log marks those increments, so a new leader reads them from there. It takes up to 64 bytes for a
- * counter, off the heap, until the hold ends. Safe on any thread.
+ * log marks those increments, so a new leader reads them from there. A put or {@code set_tags} with
+ * a deadline opens one too, at no known time. It takes up to 64 bytes for a counter, off the heap,
+ * until the hold ends. Safe on any thread.
  */
 final class WindowOpeners {
   private static final int FIRST_SLOTS = 1024;
+
+  /** Stands for the time of a put or {@code set_tags}. */
+  private static final long SET = 0xFFFF_FFFFL;
+
+  /** Marks what this leader has noted, which is later than all that it has to read. */
+  private static final long OWN = 1;
 
   private final Executor workers;
   private final Supplier<Iterator<Batch>> heldLog;
@@ -34,7 +42,8 @@ final class WindowOpeners {
   private MemorySegment slots = MemorySegment.NULL;
 
   private long count;
-  private CompletableFuture<Long> readThrough = CompletableFuture.completedFuture(0L);
+  private long missedThrough;
+  private @Nullable CompletableFuture<Void> reading;
 
   /** Changes whenever all is forgotten, which ends a reading of the log. */
   private int generation;
@@ -44,48 +53,69 @@ final class WindowOpeners {
     this.heldLog = heldLog;
   }
 
-  /** The opener that was made last counts, so they may be noted in any order. */
-  synchronized void note(Change opener, String source) {
-    if (4 * count >= 3 * slots.byteSize() / (2 * Long.BYTES)) {
-      grow();
+  /** Takes the last position that another leader may have saved, before a write is noted. */
+  synchronized void missed(long through) {
+    if (through != missedThrough) {
+      forget();
+      missedThrough = through;
     }
-    put(hash(opener), Made.of(opener) << Integer.SIZE | sender(source));
+  }
+
+  /** Takes any change of a write that is about to be proposed. */
+  synchronized void note(Change change, Write write) {
+    note(change, write, OWN);
+  }
+
+  private void note(Change change, Write write, long own) {
+    boolean sets = change.op() != Change.Op.INCREMENT && change.op().setsTags();
+    for (TagCursor tag = change.tags().cursor(); (sets || Made.isOpener(change)) && tag.next(); ) {
+      if (!sets
+          || (tag.valueLength() > 0 && (change.ttl() != 0 || tag.deadline() != Deadlines.NEVER))) {
+        if (4 * count >= 3 * slots.byteSize() / (2 * Long.BYTES)) {
+          grow();
+        }
+        put(
+            hash(change, tag),
+            (sets ? SET : Made.of(change)) << Integer.SIZE | sender(write) | own);
+      }
+    }
   }
 
   /**
-   * Whether another sender has opened a window of this increment's counter after it was made.
+   * Whether another sender has opened a window of this increment's counter, and may have done so
+   * after it was made.
    *
-   * @param missedThrough the last position that another leader may have saved
-   * @throws NotReadyException until the log has been read that far
+   * @throws NotReadyException until the log has been read
    */
-  synchronized boolean overtook(Change increment, String source, long missedThrough) {
-    if (readThrough.isCompletedExceptionally()
-        || (readThrough.isDone() && readThrough.join() < missedThrough)) {
+  synchronized boolean overtook(Change increment, Write write) {
+    if (missedThrough > 0 && (reading == null || reading.isCompletedExceptionally())) {
       int begun = generation;
-      readThrough = CompletableFuture.supplyAsync(() -> read(begun, missedThrough), workers);
+      reading = CompletableFuture.runAsync(() -> read(begun), workers);
     }
-    if (readThrough.state() != Future.State.SUCCESS) {
+    if (reading != null && reading.state() != Future.State.SUCCESS) {
       throw new NotReadyException("the leader is reading which windows the log has opened");
     }
-    long opener = count == 0 ? 0 : slots.getAtIndex(JAVA_LONG, find(hash(increment)) + 1);
-    return opener >>> Integer.SIZE > Made.of(increment) && (int) opener != (int) sender(source);
+    TagCursor tag = increment.tags().cursor();
+    tag.next();
+    long opener = count == 0 ? 0 : slots.getAtIndex(JAVA_LONG, find(hash(increment, tag)) + 1);
+    long opened = opener >>> Integer.SIZE;
+    // Writers that share a certificate have one name, but none sends an increment that late.
+    boolean namesake = write.source().isEmpty() && opened != SET && opened >= tag.deadline();
+    return opened > Made.of(increment)
+        && (namesake || (int) (opener & ~OWN) != (int) sender(write));
   }
 
-  private long read(int begun, long through) {
-    long reached = 0;
-    for (Iterator<Batch> log = heldLog.get(); reached < through && log.hasNext(); ) {
-      Batch batch = log.next();
-      reached = batch.through();
-      for (Write write : batch.writes()) {
+  private void read(int begun) {
+    for (Iterator<Batch> log = heldLog.get(); log.hasNext(); ) {
+      for (Write write : log.next().writes()) {
         synchronized (this) {
           if (generation != begun) {
-            return 0;
+            return;
           }
-          write.changes().stream().filter(Made::isOpener).forEach(one -> note(one, write.source()));
+          write.changes().forEach(change -> note(change, write, 0));
         }
       }
     }
-    return through;
   }
 
   synchronized void forget() {
@@ -96,7 +126,7 @@ final class WindowOpeners {
     slots = MemorySegment.NULL;
     count = 0;
     generation++;
-    readThrough = CompletableFuture.completedFuture(0L);
+    reading = null;
   }
 
   private void grow() {
@@ -117,7 +147,7 @@ final class WindowOpeners {
     long at = find(hash);
     count += slots.getAtIndex(JAVA_LONG, at) == 0 ? 1 : 0;
     slots.setAtIndex(JAVA_LONG, at, hash);
-    if (Long.compareUnsigned(opener, slots.getAtIndex(JAVA_LONG, at + 1)) > 0) {
+    if ((opener & OWN) >= (slots.getAtIndex(JAVA_LONG, at + 1) & OWN)) {
       slots.setAtIndex(JAVA_LONG, at + 1, opener);
     }
   }
@@ -131,14 +161,13 @@ final class WindowOpeners {
     return at;
   }
 
-  private static long hash(Change increment) {
-    TagCursor tag = increment.tags().cursor();
-    tag.next();
+  private static long hash(Change change, TagCursor tag) {
     long name = Shards.hash(tag.array(), tag.nameOffset(), tag.nameLength());
-    return (Shards.hash(increment.key(), 0, increment.key().length) + 31 * name) | 1;
+    return (Shards.hash(change.key(), 0, change.key().length) + 31 * name) | 1;
   }
 
-  private static long sender(String source) {
-    return Integer.toUnsignedLong(source.hashCode());
+  private static long sender(Write write) {
+    String name = write.source().isEmpty() ? write.writer() : write.source();
+    return Integer.toUnsignedLong(name.hashCode() << 1);
   }
 }

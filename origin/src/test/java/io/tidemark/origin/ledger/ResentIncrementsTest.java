@@ -23,6 +23,9 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sources send their records again after a restore, each at its own pace. */
 class ResentIncrementsTest {
@@ -225,6 +228,7 @@ class ResentIncrementsTest {
     for (long seed = 0; seed < STORIES; seed++) {
       Story story = Story.of(seed, /* keyed= */ false, /* fixedWindows= */ true);
       assertThat(story.expected()).isNotEmpty();
+      assertThat(story.afterRestore(List.of())).as("seed %d", seed).isEqualTo(story.expected());
       assertThat(story.afterRestore()).as("seed %d", seed).isEqualTo(story.expected());
     }
   }
@@ -234,7 +238,9 @@ class ResentIncrementsTest {
   void othersCountNothingThatIsOlderThanItsLifetime() {
     for (long seed = 0; seed < STORIES; seed++) {
       Story story = Story.of(seed, /* keyed= */ false, /* fixedWindows= */ false);
-      for (var count : story.afterRestore().entrySet()) {
+      var counts = new ArrayList<>(story.afterRestore(List.of()).entrySet());
+      counts.addAll(story.afterRestore().entrySet());
+      for (var count : counts) {
         long young =
             story.events.stream()
                 .filter(event -> event.counter().equals(count.getKey()))
@@ -251,6 +257,47 @@ class ResentIncrementsTest {
     former.apply(new Proposal.Proof("f", List.of("p0"), Moment.NONE));
     former.write(Change.increment("ann", "seen", 7).withTtl(Duration.ofHours(1)));
     return former;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"set,false", "set,true", "put,false", "put,true", "writer,false", "writer,true"})
+  void yesterdayStaysOutOfAWindowThatAnotherSenderOpened(String how, boolean elects) {
+    try (var former = new WindowSite(List.of(), START);
+        WindowSite site = restored(former, START + 2 * HOUR)) {
+      Instant end = Instant.ofEpochSecond(START + 3 * HOUR);
+      Map<String, String> one = Map.of("seen", "1");
+      switch (how) {
+        case "set" -> site.send("reset", List.of(Change.setTags("ann", one).withDeadline(end)));
+        case "put" -> site.send("reset", List.of(Change.put("ann", one).withDeadline(end)));
+        default -> site.write(Change.increment("ann", "seen", 1).withDeadline(end));
+      }
+      if (elects) {
+        site.elect();
+      }
+      Change old = new Event("p0", "ann", "seen", 50, START + 9, START + HOUR).change();
+      site.send("p0", List.of(old));
+      site.write(old);
+      assertThat(site.read(1, KEYS, NAMES))
+          .isEqualTo(Map.of("ann.seen", new Count(1, START + 3 * HOUR)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butAWindowThatASenderSetsTakesItsOwnShortIncrements(boolean elects) {
+    try (var former = new WindowSite(List.of(), START);
+        WindowSite site = restored(former, START + 2 * HOUR)) {
+      Instant end = Instant.ofEpochSecond(START + 3 * HOUR);
+      site.write(Change.setTags("ann", Map.of("seen", "1")).withDeadline(end));
+      site.send("p0", List.of(Change.setTags("bob", Map.of("seen", "1")).withDeadline(end)));
+      if (elects) {
+        site.elect();
+      }
+      site.write(new Event("", "ann", "seen", 5, START + 9, START + 69).change());
+      site.send("p0", List.of(new Event("", "bob", "seen", 5, START + 9, START + 69).change()));
+      var six = new Count(6, START + 3 * HOUR);
+      assertThat(site.read(1, KEYS, NAMES)).isEqualTo(Map.of("ann.seen", six, "bob.seen", six));
+    }
   }
 
   @Test

@@ -198,7 +198,8 @@ final class ServedTable {
         new Lookups(versions, origin.rows(), consensus, SystemClock.INSTANCE)::read);
     new StatusRoutes(observer, timeline, proposer, () -> namedObservers(all)).register(http);
 
-    new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed, origin.features()).register(http);
+    new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed, origin.features())
+        .register(http);
 
     Chores chores = origin.chores();
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);

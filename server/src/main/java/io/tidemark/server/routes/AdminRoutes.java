@@ -1,8 +1,7 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.origin.control.FeatureGate;
-import io.tidemark.core.Features;
 import io.tidemark.api.seed.AdoptionCost;
+import io.tidemark.core.Features;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.Handler;
@@ -15,6 +14,7 @@ import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Rollbacks;
@@ -37,7 +37,7 @@ public record AdminRoutes(
     Rollbacks rollbacks,
     FleetWatch watch,
     Supplier<@Nullable RestorePoint> seed,
- FeatureGate features) {
+    FeatureGate features) {
 
   private static final long ANSWER_SECONDS = 2;
 
@@ -124,7 +124,8 @@ public record AdminRoutes(
         return Response.json(cost);
       }
     }
-    ControlAnswers.await(sender(request).propose(Adoption.open(cost, watch.survey(), seed.get(), giveUp)));
+    ControlAnswers.await(
+        sender(request).propose(Adoption.open(cost, watch.survey(), seed.get(), giveUp)));
     return Response.json(cost);
   }
 
@@ -133,7 +134,8 @@ public record AdminRoutes(
     if (cost.givesUpData()) {
       throw new RefusedException(
           "would_give_up",
-          "nothing was done: subscribers have, or may have, changes that this table lacked. To give them up, add --give-up (give_up=true over HTTP). To keep them, back up the furthest with `tidemark backup --subscriber`, and restore that into empty origins" + ownChanges());
+          "nothing was done: subscribers have, or may have, changes that this table lacked. To give them up, add --give-up (give_up=true over HTTP). To keep them, back up the furthest with `tidemark backup --subscriber`, and restore that into empty origins"
+              + ownChanges());
     } else if (!Boolean.TRUE.equals(cost.sparesUnheard())) {
       throw new RefusedException("would_give_up", AdoptionCost.CANNOT_SPARE);
     } else if (cost.completeInMs() > 0) {
@@ -169,6 +171,11 @@ public record AdminRoutes(
 
   private AdoptionCost adoptionCost() {
     UUID logId = Objects.requireNonNull(state.applied().catalog()).logId();
-    return Adoption.cost(watch.survey(), logId, seed.get(), state.features().contains(Features.RELEASE_5) || features.votersLacking(Features.RELEASE_5).isEmpty());
+    return Adoption.cost(
+        watch.survey(),
+        logId,
+        seed.get(),
+        state.features().contains(Features.RELEASE_5)
+            || features.votersLacking(Features.RELEASE_5).isEmpty());
   }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.transfer.backup;
 
-import java.util.UUID;
-import java.util.Optional;
 import io.tidemark.api.erasure.BacklogScreens;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
@@ -13,6 +11,8 @@ import io.tidemark.publish.erasure.HashedMentions;
 import io.tidemark.transfer.Failure;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -221,14 +221,18 @@ public record Restoration(
         new Rowless(
             ErasureList.SEED_PREFIX + list.logId() + "-" + list.position(),
             log,
-            own == null || log.equals(list.logId()) ? seed : joined(carriedToStart(own, log), seed)));
+            own == null || log.equals(list.logId())
+                ? seed
+                : joined(carriedToStart(own, log), seed)));
   }
 
   /** The list for a seed with no rows, which reflects none of the erasures that stand. */
   private static ErasureList carriedToStart(ErasureList list, UUID log) {
     Cursors none = Cursors.none(0).withSourceless(false);
     var empty = new Backup(Backup.FORMAT, log, 0, 0, 0, "", "", none, null, null, null, null);
-    ErasureList all = carried(list, log.equals(list.logId()) ? Overlap.of(list, empty, null) : Overlap.NONE, empty);
+    ErasureList all =
+        carried(
+            list, log.equals(list.logId()) ? Overlap.of(list, empty, null) : Overlap.NONE, empty);
     List<ErasureList.Entry> entries =
         all.entries()
             .map(key -> new ErasureList.Entry(key.hash(), key.lifted() ? 0 : SINCE, key.lifted()))

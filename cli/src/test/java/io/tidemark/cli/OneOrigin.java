@@ -75,7 +75,8 @@ public final class OneOrigin implements AutoCloseable {
             usual.bulk(),
             /* awaitRestore= */ true,
             usual.preferredLeader(),
-            Duration.ZERO));
+            Duration.ZERO,
+            usual.maxUnreadyPercent()));
   }
 
   private OneOrigin(NodeOptions options, Duration logRetention) throws IOException {

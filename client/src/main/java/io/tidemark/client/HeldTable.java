@@ -2,6 +2,8 @@ package io.tidemark.client;
 
 import static io.tidemark.client.Supervisor.LEAVE_TIME;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.time.Duration;
 import io.tidemark.client.watch.WatchSource;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
@@ -47,6 +49,8 @@ final class HeldTable extends StoreSubscriber {
 
   private final TableName name;
   private final Slice slice;
+  private final Duration drainNotice;
+  private final AtomicBoolean toldOfDrain = new AtomicBoolean();
   private final List<ListenerThread> listeners = new ArrayList<>();
   private final @Nullable ReviewThreads reviews;
   private final Supervisor supervisor;
@@ -62,6 +66,7 @@ final class HeldTable extends StoreSubscriber {
       throws IOException {
     name = options.name();
     slice = options.slice();
+    drainNotice = options.settings().replica().drainNotice();
     reviews =
         options.review() == null ? null : new ReviewThreads(options.review(), SystemClock.INSTANCE);
     if (reviews != null) {
@@ -108,6 +113,11 @@ final class HeldTable extends StoreSubscriber {
 
   @Override
   public boolean isReady() {
+    return answersReads() && !supervisor.shown().replica.draining();
+  }
+
+  @Override
+  boolean answersReads() {
     return !isClosed() && supervisor.isReady();
   }
 
@@ -209,12 +219,24 @@ final class HeldTable extends StoreSubscriber {
     public void onDropped() {
       signal();
       listeners.forEach(listener -> listener.insist(Listener::onDropped));
+      tellOfDrain(false);
     }
 
     @Override
     public void onResumed(Health health) {
       tell(listener -> listener.onSwitch(health.version(), health.position()), List.of());
       onHealth(health);
+      tellOfDrain(false);
+    }
+  }
+
+  /** No gap stands for these. */
+  private void tellOfDrain(boolean draining) {
+    if (toldOfDrain.getAndSet(draining) != draining) {
+      signal();
+      Consumer<Listener> call =
+          draining ? listener -> listener.onDrain(drainNotice) : Listener::onDrainEnded;
+      listeners.forEach(listener -> listener.insist(call));
     }
   }
 
@@ -244,6 +266,13 @@ final class HeldTable extends StoreSubscriber {
     @Override
     public void onHealth(Health health) {
       tellIfShown(listener -> listener.onHealth(health), List.of());
+    }
+
+    @Override
+    public void onDraining(boolean draining) {
+      if (shown.getAsBoolean()) {
+        tellOfDrain(draining);
+      }
     }
 
     private void tellIfShown(Consumer<Listener> call, List<Change> changes) {

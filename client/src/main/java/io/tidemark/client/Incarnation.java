@@ -185,7 +185,7 @@ final class Incarnation {
     var bulk = subscription.bulk();
     return new Status(
         self,
-        isReady(),
+        isReady() && !replica.draining(),
         amend.apply(health).of(scope.name()),
         fuse.isBlown() ? null : replica.upstream(),
         counts.snapshotLoads() + (before == null ? 0 : before.snapshotLoads()),

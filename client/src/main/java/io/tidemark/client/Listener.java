@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import java.time.Duration;
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
 import java.util.List;
@@ -28,6 +29,16 @@ public interface Listener {
    * subscriber has to reload after a failure. Any row may have changed.
    */
   default void onGap() {}
+
+  /**
+   * The subscriber is no longer {@linkplain Subscriber#isReady ready}: stop taking requests. Views
+   * work for this much longer, and then throw until it has loaded a version that fits only in the
+   * place of its rows. The time runs from the event, also while this listener is behind.
+   */
+  default void onDrain(Duration notice) {}
+
+  /** The drain is over, or was called off. The table is ready again. */
+  default void onDrainEnded() {}
 
   /** The table was dropped. Forget whatever was copied from it. */
   default void onDropped() {}

@@ -68,8 +68,8 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
    * Pins the current state, for any number of reads on one thread. Takes no lock, and allocates two
    * small objects: keep the view and {@link View#reopen} it to allocate nothing.
    *
-   * @throws io.tidemark.store.NotReadyException before it is {@linkplain #isReady ready} and after
-   *     it is closed
+   * @throws io.tidemark.store.NotReadyException before it is {@linkplain #isReady ready}, while it
+   *     is drained, and after it is closed
    * @throws NotHeldException while the table is {@linkplain #isDropped dropped}
    */
   View view();
@@ -78,6 +78,10 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
    * Whether it serves. It becomes ready when it has a whole version and has caught up, or has one
    * and could reach no fresh source for 30 seconds, or only origins with another log. It then stays
    * ready, however stale.
+   *
+   * <p>A host with no memory for two versions is the exception. It is drained for a rewrite: this
+   * turns false, views go on working for the {@linkplain SubscriberBuilder#drainNotice notice}, and
+   * then throw until the new version is loaded. Have the load balancer's check ask here.
    */
   boolean isReady();
 

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.replica.StagingAccount;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.client.http.KnownOrigins;
@@ -28,7 +29,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link Subscriber}. Only the origins and the directory are required. */
@@ -200,6 +200,15 @@ public final class SubscriberBuilder {
     return this;
   }
 
+  /**
+   * How long it goes on answering reads after it stops being {@linkplain Subscriber#isReady ready},
+   * before it drops its rows for a version that fits only in their place. 10 seconds by default.
+   */
+  public SubscriberBuilder drainNotice(Duration notice) {
+    replica = replica.withDrainNotice(notice);
+    return this;
+  }
+
   /** How long a view may keep replaced rows alive before it expires. 10 seconds by default. */
   public SubscriberBuilder viewLifetime(Duration lifetime) {
     table = table.withViewLifetime(lifetime);
@@ -329,7 +338,7 @@ public final class SubscriberBuilder {
     var disk = new FileDisk(Objects.requireNonNull(directory));
     Map<TableName, TableSettings> memory = HostMemory.divide(table, tables, caps, disk, share);
     BulkSettings transfers = bulk.sharing();
-    var staging = new AtomicLong();
+    var staging = new StagingAccount(tables.size());
     return tables.stream()
         .map(each ->
             new HeldTable.Options(

@@ -60,8 +60,13 @@ abstract sealed class TableSubscriber implements Subscriber
     }
   }
 
+  /** As {@link #isReady}, but also while a drain has left it its rows. */
+  boolean answersReads() {
+    return isReady();
+  }
+
   final void requireReady() {
-    if (!isReady()) {
+    if (!answersReads()) {
       requireHeld();
       String subject = name().isDefault() ? "the subscriber" : "the table " + name();
       throw new NotReadyException(subject + " is not ready: " + status().health().reason());

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param invitation whom the adoption is meant for, while one is open
  * @param features the names of those that are enabled: see {@link Features}
  * @param coming a build that may be downloaded before it commits
+ * @param permits the {@linkplain Health#drainRequest requests} of the hosts that may drain
  */
 public record Catalog(
     UUID logId,
@@ -38,6 +39,7 @@ public record Catalog(
     List<String> features,
     @Nullable Coming coming,
     TablePolicy policy,
+    List<Long> permits,
     UnknownFields unknown) {
   private static final int FORMAT = 4;
 
@@ -67,6 +69,7 @@ public record Catalog(
         List.of(),
         null,
         TablePolicy.DEFAULT,
+        List.of(),
         UnknownFields.NONE);
   }
 
@@ -249,6 +252,7 @@ public record Catalog(
         List.copyOf(enabled),
         coming,
         allowed,
+        permits,
         unknown);
   }
 
@@ -268,6 +272,27 @@ public record Catalog(
         features,
         next,
         policy,
+        permits,
+        unknown);
+  }
+
+  public Catalog withPermits(List<Long> granted) {
+    return new Catalog(
+        logId,
+        revision,
+        nodes,
+        versions,
+        live,
+        rollout,
+        logAfter,
+        adoptShare,
+        states,
+        history,
+        invitation,
+        features,
+        coming,
+        policy,
+        List.copyOf(granted),
         unknown);
   }
 
@@ -288,6 +313,7 @@ public record Catalog(
         features,
         coming,
         policy,
+        permits,
         unknown);
   }
 
@@ -373,6 +399,7 @@ public record Catalog(
         features,
         coming,
         policy,
+        permits,
         unknown);
   }
 
@@ -431,7 +458,7 @@ public record Catalog(
         .message(12, invitation::write)
         .message(13, coming, Coming::write)
         .message(16, policy.equals(TablePolicy.DEFAULT) ? null : policy, TablePolicy::write);
-    out.unknown(unknown);
+    out.values(20, permits, (request, to) -> to.i64(request)).unknown(unknown);
   }
 
   private static Catalog read(FieldReader in) {
@@ -452,6 +479,7 @@ public record Catalog(
         features,
         in.optionalMessage(13, Coming::read),
         in.has(16) ? in.message(16, TablePolicy::read) : TablePolicy.DEFAULT,
+        in.values(20, Decoder::i64),
         in.unknown());
   }
 }

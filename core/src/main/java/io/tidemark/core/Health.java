@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     origins offer another history
  * @param rejectedCommit that of the rejected version, which tells it from others of its number
  * @param memory null for a node that holds no rows
+ * @param drainRequest a random number by which a host asks for a permit to drain. It states that
+ *     until it is ready again, or needs none after all. Otherwise 0
  */
 public record Health(
     State state,
@@ -46,7 +48,8 @@ public record Health(
     List<Problem> problems,
     EpochHistory history,
     Point rejectedCommit,
-    @Nullable MemoryUse memory) {
+    @Nullable MemoryUse memory,
+    long drainRequest) {
   public static final long NONE = -1;
 
   /** In the reason of a subscriber that waits for a first version. */
@@ -86,7 +89,8 @@ public record Health(
         List.of(),
         EpochHistory.NONE,
         Point.NONE,
-        null);
+        null,
+        0);
   }
 
   /** The one-word verdict. */
@@ -162,7 +166,8 @@ public record Health(
         problems,
         history,
         next.rejectedCommit,
-        memory);
+        memory,
+        next.drainRequest);
   }
 
   /** The same, as if it had rejected no version. */
@@ -204,7 +209,8 @@ public record Health(
         all,
         past,
         rejectedCommit,
-        memory);
+        memory,
+        drainRequest);
   }
 
   /** The same after it has waited somewhere, so that its staleness stays an upper bound. */
@@ -226,7 +232,8 @@ public record Health(
         problems,
         history,
         rejectedCommit,
-        memory);
+        memory,
+        drainRequest);
   }
 
   public void write(FieldWriter out) {
@@ -238,7 +245,7 @@ public record Health(
     if (!rejectedCommit.equals(Point.NONE)) {
       out.message(17, rejectedCommit::write);
     }
-    out.message(18, memory, MemoryUse::write);
+    out.message(18, memory, MemoryUse::write).fixed(20, drainRequest);
   }
 
   public static Health read(FieldReader in) {
@@ -259,6 +266,7 @@ public record Health(
         in.messages(14, Problem::read),
         in.message(16, EpochHistory::read),
         Objects.requireNonNullElse(in.optionalMessage(17, Point::read), Point.NONE),
-        in.optionalMessage(18, MemoryUse::read));
+        in.optionalMessage(18, MemoryUse::read),
+        in.fixed(20));
   }
 }

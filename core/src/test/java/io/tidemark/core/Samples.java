@@ -210,7 +210,8 @@ final class Samples {
         pick(Problem.Kind.values()).of(text()),
         history(),
         point(),
-        random.nextBoolean() ? new MemoryUse(position(), position()) : null);
+        random.nextBoolean() ? new MemoryUse(position(), position()) : null,
+ anyLong());
   }
 
   Digest digest() {

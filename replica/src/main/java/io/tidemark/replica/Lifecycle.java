@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.replica.TableState.Draining;
 import io.tidemark.replica.Damage.Mismatch;
 import io.tidemark.replica.TableState.CatchingUp;
 import io.tidemark.replica.TableState.Damaged;
@@ -35,7 +36,7 @@ final class Lifecycle {
 
   /** The disk has been read. A table that has rows by now is a shared one that was taken over. */
   void opened() {
-    become(table.loaded() ? new CatchingUp(new Readers(false, true)) : new Loading(Damage.NONE));
+    become(table.loaded() ? new CatchingUp(new Readers(false, true, false)) : new Loading(Damage.NONE));
   }
 
   /** A checkpoint of only these shards is about to be loaded. A repair must bring the others. */
@@ -52,8 +53,15 @@ final class Lifecycle {
 
   /** The host is let in. */
   void admitted() {
-    become(withRows(new Readers(true, state.readers().inherited()), state.damage()));
+    Readers readers = state.readers();
+    become(withRows(new Readers(true, readers.inherited(), readers.warned()), state.damage()));
     table.showToReaders();
+  }
+
+  /** A drain's notice begins, or the host is ready again. The table has its rows. */
+  void warned(boolean on) {
+    var readers = new Readers(state.admitted(), state.readers().inherited(), on);
+    become(withRows(readers, state.damage()));
   }
 
   /** The scrub has found these shards wrong. */
@@ -92,8 +100,10 @@ final class Lifecycle {
   }
 
   private static TableState withRows(Readers readers, Damage damage) {
-    if (damage.isNone()) {
-      return readers.admitted() ? new Serving(readers) : new CatchingUp(readers);
+    if (damage.isNone() && readers.admitted()) {
+      return readers.warned() ? new Draining(readers) : new Serving(readers);
+    } else if (damage.isNone()) {
+      return new CatchingUp(readers);
     }
     return damage.lacksGroups() ? new Partial(readers, damage) : new Damaged(readers, damage);
   }

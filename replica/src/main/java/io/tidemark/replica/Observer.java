@@ -27,6 +27,9 @@ public interface Observer {
   /** The state, the version or the reason has changed. */
   default void onHealth(Health health) {}
 
+  /** A drain's notice has begun, or the host is ready again. */
+  default void onDraining(boolean draining) {}
+
   /** Whether {@link #review} can ever object. */
   default boolean reviews() {
     return true;

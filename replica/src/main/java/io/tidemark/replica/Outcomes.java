@@ -1,5 +1,7 @@
 package io.tidemark.replica;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.VersionId;
 import io.tidemark.store.Table;
@@ -19,17 +21,22 @@ final class Outcomes {
 
   private final ReplicaParts parts;
   private final Table table;
+  private final Drain drain;
   private final Set<List<Transfer>> shunned = new HashSet<>();
   private final Set<List<Transfer>> failed = new HashSet<>();
   private final Set<Long> tooLarge = new HashSet<>();
-  private final Set<Long> crowdedOut = new HashSet<>();
+
+  /** The versions that did not fit beside the table, with the cap that it had then. */
+  private final Map<Long, Long> crowdedOut = new HashMap<>();
+
   private @Nullable VersionId rejected;
   private long snapshotLoads;
   private long repairs;
   private boolean repairCrowdedOut;
   private String problem = "";
 
-  Outcomes(ReplicaParts parts) {
+  Outcomes(ReplicaParts parts, Drain drain) {
+    this.drain = drain;
     this.parts = parts;
     this.table = parts.table();
   }
@@ -53,15 +60,34 @@ final class Outcomes {
         rejected = step.version() > table.version() ? step.id() : rejected;
         shun(step, RETRY_MISMATCH, "its rows do not match its digest");
       }
-      case Staging.Cramped cramped -> {
-        tooLarge.add(step.version());
-        repairCrowdedOut |= step.kind() == Step.Kind.REPAIR;
-        if (step.kind() == Step.Kind.SNAPSHOT && cramped.tried()) {
-          crowdedOut.add(step.version());
-        }
-        shun(step, RETRY, cramped.reason());
-      }
+      case Staging.Cramped cramped -> cramped(step, cramped);
       case Staging.Failed failed -> shun(step, RETRY, failed.reason());
+    }
+  }
+
+  /** On a host that may drain, the first try beside the table is no failure. It shows the way. */
+  private void cramped(Step step, Staging.Cramped cramped) {
+    boolean snapshot = step.kind() == Step.Kind.SNAPSHOT;
+    boolean leadsToDrain =
+        cramped.tried()
+            && drain.isAllowed()
+            && (snapshot || step.kind() == Step.Kind.DELTA)
+            && table.loaded()
+            && !parts.state().emptied()
+            && step.version() != table.version()
+            && !failedBeside(step);
+    tooLarge.add(step.version());
+    repairCrowdedOut |= step.kind() == Step.Kind.REPAIR;
+    if (leadsToDrain || (snapshot && cramped.tried())) {
+      crowdedOut.put(step.version(), table.memoryCapBytes());
+    }
+    if (!leadsToDrain) {
+      shun(step, RETRY, cramped.reason());
+      return;
+    }
+    log.info("dropped {}: {}", step.describe(), cramped.reason());
+    if (!snapshot) {
+      avoid(step, RETRY);
     }
   }
 
@@ -88,9 +114,13 @@ final class Outcomes {
     // The same manifest may still be had from the network.
     if (step.kind() != Step.Kind.CHECKPOINT) {
       failed.add(step.links());
-      shunned.add(step.links());
-      parts.env().loop().schedule(parts.env().jitter(time), () -> shunned.remove(step.links()));
+      avoid(step, time);
     }
+  }
+
+  private void avoid(Step step, Duration time) {
+    shunned.add(step.links());
+    parts.env().loop().schedule(parts.env().jitter(time), () -> shunned.remove(step.links()));
   }
 
   private void trouble(String what) {
@@ -112,9 +142,12 @@ final class Outcomes {
     return tooLarge.contains(version);
   }
 
-  /** Whether such a step has been staged beside the table, and did not fit. */
+  /** Whether such a step did not fit beside the table, and other tables have freed little since. */
   boolean failedBeside(Step step) {
-    return step.kind() == Step.Kind.REPAIR ? repairCrowdedOut : crowdedOut.contains(step.version());
+    long capBytes = crowdedOut.getOrDefault(step.version(), 0L);
+    return step.kind() == Step.Kind.REPAIR
+        ? repairCrowdedOut
+        : table.memoryCapBytes() - capBytes <= capBytes / 10;
   }
 
   /** Why the last step did not lead to a switch; empty if it did. */

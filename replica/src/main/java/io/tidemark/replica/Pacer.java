@@ -4,7 +4,6 @@ import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -17,7 +16,7 @@ final class Pacer {
 
   private final Env env;
   private final CoreShare share;
-  private final AtomicLong paidUpAtNanos;
+  private final StagingAccount account;
   private volatile boolean lifted;
 
   /** Whether the loop is doing work that cannot wait. */
@@ -28,18 +27,22 @@ final class Pacer {
 
   /** For a fixed share. With infinitely many cores, nothing ever waits. */
   Pacer(Env env, double cores) {
-    this(env, new CoreShare(cores, cores), new AtomicLong());
+    this(env, new CoreShare(cores, cores), new StagingAccount(1));
   }
 
   /** For what the host can spare, up to so many cores. Pacers with one account share those. */
-  Pacer(Env env, double mostCores, AtomicLong account) {
+  Pacer(Env env, double mostCores, StagingAccount account) {
     this(env, new CoreShare(Math.min(CoreShare.LEAST, mostCores), mostCores), account);
   }
 
-  private Pacer(Env env, CoreShare share, AtomicLong paidUpAtNanos) {
-    this.paidUpAtNanos = paidUpAtNanos;
+  private Pacer(Env env, CoreShare share, StagingAccount account) {
+    this.account = account;
     this.env = env;
     this.share = share;
+  }
+
+  StagingAccount account() {
+    return account;
   }
 
   /** While it is lifted, nothing is charged and nothing waits. */
@@ -85,7 +88,7 @@ final class Pacer {
       share.note(now, ran, now - start - ran);
     }
     long cost = (long) (ran / share.cores());
-    paidUpAtNanos.updateAndGet(paidUpAt -> Math.max(paidUpAt, start) + cost);
+    account.paidUpAtNanos.updateAndGet(paidUpAt -> Math.max(paidUpAt, start) + cost);
     return result;
   }
 
@@ -141,7 +144,7 @@ final class Pacer {
   }
 
   private Duration debt() {
-    long nanos = paidUpAtNanos.get() - env.clock().nanos();
+    long nanos = account.paidUpAtNanos.get() - env.clock().nanos();
     return nanos > SLACK_NANOS && !unlimited() ? Duration.ofNanos(nanos) : Duration.ZERO;
   }
 }

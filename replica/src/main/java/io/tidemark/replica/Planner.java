@@ -40,6 +40,7 @@ final class Planner {
   private final Admission admission;
   private final Needs needs;
   private final WayBack wayBack;
+  private final Drain drain;
   private final Salvage salvage;
 
   private volatile @Nullable Staging staging;
@@ -58,7 +59,8 @@ final class Planner {
     this.parts = parts;
     this.table = parts.table();
     this.keeper = keeper;
-    this.outcomes = new Outcomes(parts);
+    this.drain = new Drain(parts, target);
+    this.outcomes = new Outcomes(parts, drain);
     this.admission = new Admission(parts, keeper.lastServed(), target);
     this.wayBack = new WayBack(parts, keeper);
     this.salvage = new Salvage(parts, keeper.lastServed(), admission);
@@ -179,6 +181,9 @@ final class Planner {
       close();
     }
     plannedFor = catalog.logId();
+    if (staging != null && !admission.admits(catalog, staging.step())) {
+      wayBack.calledOff();
+    }
     Needs.Need need = salvage.amend(needs.next(catalog, target, staging != null), catalog, staging);
     if (staging != null && (need == null || !suits(staging, need, catalog))) {
       log.info(
@@ -252,7 +257,8 @@ final class Planner {
             admission,
             keeper.lastServed(),
             wayBack,
-            outcomes.failedBeside(step),
+            outcomes,
+            drain,
             end -> ended(step, end));
     staging = started;
     levelLogged = false;
@@ -348,7 +354,7 @@ final class Planner {
 
   /** What is being loaded, in words; empty if nothing is. */
   String activity() {
-    return staging == null || !staging.released() ? "" : "loading " + staging.step().describe();
+    return staging == null || !staging.released() || drain.isWaiting() ? "" : "loading " + staging.step().describe();
   }
 
   /** The newest version whose chunks have all arrived. */
@@ -357,6 +363,10 @@ final class Planner {
       downloaded = Math.max(downloaded, staging.step().version());
     }
     return table.loaded() ? Math.max(downloaded, table.version()) : downloaded;
+  }
+
+  Drain drain() {
+    return drain;
   }
 
   Admission admission() {

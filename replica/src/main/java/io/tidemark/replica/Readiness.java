@@ -7,7 +7,8 @@ import java.time.Duration;
 /**
  * Decides when a table whose version may be served starts to serve: once it has caught up, or has
  * all that relays hold which are cut off from the origins, or once no fresh source has been in
- * reach for a while. It then stays ready, or an outage would take every host out at once.
+ * reach for a while. It then stays ready, or an outage would take every host out at once. Only
+ * a {@link Drain} takes it away again.
  */
 final class Readiness {
   /** Caught up means as fresh as Tidemark normally is, not merely short of being behind. */
@@ -16,12 +17,14 @@ final class Readiness {
   private final ReplicaParts parts;
   private final Keeper keeper;
   private final Admission admission;
+  private final Drain drain;
   private final Rebuilding rebuilding;
   private long sourceSeenAtNanos;
   private long replayedThrough = -1;
   private long replayedAtNanos;
 
-  Readiness(ReplicaParts parts, Keeper keeper, Admission admission, Rebuilding rebuilding) {
+  Readiness(ReplicaParts parts, Keeper keeper, Admission admission, Drain drain, Rebuilding rebuilding) {
+    this.drain = drain;
     this.admission = admission;
     this.rebuilding = rebuilding;
     this.keeper = keeper;
@@ -42,6 +45,20 @@ final class Readiness {
     if (ready() && !refreshing) {
       keeper.lastServed().serving();
     }
+    // A drained table has stood still for as long as it took to load.
+    if (parts.state().readers().warned()
+        && !parts.state().incomplete()
+        && (isCaughtUp() || parts.recentTick() == null || !parts.served().moving())) {
+      drain.caughtUp();
+    }
+  }
+
+  /** On a slow path, reaching the newest tick is as caught up as it gets. */
+  private boolean isCaughtUp() {
+    long freshNanos = parts.served().freshAsOfNanos();
+    Tick recent = parts.recentTick();
+    return freshNanos > parts.env().clock().nanos() - CAUGHT_UP_NANOS
+        || (recent != null && freshNanos >= recent.atNanos());
   }
 
   private boolean mayStart(boolean refreshing, long wanted) {
@@ -53,16 +70,12 @@ final class Readiness {
     if (recent != null && !blocked) {
       sourceSeenAtNanos = now;
     }
-    // On a slow path, reaching the newest tick is as caught up as it gets.
-    boolean caughtUp =
-        served.freshAsOfNanos() > now - CAUGHT_UP_NANOS
-            || (recent != null && served.freshAsOfNanos() >= recent.atNanos());
     boolean waitedOut =
         now - sourceSeenAtNanos >= parts.settings().readyWithoutSourceAfter().toNanos();
     // Beside origins that work on another log, no source of its own is to be expected.
     waitedOut |= served.foreign() && recent != null && !refreshing;
     waitedOut &= !replaysOwnLog(now);
-    boolean current = caughtUp && !refreshing;
+    boolean current = isCaughtUp() && !refreshing;
     // A relay that has restarted has no tick, and cannot know how much it lost or missed.
     boolean hasAll =
         parts.feed().nothingFresherInReach()

@@ -42,7 +42,8 @@ final class Reasons {
         catalog == null
             ? "no origin or relay has answered yet"
             : !parts.table().loaded() && catalog.versions().isEmpty() ? Health.UNPUBLISHED : "";
-    return Stream.of(awaited, parts.damage().lacksGroups() ? OTHER_SLICE : "", planner.activity())
+    String slice = parts.damage().lacksGroups() ? OTHER_SLICE : "";
+    return Stream.of(awaited, slice, planner.drain().activity(), planner.activity())
         .filter(words -> !words.isEmpty())
         .collect(Collectors.joining("; "));
   }
@@ -53,7 +54,9 @@ final class Reasons {
     Served served = parts.served();
     Table table = parts.table();
     if (parts.state().emptied()) {
-      return "it has dropped its table, as the next fits under its memory cap only in its place";
+      return parts.state().readers().warned()
+          ? ""
+          : "it has dropped its table, as the next fits under its memory cap only in its place";
     }
     if (!damage.isNone() && !damage.lacksGroups()) {
       return damage.searching()

@@ -106,7 +106,7 @@ public final class Replica {
     this.keeper = keeper.apply(parts);
     this.planner = new Planner(parts, this.keeper, target, this::onSwitch);
     this.rebuilding = new Rebuilding(env.clock(), settings.behindAfter(), errands);
-    this.readiness = new Readiness(parts, this.keeper, planner.admission(), rebuilding);
+    this.readiness = new Readiness(parts, this.keeper, planner.admission(), planner.drain(), rebuilding);
     this.standing =
         new ReplicaHealth(env.clock(), table, served.freshness(), settings.behindAfter());
     budget.lift(true);
@@ -240,6 +240,7 @@ public final class Replica {
    */
   private boolean calm() {
     return parts.state().admitted()
+        && !parts.state().readers().warned()
         && parts.served().moving()
         && parts.integrity().settled()
         && planner.idle(parts.feed().catalog());
@@ -256,7 +257,7 @@ public final class Replica {
       planner.plan(catalog, target);
     }
     noteProgress();
-    readiness.update(planner.switching(), catalog == null ? 0 : target.wanted(catalog));
+    readiness.update(planner.switching() && !planner.drain().isWaiting(), catalog == null ? 0 : target.wanted(catalog));
     // A host that serves less than its disk holds, for want of a source, may rebuild the rest
     // later.
     if (parts.state().admitted()
@@ -406,11 +407,14 @@ public final class Replica {
       ownPolicy = catalog.policy();
     }
     boolean wasReady = ready();
+    boolean wasDraining = draining();
     standing.post(
         new ReplicaHealth.Facts(
             served.logId(),
             reported.of(served.history(), served.foreign(), parts.env().clock().nanos()),
             parts.state().admitted() && !parts.state().incomplete(),
+            parts.state().readers().warned(),
+            planner.drain().request(),
             parts.state().diverged() && !parts.state().incomplete(),
             served.foreign(),
             parts.feed().upstream(),
@@ -433,6 +437,10 @@ public final class Replica {
       // Until now no view could be opened, so the host has heard of no switch and no change.
       parts.observer().onSwitched(table.version(), table.position());
     }
+    if (draining() != wasDraining) {
+      parts.observer().onDraining(draining());
+    }
+    planner.drain().posted();
     tell(standing.health());
   }
 
@@ -463,7 +471,12 @@ public final class Replica {
     return standing.health();
   }
 
-  /** Whether it has caught up once, or has given up waiting for a source. */
+  /** Whether its host should take no traffic, though it may still answer reads. */
+  public boolean draining() {
+    return standing.facts().draining();
+  }
+
+  /** Whether it answers reads: it has caught up once, or has given up waiting for a source. */
   public boolean ready() {
     return standing.facts().ready();
   }
@@ -561,8 +574,7 @@ public final class Replica {
 
   /** On the loop only: whether it is loaded and believed right. */
   boolean sound() {
-    return parts.state() instanceof TableState.CatchingUp
-        || parts.state() instanceof TableState.Serving;
+    return parts.state() instanceof TableState.CatchingUp || parts.state().answers();
   }
 
   /** Gives the disk a last chance to note what is served, as the process may be about to end. */

@@ -34,6 +34,8 @@ final class ReplicaHealth {
       @Nullable UUID logId,
       EpochHistory history,
       boolean ready,
+      boolean draining,
+      long drainRequest,
       boolean diverged,
       boolean foreign,
       @Nullable String upstream,
@@ -50,6 +52,8 @@ final class ReplicaHealth {
           null,
           EpochHistory.NONE,
           false,
+          false,
+          0,
           false,
           false,
           null,
@@ -138,7 +142,8 @@ final class ReplicaHealth {
         known.problems(),
         known.history(),
         known.rejected().commit(),
-        new MemoryUse(known.counts().memoryBytes(), table.memoryCapBytes()));
+        new MemoryUse(known.counts().memoryBytes(), table.memoryCapBytes()),
+        known.drainRequest());
   }
 
   private Health.State state(Facts known, long stalenessMillis) {
@@ -146,7 +151,7 @@ final class ReplicaHealth {
     if (known.diverged()) {
       return Health.State.DIVERGED;
     }
-    if (!known.ready()) {
+    if (!known.ready() || known.draining()) {
       return Health.State.LOADING;
     }
     if (known.foreign() || (known.upstream() == null && staleness > CUT_OFF_MILLIS)) {

@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param scrubBytesPerSecond how fast memory is checked for rot
  * @param checkpointAfterBytes the least log, on average, that makes a new checkpoint worthwhile
  * @param reloadSavesBytes the least that a snapshot must save to be loaded in place of the log
+ * @param drainNotice how long reads go on after readiness is withdrawn, before the rows are dropped
  */
 public record ReplicaSettings(
     Duration behindAfter,
@@ -19,11 +20,15 @@ public record ReplicaSettings(
     double stagingCores,
     long scrubBytesPerSecond,
     long checkpointAfterBytes,
-    long reloadSavesBytes) {
+    long reloadSavesBytes,
+    Duration drainNotice) {
   public ReplicaSettings {
     if (!behindAfter.isPositive() || !(stagingCores > 0)) {
       throw new IllegalArgumentException(
           "the staleness limit and the staging budget must be positive");
+    }
+    if (drainNotice.isNegative() || drainNotice.compareTo(Duration.ofMinutes(5)) > 0) {
+      throw new IllegalArgumentException("the drain notice must be from 0 to 5 minutes");
     }
   }
 
@@ -34,7 +39,8 @@ public record ReplicaSettings(
         stagingCores,
         scrubBytesPerSecond,
         checkpointAfterBytes,
-        reloadSavesBytes);
+        reloadSavesBytes,
+        drainNotice);
   }
 
   public ReplicaSettings withStagingCores(double cores) {
@@ -44,7 +50,8 @@ public record ReplicaSettings(
         cores,
         scrubBytesPerSecond,
         checkpointAfterBytes,
-        reloadSavesBytes);
+        reloadSavesBytes,
+        drainNotice);
   }
 
   public ReplicaSettings withScrubBytesPerSecond(long bytes) {
@@ -57,12 +64,24 @@ public record ReplicaSettings(
         stagingCores,
         bytes,
         checkpointAfterBytes,
-        reloadSavesBytes);
+        reloadSavesBytes,
+        drainNotice);
+  }
+
+  public ReplicaSettings withDrainNotice(Duration notice) {
+    return new ReplicaSettings(
+        behindAfter,
+        readyWithoutSourceAfter,
+        stagingCores,
+        scrubBytesPerSecond,
+        checkpointAfterBytes,
+        reloadSavesBytes,
+        notice);
   }
 
   public static ReplicaSettings defaults() {
     double cores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2.0, 0.8, 4);
     return new ReplicaSettings(
-        Duration.ofSeconds(5), Duration.ofSeconds(30), cores, 4L << 20, 32L << 20, 256L << 20);
+        Duration.ofSeconds(5), Duration.ofSeconds(30), cores, 4L << 20, 32L << 20, 256L << 20, Duration.ofSeconds(10));
   }
 }

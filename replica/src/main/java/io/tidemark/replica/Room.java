@@ -1,26 +1,25 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Footprint;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds room for one snapshot when the table has filled the memory cap, has lost its log, has
- * rotted whole, or is of a version that the host may not start on.
+ * Finds room for one snapshot: beside the table if it fits there, and otherwise in its place.
  *
- * <p>Such a table can never catch up by itself. If the snapshot fits only in its place, the served
- * rows are dropped and reads are refused until it is loaded, as in the repair of a whole table. If
- * the host may yet veto it, or it may not fit, they are dropped only once there is a {@link
- * WayBack}.
+ * <p>The served rows are then dropped after a {@link Drain}, and reads are refused until it is
+ * loaded. A host with a review goes that way only if its table can never catch up: it has filled
+ * the memory cap, has lost its log, or has rotted whole. If the host may yet veto the snapshot, is
+ * its canary, or it may not fit, the rows are dropped only once there is a {@link WayBack}.
  */
 final class Room {
   private static final Logger log = LoggerFactory.getLogger(Room.class);
@@ -31,14 +30,6 @@ final class Room {
 
   /** What is still full this long after views have let go of their memory stays full. */
   private static final Duration STUCK = Duration.ofSeconds(2);
-
-  /**
-   * A whole fleet fills up at once. Spread over ten times a load, a tenth of it is away at most.
-   */
-  private static final long SPREAD_BYTES_PER_SECOND = 25_000_000;
-
-  /** A version that failed to fit beside a table this many times its size takes its place. */
-  private static final int SHRUNK = 4;
 
   /** Whether staging may start. */
   enum Answer {
@@ -53,36 +44,53 @@ final class Room {
   private final Step step;
   private final ChainDownload download;
   private final WayBack wayBack;
-  private final boolean failedBeside;
-  private @Nullable CompletableFuture<Void> turn;
+  private final Outcomes outcomes;
+  private final Drain drain;
+  private final Growth growth = new Growth();
+  private @Nullable CompletableFuture<Void> settled;
   private long stuckAt;
   private boolean stored;
   private boolean holding;
+  private boolean draining;
 
-  /** {@code failedBeside} says that such a step was staged, and did not fit. */
+  /** The chunks of a try that may well not fit; 0 for any other. */
+  private long triedChunks;
+
   Room(
       ReplicaParts parts,
       Step step,
       ChainDownload download,
       WayBack wayBack,
-      boolean failedBeside) {
+      Outcomes outcomes,
+      Drain drain) {
     this.step = step;
     this.wayBack = wayBack;
     this.parts = parts;
     this.table = parts.table();
     this.download = download;
-    this.failedBeside = failedBeside;
+    this.outcomes = outcomes;
+    this.drain = drain;
   }
 
   /**
    * Is asked once the manifest has come. Has the replica woken when the answer may have changed.
    *
+   * @param sameHistory false for a first table, or one of another history
    * @param due whether it is this version's turn to be served
    */
-  Answer makeFor(boolean due, Admission admission) {
-    boolean serving = parts.state().hasReaders();
+  Answer makeFor(boolean sameHistory, boolean due, Admission admission) {
     Manifest manifest = download.forecast();
-    Manifest.Table snapshot = Objects.requireNonNull(manifest.table());
+    draining = false;
+    Answer answer = sameHistory ? find(manifest, due, admission) : findForAdoption(manifest);
+    if (!draining) {
+      drain.end();
+    }
+    return answer == Answer.GO && sameHistory ? startBeside(manifest) : answer;
+  }
+
+  private Answer find(Manifest manifest, boolean due, Admission admission) {
+    boolean serving = parts.state().hasReaders();
+    boolean failedBeside = outcomes.failedBeside(step);
     if (failedBeside
         && due
         && (parts.damage().covers(table.groups()) || parts.damage().lacksGroups())) {
@@ -90,24 +98,19 @@ final class Room {
       return Answer.WAIT;
     }
     if (due && !parts.state().admitted() && !admission.admitsTable()) {
-      return serving && !failedBeside ? Answer.GO : inPlaceOfUnservable(manifest);
+      return serving && !failedBeside ? Answer.GO : inPlaceOfUnservable(manifest, failedBeside);
     }
     boolean worthTrying = wayBack.worthTrying(step.manifests(), manifest);
     if (due && hasLostItsLog() && (!serving || worthTrying)) {
-      return failedBeside
-          ? emptyInTurn(serving ? snapshot.rowBytes() : 0, false, serving && mayFail(manifest))
-          : Answer.GO;
+      return failedBeside ? drainAndEmpty(false, serving && mayFail(manifest)) : Answer.GO;
     }
     boolean full = parts.served().block() == Served.Block.MEMORY_FULL;
-    // A review can refuse the version, and the host would then have given up a sound table.
-    boolean shrunk =
-        failedBeside
-            && !parts.observer().reviews()
-            && snapshot.rowBytes() * SHRUNK <= table.rowBytes();
-    if (!(full || shrunk) || table.hasRoomBeside(manifest)) {
+    boolean givesWay =
+        failedBeside && worthTrying && drain.isAllowed() && step.version() != table.version();
+    if (!(full || givesWay) || table.hasRoomBeside(manifest)) {
       return Answer.GO;
     }
-    if (!worthTrying || !table.hasRoomInstead(manifest)) {
+    if (!givesWay && !(worthTrying && table.hasRoomInstead(manifest))) {
       return Answer.TOO_LARGE;
     }
     // The estimate does not know which rows the two tables share. Only a try shows that.
@@ -117,25 +120,46 @@ final class Room {
     if (!due) {
       return Answer.WAIT;
     }
-    if (full && table.isHeldByViews()) {
-      turn = null;
+    if (full && !givesWay && table.isHeldByViews()) {
+      settled = null;
       return Answer.WAIT;
     }
-    return emptyInTurn(snapshot.rowBytes(), shrunk, serving && mayFail(manifest));
+    return drainAndEmpty(givesWay, mayFail(manifest) ? serving || !full : isCanary());
   }
 
-  /**
-   * As {@link #makeFor}, for a table of another history. No way leads back from that, so a host
-   * that may veto it keeps its rows.
-   */
-  Answer makeForAdoption() {
-    Manifest manifest = download.forecast();
+  /** No way leads back from another history, so a host that may veto it keeps its rows. */
+  private Answer findForAdoption(Manifest manifest) {
     return table.loaded()
-            && failedBeside
+            && outcomes.failedBeside(step)
             && !parts.observer().reviews()
             && table.hasRoomInstead(manifest)
-        ? emptyInTurn(Objects.requireNonNull(manifest.table()).rowBytes(), true, false)
+        ? drainAndEmpty(true, false)
         : Answer.GO;
+  }
+
+  /** Two tables that each staged half of a version would both have to drain. */
+  private Answer startBeside(Manifest manifest) {
+    StagingAccount account = parts.budget().account();
+    long leftBytes = table.memoryCapBytes() - table.memoryBytes();
+    if (!account.takeTurn(
+        this, Footprint.memoryBytes(manifest), leftBytes, parts.env().clock().nanos())) {
+      return Answer.WAIT;
+    }
+    // Other tables give up what they can spare only once the cap has refused one.
+    boolean doubtful = drain.isAllowed() && !account.isShared() && !table.hasRoomBeside(manifest);
+    triedChunks =
+        doubtful && !outcomes.failedBeside(step)
+            ? manifest.chunks().stream().filter(chunk -> chunk.rawBytes() > 0).count()
+            : 0;
+    return Answer.GO;
+  }
+
+  /** Is told of a stage that is loading. Tells whether the rest is sure not to fit. */
+  boolean willOverflow(int chunksStaged) {
+    parts.budget().account().renewTurn(this, parts.env().clock().nanos());
+    return triedChunks > 0
+        && growth.willPass(
+            table.memoryCapBytes(), table.memoryBytes(), (double) chunksStaged / triedChunks);
   }
 
   /**
@@ -144,7 +168,7 @@ final class Room {
    * meanwhile.
    */
   @Nullable Stage stageRepair(long position) {
-    if (!failedBeside || !parts.damage().digestsHold()) {
+    if (!outcomes.failedBeside(step) || !parts.damage().digestsHold()) {
       return table.stage(table.version(), position);
     }
     if (download.progress() < 1) {
@@ -162,6 +186,8 @@ final class Room {
 
   /** The step has ended. */
   void close() {
+    parts.budget().account().endTurn(this);
+    drain.end();
     if (holding) {
       holding = false;
       parts.served().holdAt(Long.MAX_VALUE);
@@ -169,7 +195,7 @@ final class Room {
   }
 
   /** Nobody will read these rows. They need only show whether the origins have the disk's log. */
-  private Answer inPlaceOfUnservable(Manifest manifest) {
+  private Answer inPlaceOfUnservable(Manifest manifest, boolean failedBeside) {
     if (!failedBeside && table.hasRoomBeside(manifest)) {
       return Answer.GO;
     }
@@ -190,40 +216,49 @@ final class Room {
     return catalog != null && parts.served().logIsGone(catalog);
   }
 
+  /** Whether no other host need have served the version yet. */
+  private boolean isCanary() {
+    Catalog catalog = parts.feed().catalog();
+    Catalog.Rollout rollout = catalog == null ? null : catalog.rollout();
+    return rollout != null && rollout.version() == step.version() && rollout.share() == 0;
+  }
+
   /**
-   * @param spreadBytes the load over which the fleet's turns are spread
-   * @param evenIfMoving false if a table that has applied changes meanwhile gets another wait
+   * @param refreshes whether the table could go on as it is. If not, one that has applied changes
+   *     meanwhile gets another wait
    */
-  private Answer emptyInTurn(long spreadBytes, boolean evenIfMoving, boolean needsWayBack) {
-    if (turn == null || (turn.isDone() && !evenIfMoving && table.position() != stuckAt)) {
-      turn = awaitTurn(spreadBytes);
+  private Answer drainAndEmpty(boolean refreshes, boolean needsWayBack) {
+    if (settled == null || (settled.isDone() && !refreshes && table.position() != stuckAt)) {
+      settled = settle();
     }
     WayBack.State back = needsWayBack ? wayBack.prepare() : WayBack.State.OPEN;
-    if (!turn.isDone()) {
+    if (!settled.isDone()) {
       return Answer.WAIT;
     }
     // A disk that has failed to take the snapshot may not give the checkpoint back either.
-    if (back == WayBack.State.CLOSED || (needsWayBack && !stored)) {
+    boolean moving = parts.served().moving();
+    if (back == WayBack.State.CLOSED || (!stored && (needsWayBack || (refreshes && moving)))) {
       return Answer.NO_WAY_BACK;
     }
-    if (back == WayBack.State.OPEN) {
+    // A checkpoint that starts meanwhile only delays the drop, or a busy host would never get there.
+    draining = back == WayBack.State.OPEN || drain.request() != 0;
+    if (draining && drain.isComplete() && back == WayBack.State.OPEN) {
+      draining = false;
       empty();
     }
     return Answer.WAIT;
   }
 
   /** Reads go on until the snapshot is on the disk, or the disk has failed to take it. */
-  private CompletableFuture<Void> awaitTurn(long spreadBytes) {
+  private CompletableFuture<Void> settle() {
     stuckAt = table.position();
-    double share = parts.env().random().nextDouble();
-    Duration wait = STUCK.plusMillis((long) (share * spreadBytes * 1000 / SPREAD_BYTES_PER_SECOND));
     var due =
         download
             .stored()
             .handleAsync(
                 (_, error) -> {
                   stored = error == null;
-                  return wait;
+                  return STUCK;
                 },
                 parts.env().loop())
             .thenCompose(parts.env()::after);
@@ -232,7 +267,7 @@ final class Room {
   }
 
   private void empty() {
-    log.warn(
+    log.info(
         "dropping the rows of version {} at position {}: the next table fits only in their place",
         table.version(),
         table.position());

@@ -117,7 +117,8 @@ final class Staging implements StageBuilder.Owner {
       Admission admission,
       LastServed lastServed,
       WayBack wayBack,
-      boolean failedBeside,
+      Outcomes outcomes,
+      Drain drain,
       Consumer<End> onEnd) {
     this.parts = parts;
     this.table = parts.table();
@@ -138,7 +139,7 @@ final class Staging implements StageBuilder.Owner {
     Groups groups = step.bringsGroups() ? table.groups() : parts.damage().kept(table.groups());
     download = new ChainDownload(parts, step, how, groups, !sameHistory);
     builder = new StageBuilder(parts, step, download, this);
-    room = new Room(parts, step, download, wayBack, failedBeside);
+    room = new Room(parts, step, download, wayBack, outcomes, drain);
     download.manifests().whenCompleteAsync(this::onManifests, parts.env().loop());
   }
 
@@ -282,6 +283,10 @@ final class Staging implements StageBuilder.Owner {
       return false;
     }
     if (!builder.loaded()) {
+      if (room.willOverflow(builder.chunksStaged())) {
+        end(new Cramped("it would not fit beside the table under the memory cap", true));
+        return false;
+      }
       return builder.load(staged);
     }
     if (sameHistory && staged.position() < table.position()) {
@@ -398,7 +403,7 @@ final class Staging implements StageBuilder.Owner {
   }
 
   private boolean hasRoom() {
-    Room.Answer answer = sameHistory ? room.makeFor(released(), admission) : room.makeForAdoption();
+    Room.Answer answer = room.makeFor(sameHistory, released(), admission);
     if (answer == Room.Answer.TOO_LARGE) {
       end(new Cramped("it would not fit under the memory cap either", false));
     } else if (answer == Room.Answer.NO_WAY_BACK) {
@@ -696,6 +701,6 @@ final class Staging implements StageBuilder.Owner {
 
   /** Whether it has chunks to come, or waits for log that cannot be had. */
   boolean needsSources() {
-    return begun() ? !builder.loaded() || builder.lacksLog() : download.progress() < 1;
+    return stage != null ? !builder.loaded() || builder.lacksLog() : download.progress() < 1;
   }
 }

@@ -17,7 +17,6 @@ import io.tidemark.stream.Follower;
 import io.tidemark.stream.StreamSettings;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +34,11 @@ public final class Subscription {
       BulkSettings bulk,
       StreamSettings stream,
       ReplicaSettings replica,
-      AtomicLong stagingAccount,
+      StagingAccount stagingAccount,
       BiFunction<TableSettings, Clock, Table> tables) {
     public Settings(
         TableSettings table, BulkSettings bulk, StreamSettings stream, ReplicaSettings replica) {
-      this(table, bulk, stream, replica, new AtomicLong(), Table::new);
+      this(table, bulk, stream, replica, new StagingAccount(1), Table::new);
     }
   }
 

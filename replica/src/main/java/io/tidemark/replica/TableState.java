@@ -10,14 +10,19 @@ package io.tidemark.replica;
  *               Partial             the checkpoint was of another slice
  *               Emptied             the first snapshot needs all the room
  * CatchingUp -> Serving             it is current, or no fresher source is in reach
- *               Damaged, Emptied
+ *               Damaged, Draining, Emptied
  * Serving    -> Damaged             the scrub or a digest found it wrong
- *               Emptied             the next table fits only in its place
- * Damaged    -> CatchingUp, Serving it was repaired, or a later digest matched
+ *               Draining            it has a permit to load the next table in its place
+ *               Emptied             an erasure that it lacks is due
+ * Draining   -> Emptied             the notice is over
+ *               Serving             it has caught up again, or the drain was called off
+ *               Damaged
+ * Damaged    -> CatchingUp, Serving, Draining
+ *                                   it was repaired, or a later digest matched
  *               Emptied
  * Partial    -> CatchingUp, Damaged the missing groups were loaded
  *               Emptied
- * Emptied    -> CatchingUp, Serving, Damaged, Partial
+ * Emptied    -> CatchingUp, Serving, Draining, Damaged, Partial
  *                                   a table took its place
  * any        -> Stopped             it was closed, or an invariant broke
  * </pre>
@@ -37,6 +42,9 @@ sealed interface TableState {
 
   /** It is whole and believed right, and answers the host's reads however stale it is. */
   record Serving(Readers readers) implements TableState {}
+
+  /** The same, but its host is told to send its traffic elsewhere: see {@link Drain}. */
+  record Draining(Readers readers) implements TableState {}
 
   /** Some rows are wrong, and reads of them are refused. */
   record Damaged(Readers readers, Damage damage) implements TableState {}
@@ -70,9 +78,10 @@ sealed interface TableState {
    *
    * @param admitted whether the host has been let in, so that it reads what is switched to at once
    * @param inherited whether the table was taken over, with its attached readers
+   * @param warned whether they have been told of a drain, and not yet that it is over
    */
-  record Readers(boolean admitted, boolean inherited) {
-    static final Readers NONE = new Readers(false, false);
+  record Readers(boolean admitted, boolean inherited, boolean warned) {
+    static final Readers NONE = new Readers(false, false, false);
   }
 
   default Readers readers() {
@@ -96,16 +105,19 @@ sealed interface TableState {
           case Opening _ -> next instanceof Loading || next instanceof CatchingUp;
           case Loading _ ->
               next instanceof CatchingUp || next instanceof Partial || next instanceof Emptied;
-          case CatchingUp _ ->
-              next instanceof Serving || next instanceof Damaged || next instanceof Emptied;
-          case Serving _ -> next instanceof Damaged || next instanceof Emptied;
-          case Damaged _ ->
-              next instanceof CatchingUp || next instanceof Serving || next instanceof Emptied;
+          case CatchingUp _, Serving _, Draining _ ->
+              next.answers() || next instanceof Damaged || next instanceof Emptied;
+          case Damaged _ -> next instanceof CatchingUp || next.answers() || next instanceof Emptied;
           case Partial _ ->
               next instanceof CatchingUp || next instanceof Damaged || next instanceof Emptied;
           case Emptied _ -> !(next instanceof Opening || next instanceof Loading);
           case Stopped _ -> false;
         };
+  }
+
+  /** Whether it answers all of its host's reads. */
+  default boolean answers() {
+    return this instanceof Serving || this instanceof Draining;
   }
 
   default boolean running() {

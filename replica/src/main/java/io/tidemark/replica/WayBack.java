@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.time.Duration;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Footprint;
 import io.tidemark.core.Manifest;
@@ -9,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings back a table that was dropped for a snapshot which was then vetoed or did not fit, and
- * keeps the host from dropping it for the same again.
+ * Brings back a table that was dropped for a snapshot which then was vetoed, unsound or halted, or
+ * did not fit, and keeps the host from dropping it for the same again and again.
  */
 final class WayBack {
   /** Whether the disk could bring the table back. */
@@ -20,12 +21,20 @@ final class WayBack {
     CLOSED
   }
 
+  /** A snapshot that should have fitted gets another try after this, and twice that, and so on. */
+  private static final Duration FIRST_PAUSE = Duration.ofMinutes(2);
+
   private final ReplicaParts parts;
   private final Table table;
   private final Keeper keeper;
   private boolean due;
   private @Nullable Step taken;
   private List<ChunkId> overflowed = List.of();
+  private long overflowedAtNanos;
+  private long pauseNanos;
+
+  /** The cap of the last try that did not fit. Other tables or files may leave it more since. */
+  private long triedCapBytes;
 
   /** The least forecast of a snapshot near the cap that did not fit in the table's place. */
   private long tooLargeBytes = Long.MAX_VALUE;
@@ -46,10 +55,14 @@ final class WayBack {
 
   /** Whether this snapshot could fit in the table's place, by its size and by earlier tries. */
   boolean worthTrying(List<ChunkId> manifests, Manifest snapshot) {
-    return !manifests.equals(overflowed)
-        && (table.hasRoomInstead(snapshot)
-            || (table.mayHaveRoomInstead(snapshot)
-                && Footprint.memoryBytes(snapshot) < tooLargeBytes));
+    boolean roomier = table.memoryCapBytes() - triedCapBytes > triedCapBytes / 10;
+    if (table.hasRoomInstead(snapshot)) {
+      return roomier
+          || !manifests.equals(overflowed)
+          || parts.env().clock().nanos() - overflowedAtNanos > pauseNanos;
+    }
+    return table.mayHaveRoomInstead(snapshot)
+        && (roomier || Footprint.memoryBytes(snapshot) < tooLargeBytes);
   }
 
   /** The step that restores the dropped table; null if none is due. */
@@ -71,16 +84,25 @@ final class WayBack {
     return due && step.equals(taken);
   }
 
+  /** The version that is being loaded may no longer be served. */
+  void calledOff() {
+    due |= parts.state().emptied() && parts.state().readers().warned();
+  }
+
   void ended(Staging staging, Staging.End end) {
     if (end instanceof Staging.Switched || staging.step().equals(taken)) {
       due = false;
-    } else if (parts.state().emptied() && end instanceof Staging.Vetoed) {
+    } else if (parts.state().emptied() && (end instanceof Staging.Vetoed || end instanceof Staging.Unsound)) {
       due = true;
     } else if (parts.state().emptied()
         && end instanceof Staging.Cramped
         && staging.step().whole()) {
       due = true;
+      pauseNanos =
+          staging.step().manifests().equals(overflowed) ? 2 * pauseNanos : FIRST_PAUSE.toNanos();
       overflowed = staging.step().manifests();
+      overflowedAtNanos = parts.env().clock().nanos();
+      triedCapBytes = table.memoryCapBytes();
       Manifest snapshot = staging.download().forecast();
       if (!table.hasRoomInstead(snapshot)) {
         tooLargeBytes = Math.min(tooLargeBytes, Footprint.memoryBytes(snapshot));

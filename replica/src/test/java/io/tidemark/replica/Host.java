@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import static java.time.Duration.ofSeconds;
 
+import java.util.List;
 import io.tidemark.core.Groups;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Env;
@@ -48,6 +49,7 @@ final class Host implements AutoCloseable {
     this.sim = sim;
     this.host = sim.host("subscriber");
     this.versions = versions;
+    sim.every(Duration.ofMillis(100), this::permitAnyDrain);
   }
 
   /** Starts a process in the place of any other, and runs until it serves. */
@@ -76,6 +78,13 @@ final class Host implements AutoCloseable {
                     after -> keepsLogAfter = after,
                     () -> CompletableFuture.completedFuture(null)));
     sim.runUntil(replica::ready, ofSeconds(60));
+  }
+
+  private void permitAnyDrain() {
+    long request = replica == null ? 0 : replica.health().drainRequest();
+    if (request != 0 && !versions.feed.catalog.permits().contains(request)) {
+      versions.feed.catalog = versions.feed.catalog.withPermits(List.of(request));
+    }
   }
 
   private Table open(Clock clock) {

@@ -8,7 +8,6 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.Simulation;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** One budget covers the work of loops and of workers. */
@@ -64,7 +63,7 @@ class PacerTest {
 
   @Test
   void theShareFollowsWhatTheHostAndTheStreamCanSpare() {
-    budget = new Pacer(env, 0.8, new AtomicLong());
+    budget = new Pacer(env, 0.8, new StagingAccount(1));
     takesNanos = TASK_NANOS;
     stageForEver();
     assertThat(coresUsed()).as("idle").isBetween(0.75, 0.85);

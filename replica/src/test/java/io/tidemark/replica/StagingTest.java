@@ -163,6 +163,7 @@ class StagingTest {
     feed.catalog = new Catalog(WholeLog.ID, 2, List.of(), List.of(), 2, null, 0, 0);
     feed.agreed = List.of(new StateDigest(2, agreedAt, digestOf(row("new"))));
     var admission = new Admission(parts, LastServed.NONE, new Target.ByRollout("s"));
+    var drain = new Drain(parts, new Target.ByRollout("s"));
     var staging =
         new Staging(
             parts,
@@ -170,7 +171,8 @@ class StagingTest {
             admission,
             LastServed.NONE,
             new WayBack(parts, Keeper.NONE),
-            false,
+            new Outcomes(parts, drain),
+            drain,
             ends::add);
     staging.allow(Needs.Reach.STAGE);
     return staging;

@@ -89,6 +89,13 @@ public final class OriginCommand extends NodeCommand {
   Duration waveInterval = DEFAULTS.waveInterval();
 
   @Option(
+      names = "--max-unready",
+      paramLabel = "PERCENT",
+      description =
+          "The share of a slice's hosts in a zone that may be drained for a refresh at once, and at least one host. Default: 2, and up to 10 if a rollout would otherwise take over an hour.")
+  @Nullable String maxUnready;
+
+  @Option(
       names = "--max-writers",
       paramLabel = "N",
       description = "The cap on named writers. Default: ${DEFAULT-VALUE}.")
@@ -168,6 +175,7 @@ public final class OriginCommand extends NodeCommand {
     peers.forEach((member, address) -> addresses.put(member, address.toString()));
     var moves = new LinkedHashMap<String, String>();
     readdress.forEach((from, to) -> moves.put(from.toString(), to.toString()));
+    double maxUnreadyPercent = maxUnreadyPercent();
     HeapTarget.set();
     Tripwires.start();
     return OriginNode.start(
@@ -184,6 +192,19 @@ public final class OriginCommand extends NodeCommand {
             bulk.settings(),
             awaitRestore,
             preferredLeader,
-            maxDowntime));
+            maxDowntime,
+            maxUnreadyPercent));
+  }
+
+  private double maxUnreadyPercent() {
+    if (maxUnready == null) {
+      return DEFAULTS.maxUnreadyPercent();
+    }
+    double percent =
+        maxUnready.matches("\\d+(\\.\\d+)?%?") ? Double.parseDouble(maxUnready.replace("%", "")) : 0;
+    if (percent <= 0 || percent > 100) {
+      throw usage("--max-unready must be a percentage above 0, and at most 100");
+    }
+    return percent;
   }
 }

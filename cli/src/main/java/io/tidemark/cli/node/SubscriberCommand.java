@@ -60,6 +60,13 @@ public final class SubscriberCommand extends NodeCommand {
   List<String> memoryCaps = List.of();
 
   @Option(
+      names = "--drain-notice",
+      paramLabel = "DURATION",
+      description =
+          "How long it goes on answering after /readyz falls, before it drops its rows for a version that fits only in their place. Default: 10s.")
+  @Nullable Duration drainNotice;
+
+  @Option(
       names = "--staging-cores",
       paramLabel = "SHARE",
       description =
@@ -101,6 +108,7 @@ public final class SubscriberCommand extends NodeCommand {
           builder::frameInterval,
           builder::frameInterval);
       Optional.ofNullable(stagingCores).ifPresent(builder::stagingCores);
+      Optional.ofNullable(drainNotice).ifPresent(builder::drainNotice);
       Optional.ofNullable(behindAfter).ifPresent(builder::behindAfter);
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));

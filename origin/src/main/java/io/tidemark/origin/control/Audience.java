@@ -1,5 +1,7 @@
 package io.tidemark.origin.control;
 
+import java.util.Objects;
+import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
@@ -76,6 +78,17 @@ public record Audience(List<Report> members) {
   /** The groups that any of them holds. */
   Groups groups() {
     return Roster.heldBy(members.stream().map(Report::node));
+  }
+
+  /** About what one version takes: some hosts also hold the one before, or the next. */
+  long leastMemoryBytes() {
+    return members.stream()
+        .filter(Survey::answers)
+        .map(report -> report.health().memory())
+        .filter(Objects::nonNull)
+        .mapToLong(MemoryUse::usedBytes)
+        .min()
+        .orElse(0);
   }
 
   public int size() {

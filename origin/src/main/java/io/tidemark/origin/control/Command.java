@@ -138,6 +138,9 @@ public sealed interface Command {
   /** Tells the fleet what the directory of tables says of this one. */
   record Announce(TablePolicy policy) implements Command {}
 
+  /** Changes nothing unless their serial is the next. Needs the feature {@code release-5}. */
+  record SetPermits(Permits permits) implements Command {}
+
   /** A command that is refused unless the ticket is open. */
   record Ticketed(String ticket, Command command) implements Command {}
 
@@ -213,6 +216,7 @@ public sealed interface Command {
       case RenewTicket c -> out.message(20, to -> to.string(1, c.name).uint(2, c.lifetimeMillis));
       case EndTicket c -> out.message(21, to -> to.string(1, c.name));
       case EnableFeature c -> out.message(31, to -> to.string(1, c.name));
+      case SetPermits c -> out.message(45, c.permits::write);
       case Announce c -> out.message(32, c.policy::write);
       case Ticketed c -> out.message(22, to -> to.string(1, c.ticket).message(2, c.command::write));
     }
@@ -260,6 +264,7 @@ public sealed interface Command {
               in.values(2, Decoder::i64),
               in.optionalMessage(3, HeldState::read));
       case 31 -> new EnableFeature(in.string(1));
+      case 45 -> new SetPermits(Permits.read(in));
       case 32 -> new Announce(TablePolicy.read(in));
       default -> null;
     };

@@ -72,6 +72,7 @@ public record Control(
       case Command.Ticketed c -> apply(c.command(), context);
       case Command.Enrol c -> with(roster.apply(c));
       case Command.Place c -> with(roster.with(roster.placement().apply(c, retainedManifests())));
+      case Command.SetPermits c -> with(roster.apply(c));
       case Command.TakeHold c -> with(holds.take(c, history(), logAfter, context));
       case Command.Release c -> with(holds.without(hold -> hold.name().equals(c.name())));
       case Command.Commit c -> {
@@ -184,12 +185,12 @@ public record Control(
     return read(FieldReader.of(bytes));
   }
 
-  private Control with(Roster next) {
-    return new Control(next, releases, holds, logAfter, adoption, erasures);
-  }
-
   Control with(Erasures next) {
     return new Control(roster, releases, holds, logAfter, adoption, next);
+  }
+
+  private Control with(Roster next) {
+    return new Control(next, releases, holds, logAfter, adoption, erasures);
   }
 
   private Control with(AdoptionState next) {
@@ -250,7 +251,8 @@ public record Control(
             Wave.share(adoption.step()),
             releases.states())
         .at(made, adoption.invitation())
-        .with(wave == null ? coming() : null);
+        .with(wave == null ? coming() : null)
+        .withPermits(roster.permits().requests());
   }
 
   /** Asked only between rollouts, as a host has room for one download. */

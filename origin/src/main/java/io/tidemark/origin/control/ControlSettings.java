@@ -12,6 +12,8 @@ import java.util.List;
  * @param relaySilence after which a relay is no longer offered as a parent
  * @param rosterExpiry after which a silent node makes room in a roster that is full
  * @param snapshotFloorBytes less log than this never calls for a fresh snapshot
+ * @param maxUnreadyPercent how many of a slice's hosts in a zone may be drained at once; 0 leaves
+ *     that to the {@link DrainPilot}
  */
 public record ControlSettings(
     Duration logRetention,
@@ -19,11 +21,17 @@ public record ControlSettings(
     Duration patience,
     Duration relaySilence,
     Duration rosterExpiry,
-    long snapshotFloorBytes) {
+    long snapshotFloorBytes,
+    double maxUnreadyPercent) {
   public static ControlSettings of(Duration logRetention, Duration waveInterval) {
     Duration patience =
         Collections.max(List.of(Duration.ofMinutes(2), waveInterval.multipliedBy(10)));
     return new ControlSettings(
-        logRetention, waveInterval, patience, Duration.ofSeconds(30), Duration.ofDays(7), 32 << 20);
+        logRetention, waveInterval, patience, Duration.ofSeconds(30), Duration.ofDays(7), 32 << 20, 0);
+  }
+
+  public ControlSettings withMaxUnready(double percent) {
+    return new ControlSettings(
+        logRetention, waveInterval, patience, relaySilence, rosterExpiry, snapshotFloorBytes, percent);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.Features;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.fleet.Survey;
@@ -27,10 +28,12 @@ interface Decider {
       LongUnaryOperator positionAt,
       Predicate<ChunkId> isWhole,
       LongFunction<OptionalLong> anomalies,
-      Supplier<EpochHistory> history) {
+      Supplier<EpochHistory> history,
+      Supplier<List<String>> features) {
     return List.of(
         new RosterKeeper(settings),
         new RolloutPilot(settings, isWhole, anomalies),
+        new DrainPilot(settings, wallMillis, () -> features.get().contains(Features.RELEASE_5)),
         new EarlyStaging(settings),
         new AdoptionPilot(settings, history),
         new Housekeeper(settings, wallMillis, positionAt));

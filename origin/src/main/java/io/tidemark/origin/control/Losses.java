@@ -73,7 +73,11 @@ public final class Losses {
   public List<String> awaited(Duration interval) {
     Duration restartCounts = interval.multipliedBy(RESTART_INTERVALS);
     Predicate<Sighting> restarted = host -> restartedWithin(host, restartCounts);
-    Predicate<Sighting> refuses = host -> survey.present(host) && !Survey.answers(host.report());
+    Predicate<Sighting> refuses =
+        host ->
+            survey.present(host)
+                && !Survey.answers(host.report())
+                && host.report().health().drainRequest() == 0;
     Predicate<Sighting> lately =
         host ->
             survey.present(host)

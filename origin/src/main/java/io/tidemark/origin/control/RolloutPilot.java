@@ -1,5 +1,7 @@
 package io.tidemark.origin.control;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.MemoryUse;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
@@ -46,6 +48,7 @@ public final class RolloutPilot implements Decider {
   private final LongFunction<OptionalLong> anomalies;
   private final Stopwatch inWave = new Stopwatch();
   private final Stopwatch soak = new Stopwatch();
+  private final Stopwatch samePermits = new Stopwatch();
 
   /**
    * @param isWhole whether some origin has all of a manifest on disk
@@ -93,7 +96,9 @@ public final class RolloutPilot implements Decider {
       return note(wave, losses.excusing());
     }
     Audience audience = Audience.of(survey, logId);
-    boolean impatient = elapsed.compareTo(settings.patience()) >= 0;
+    boolean impatient =
+        !isDraining(control, audience.reachedBy(wave.rollout()), survey.nowNanos())
+            && elapsed.compareTo(settings.patience()) >= 0;
     boolean done;
     if (audience.size() == 0 && (counted.isEmpty() || refusesAdoption(control, logId, survey))) {
       done = true;
@@ -122,6 +127,12 @@ public final class RolloutPilot implements Decider {
             && (misfits.isPresent() || wave.step() < Wave.LAST_STEP)
         ? Optional.of(new Command.Advance(wave.version(), wave.step()))
         : Optional.empty();
+  }
+
+  /** Whether hosts are taking their turns to drain. A silent one only delays that. */
+  private boolean isDraining(Control control, Audience reached, long nowNanos) {
+    return !samePermits.lasted(control.roster().permits(), Permits.LAPSE.multipliedBy(2), nowNanos)
+        && reached.where(report -> report.health().drainRequest() != 0).size() > 0;
   }
 
   /**
@@ -266,15 +277,21 @@ public final class RolloutPilot implements Decider {
       return List.of();
     }
     String salt = "canary" + wave.version();
+    long tableBytes = audience.leastMemoryBytes();
     return candidates.members().stream()
         .filter(report -> !wave.canaries().contains(report.node().name()))
         .sorted(
             Comparator.comparing((Report report) -> report.health().state() != Health.State.LIVE)
                 .thenComparing(report -> report.health().state() == Health.State.DIVERGED)
+                .thenComparing(report -> !hasRoomForTwo(report.health().memory(), tableBytes))
                 .thenComparingDouble(report -> Rendezvous.draw(report.node().name(), salt)))
         .limit(missing)
         .map(report -> report.node().name())
         .toList();
+  }
+
+  private static boolean hasRoomForTwo(@Nullable MemoryUse memory, long tableBytes) {
+    return memory == null || memory.capBytes() / 2 > tableBytes;
   }
 
   private static Stream<Node> drafted(Wave wave, Roster roster) {

@@ -28,16 +28,17 @@ import java.util.stream.Stream;
  *     one is forgotten, the table is cut another way, or no subscriber counts
  * @param placement the table servers, which report to the origins directly and are not among the
  *     nodes
+ * @param permits of nodes that count
  */
 public record Roster(
-    Map<String, Node> nodes, Set<String> benched, List<Slice> slices, Placement placement) {
+    Map<String, Node> nodes, Set<String> benched, List<Slice> slices, Placement placement, Permits permits) {
   /** Five times the largest fleet designed for, so that a flood of names cannot fill the heap. */
   public static final int MAX_NODES = 100_000;
 
   /** Keeps one Raft entry small enough not to delay the writes behind it. */
   public static final int MAX_PER_ENTRY = 2_000;
 
-  static final Roster EMPTY = new Roster(Map.of(), Set.of(), List.of(), Placement.NONE);
+  static final Roster EMPTY = new Roster(Map.of(), Set.of(), List.of(), Placement.NONE, Permits.NONE);
 
   public List<Node> nodes(Role role) {
     return nodes.values().stream().filter(node -> node.role() == role).toList();
@@ -65,7 +66,7 @@ public record Roster(
   }
 
   Roster with(Placement next) {
-    return new Roster(nodes, benched, slices, next);
+    return new Roster(nodes, benched, slices, next, permits);
   }
 
   /** Whether the node's name is free for it, which an origin's name is only for an origin. */
@@ -91,7 +92,15 @@ public record Roster(
         Collections.unmodifiableMap(next),
         Collections.unmodifiableSet(nextBenched),
         slicesAfter(next.values(), change.left()),
-        placement);
+        placement,
+        permits.among(next.keySet()));
+  }
+
+  Roster apply(Command.SetPermits change) {
+    Permits next = change.permits();
+    return next.serial() == permits.serial() + 1
+        ? new Roster(nodes, benched, slices, placement, next.among(nodes.keySet()))
+        : this;
   }
 
   private List<Slice> slicesAfter(Collection<Node> counted, List<String> forgotten) {
@@ -114,12 +123,14 @@ public record Roster(
     out.messages(1, nodes.values(), Node::write)
         .strings(2, benched)
         .messages(3, slices, Slice::write);
+    out.message(10, permits.equals(Permits.NONE) ? null : permits, Permits::write);
     out.message(20, placement.equals(Placement.NONE) ? null : placement, Placement::write);
   }
 
   static Roster read(FieldReader in) {
     Placement placement = in.has(20) ? in.message(20, Placement::read) : Placement.NONE;
-    return new Roster(Map.of(), Set.of(), in.messages(3, Slice::read), placement)
+    Permits permits = in.has(10) ? in.message(10, Permits::read) : Permits.NONE;
+    return new Roster(Map.of(), Set.of(), in.messages(3, Slice::read), placement, permits)
         .apply(new Command.Enrol(in.messages(1, Node::read), List.of(), in.strings(2)));
   }
 

@@ -517,7 +517,8 @@ final class Fleet {
         Duration.ofSeconds(6),
         Duration.ofSeconds(8),
         Duration.ofDays(7),
-        32 << 20);
+        32 << 20,
+        0);
   }
 
   Simulation sim() {

@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.replica.StagingAccount;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
@@ -18,7 +19,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +34,13 @@ final class SimSubscriber extends Member {
           0.5,
           16L << 20,
           CHECKPOINT_AFTER_BYTES,
-          256L << 20);
+          256L << 20,
+          Duration.ofSeconds(2));
 
   /** What its next process starts with. */
   TableSettings table = new TableSettings(1L << 30, Duration.ofSeconds(10));
 
+  Duration drainNotice = REPLICA.drainNotice();
   Observer observer = Observer.NONE;
   Slice slice = Slice.WHOLE;
 
@@ -103,8 +105,8 @@ final class SimSubscriber extends Member {
             table,
             BulkSettings.defaults(),
             fleet.streamSettings(),
-            REPLICA,
-            new AtomicLong(),
+            REPLICA.withDrainNotice(drainNotice),
+            new StagingAccount(1),
             attached == null ? Table::new : attached::openToWrite);
     Observer noted =
         verdicts.noting(

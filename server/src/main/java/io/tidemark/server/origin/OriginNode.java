@@ -115,7 +115,7 @@ public final class OriginNode implements RunningNode {
     var settings =
         new Origin.Settings(
             consensusOptions,
-            ControlSettings.of(options.logRetention(), options.waveInterval()),
+            options.control(),
             options.bulk().sharing(),
             StreamSettings.defaults().sharedBy(tableCount::get, Runtime.getRuntime().maxMemory()));
     origin = new Origin(loops, host.disk(), settings, opened);

@@ -1,5 +1,6 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.origin.consensus.ConsensusOptions;
@@ -21,6 +22,7 @@ import java.util.Set;
  * @param preferredLeader whether it asks for the lead whenever it is fit for it
  * @param maxDowntime the longest outage that a lone origin takes the word of a clock that is not
  *     synchronised for; zero if it is not given
+ * @param maxUnreadyPercent see {@link ControlSettings}
  */
 public record OriginOptions(
     Map<String, String> peers,
@@ -33,7 +35,8 @@ public record OriginOptions(
     BulkSettings bulk,
     boolean awaitRestore,
     boolean preferredLeader,
-    Duration maxDowntime) {
+    Duration maxDowntime,
+    double maxUnreadyPercent) {
   public static final Duration DEFAULT_LOG_RETENTION = Duration.ofDays(2);
   public static final Duration DEFAULT_WAVE_INTERVAL = Duration.ofSeconds(30);
 
@@ -49,7 +52,12 @@ public record OriginOptions(
         BulkSettings.defaults(),
         false,
         false,
-        Duration.ZERO);
+        Duration.ZERO,
+        0);
+  }
+
+  ControlSettings control() {
+    return ControlSettings.of(logRetention, waveInterval).withMaxUnready(maxUnreadyPercent);
   }
 
   /** A machine that serves only itself has no other clock to be wrong against. */
@@ -71,6 +79,7 @@ public record OriginOptions(
         bulk,
         awaitRestore,
         preferredLeader,
-        maxDowntime);
+        maxDowntime,
+        maxUnreadyPercent);
   }
 }

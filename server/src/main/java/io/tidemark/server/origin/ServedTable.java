@@ -157,7 +157,7 @@ final class ServedTable {
                 consensus.lacksTime()
                     ? "a clock that it can trust"
                     : Optional.ofNullable(seeds.awaited()).orElseGet(withholder::awaited),
-            ControlSettings.of(options.logRetention(), options.waveInterval()),
+            options.control(),
             new StatusAssembler.Subject(
                 table == null ? TableName.DEFAULT : table.name(),
                 takesBuilds,

@@ -81,11 +81,17 @@ record Census(
         && survey.nowNanos() - last.heardNanos() < USUAL_RESTART.toNanos();
   }
 
-  /** Whether it is loading as any new process does: not for long, nor over and over. */
+  /**
+   * Whether it is loading as any new process does: not for long, nor over and over. Or else it has
+   * a permit, which says when it is late.
+   */
   boolean isStarting(Member member) {
     Sighting sighting = survey.sightings().get(member.name());
     if (sighting == null || !member.state().equals("loading") || !member.problems().isEmpty()) {
       return false;
+    }
+    if (roster.permits().isHeldBy(member.name())) {
+      return true;
     }
     Restarts restarts = sighting.restarts();
     return (restarts == null || restarts.alone())

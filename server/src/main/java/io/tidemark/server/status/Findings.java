@@ -88,6 +88,14 @@ final class Findings {
         "live, but reporting a problem");
   }
 
+  void lateFromDrain(List<Member> subscribers, List<String> late) {
+    some(
+        "subscriber",
+        subscribers,
+        host -> late.contains(host.name()),
+        "late back from a drain, which keeps others from their refresh (mend or forget them)");
+  }
+
   /** Names each slice for some of whose keys no host is known to answer. */
   void slices(Roster roster, List<Member> subscribers) {
     Groups served =

@@ -184,6 +184,7 @@ public record StatusAssembler(
     verdict.missedTables(callers.missedTables(), query.visible());
     verdict.members("relay", relays, census::isStarting);
     verdict.members("subscriber", subscribers, census::isStarting);
+    verdict.lateFromDrain(subscribers, control.roster().permits().late(wallMillis.getAsLong()));
 
     verdict.leftBehind(
         subscribers,

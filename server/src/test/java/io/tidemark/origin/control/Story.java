@@ -69,6 +69,12 @@ public final class Story implements Clock {
     public final Set<Long> served = new TreeSet<>();
     long rejected = Health.NONE;
 
+    /** For how long it must drain to take a version; null if it has room for two. */
+    Duration drains;
+
+    long drainRequest;
+    Duration drained = Duration.ZERO;
+
     /** How long it takes to stage a version, and how long it has been at the one going out. */
     Duration staging = Duration.ZERO;
 
@@ -100,6 +106,7 @@ public final class Story implements Clock {
   private List<Decider> deciders = List.of();
   private long millis = 1_000_000;
   private long manifests;
+  private long drainRequests;
 
   public Story(int subscribers) {
     this(subscribers, SETTINGS);
@@ -145,7 +152,8 @@ public final class Story implements Clock {
             at -> headByMillis.floorEntry(at).getValue(),
             _ -> true,
             _ -> OptionalLong.of(0),
-            state::catalogHistory);
+            state::catalogHistory,
+ state::features);
   }
 
   public void apply(Command command) {
@@ -286,6 +294,21 @@ public final class Story implements Clock {
     }
   }
 
+  private boolean hasDrained(Actor actor, long wanted) {
+    if (wanted <= actor.version || actor.drained.compareTo(actor.drains) >= 0) {
+      actor.drainRequest = 0;
+      actor.drained = Duration.ZERO;
+      actor.state = State.LIVE;
+      return true;
+    } else if (actor.drainRequest == 0) {
+      actor.drainRequest = ++drainRequests;
+    } else if (catalog().permits().contains(actor.drainRequest)) {
+      actor.state = State.LOADING;
+      actor.drained = actor.drained.plusMillis(STEP_MILLIS);
+    }
+    return false;
+  }
+
   private Report act(Actor actor) {
     String name = actor.node.name();
     if (!actor.stuck && catalog().adopts(name)) {
@@ -296,6 +319,9 @@ public final class Story implements Clock {
     boolean stages = wanted > actor.version || (rollout != null && rollout.stages(name));
     actor.staged = stages ? actor.staged.plusMillis(STEP_MILLIS) : Duration.ZERO;
     boolean ready = actor.staged.compareTo(actor.staging) >= 0 && millis >= actor.downloadedMillis;
+    if (actor.drains != null) {
+      ready = hasDrained(actor, wanted);
+    }
     if (wanted == actor.vetoes) {
       actor.rejected = wanted;
     } else if (ready && !actor.stuck && actor.logId.equals(LOG) && wanted > actor.version) {
@@ -322,7 +348,8 @@ public final class Story implements Clock {
             List.of(),
             actor.history,
             Point.NONE,
-            actor.memory);
+            actor.memory,
+            actor.drainRequest);
     return new Report(
         actor.node,
         actor.place,

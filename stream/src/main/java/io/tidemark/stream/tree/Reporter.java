@@ -97,6 +97,7 @@ final class Reporter {
         || is.state() != was.state()
         || is.version() != was.version()
         || is.downloaded() != was.downloaded()
-        || is.rejected() != was.rejected();
+        || is.rejected() != was.rejected()
+        || is.drainRequest() != was.drainRequest();
   }
 }

@@ -1,0 +1,45 @@
+package io.tidemark.origin.control;
+
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import io.tidemark.stream.Report;
+
+/**
+ * One host's leave to be unready while it loads a version in the place of its rows.
+ *
+ * @param request see {@link io.tidemark.core.Health#drainRequest}
+ * @param incarnation that of the report which asked, as is the sequence
+ */
+public record Permit(
+    String host, long request, long incarnation, long sequence, long grantedMillis) {
+  static Permit answering(String host, Report asking, long nowMillis) {
+    return new Permit(
+        host,
+        asking.health().drainRequest(),
+        asking.incarnation(),
+        asking.sequence(),
+        nowMillis);
+  }
+
+  /** A host that asks anew, as after a restart, goes on in the place that it has. */
+  Permit renewedBy(Report later) {
+    long asked = later.health().drainRequest();
+    return asked == 0 || asked == request ? this : answering(host, later, grantedMillis);
+  }
+
+  /** Whether the host said this after it asked. A new leader may hold only an earlier report. */
+  boolean precedes(Report report) {
+    return report.incarnation() == incarnation
+        ? report.sequence() > sequence
+        : report.incarnation() > incarnation;
+  }
+
+  void write(FieldWriter out) {
+    out.string(1, host).fixed(2, request).fixed(3, incarnation).uint(4, sequence);
+    out.uint(5, grantedMillis);
+  }
+
+  static Permit read(FieldReader in) {
+    return new Permit(in.string(1), in.fixed(2), in.fixed(3), in.uint(4), in.uint(5));
+  }
+}

@@ -1,0 +1,174 @@
+package io.tidemark.origin.control;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.status.FleetStatus;
+import io.tidemark.core.Features;
+import io.tidemark.core.Health.State;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
+import io.tidemark.origin.control.Story.Actor;
+import io.tidemark.server.status.StatusAssembler;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DrainTest {
+  private Story story = new Story(0);
+
+  @ParameterizedTest(name = "--max-unready {0}, {1} s each: {2} of 100")
+  @CsvSource({"0, 20, 2", "0, 200, 5", "0, 500, 10", "25, 20, 25", "0.1, 5, 1"})
+  void soManyAreAwayAtOnceAndTheVersionGoesLiveOnlyAfterTheLast(
+      double percent, int seconds, int most) {
+    story = new Story(100, Story.SETTINGS.withMaxUnready(percent));
+    long version = start(ofSeconds(seconds));
+    int peak = 0;
+    for (int step = 0; step < 10_000 && story.catalog().live() != version; step++) {
+      story.run(ofSeconds(1));
+      peak = Math.max(peak, away().size());
+      if (step % 97 == 96) {
+        story.newLeader();
+      }
+    }
+    assertThat(peak).isEqualTo(most);
+    assertThat(story.catalog().live()).isEqualTo(version);
+    assertThat(story.everServed(version)).hasSize(100);
+  }
+
+  @Test
+  void eachSliceInEachZoneHasAPlaceOfItsOwn() {
+    for (int i = 0; i < 12; i++) {
+      var node = new Node("sub-" + i, Role.SUBSCRIBER, "z" + i % 2, "", "");
+      story.actors.put(node.name(), new Actor(node.holding(new Slice(i % 4 / 2, 2))));
+    }
+    prepare(ofSeconds(30));
+    story.publish(new Terms("", 0, false, true));
+    story.run(ofSeconds(10));
+
+    assertThat(away()).hasSize(4);
+    assertThat(away().stream().map(host -> host.node.zone() + host.node.slice()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void noneIsGivenBeforeEveryNodeIsUpgraded() {
+    story = new Story(3);
+    story.refresh();
+    story.actors.values().forEach(host -> host.drains = ofSeconds(5));
+    story.publish();
+    story.run(ofMinutes(1));
+    assertThat(story.control().roster().permits()).isEqualTo(Permits.NONE);
+  }
+
+  @Test
+  void aSilentHostIsNamedAndKeepsItsPlaceForTenMinutes() {
+    Actor lost = loseOneOf(10);
+    story.run(ofMinutes(9));
+    assertThat(away()).containsExactly(lost);
+    assertThat(problems()).anyMatch(text -> text.matches(".*late back.*" + lost.node.name()));
+
+    story.run(ofSeconds(70));
+    assertThat(away()).hasSize(2);
+  }
+
+  @Test
+  void forgettingItFreesItsPlaceAtOnce() {
+    Actor lost = loseOneOf(10);
+    story.run(ofSeconds(10));
+    story.apply(new Command.Enrol(List.of(), List.of(lost.node.name()), List.of()));
+    story.run(ofSeconds(3));
+    assertThat(away()).hasSize(2);
+  }
+
+  @Test
+  void anOrdinaryDrainIsNoProblem() {
+    story = new Story(10);
+    story.run(ofMinutes(11));
+    long version = start(ofSeconds(20));
+    story.runUntil(() -> {
+      assertThat(problems()).isEmpty();
+      return story.catalog().live() == version;
+    });
+  }
+
+  @Test
+  void aRolloutHaltsIfDrainedHostsKeepFailingToReturn() {
+    story = new Story(10);
+    prepare(ofSeconds(20));
+    long version = story.publish(new Terms("", 0, false, true));
+    story.run(ofSeconds(5));
+    for (int second = 0; second < 1900 && story.control().rollingVersion() == version; second++) {
+      away().forEach(host -> host.silent = true);
+      story.run(ofSeconds(1));
+    }
+    assertThat(story.version(version).note()).contains("keep failing to return");
+    assertThat(away()).hasSize(3);
+  }
+
+  @Test
+  void aPausedRolloutTakesNoFurtherHostAway() {
+    story = new Story(10);
+    prepare(ofSeconds(20));
+    long version = story.publish(new Terms("", 0, false, true));
+    story.runUntil(() -> !away().isEmpty());
+    story.apply(new Command.Steer(version, true));
+    story.run(ofMinutes(2));
+    assertThat(story.everServed(version)).hasSize(1);
+    assertThat(away()).isEmpty();
+  }
+
+  @Test
+  void neitherAnOldReportNorAnOldDecisionFreesAPlace() {
+    story = new Story(2);
+    prepare(ofSeconds(20));
+    var before = List.copyOf(story.watch.survey().heard(Role.SUBSCRIBER));
+    story.publish(new Terms("", 0, false, true));
+    story.runUntil(() -> !away().isEmpty());
+    Permits given = story.control().roster().permits();
+
+    away().getFirst().silent = true;
+    story.newLeader();
+    story.watch.hear(before);
+    story.apply(new Command.SetPermits(new Permits(given.serial(), List.of(), 0, 0, 0)));
+    story.run(ofSeconds(10));
+    assertThat(story.control().roster().permits()).isEqualTo(given);
+  }
+
+  private Actor loseOneOf(int hosts) {
+    story = new Story(hosts);
+    long version = start(ofSeconds(20));
+    story.runUntil(() -> story.everServed(version).size() == 2 && !away().isEmpty());
+    Actor lost = away().getFirst();
+    lost.silent = true;
+    return lost;
+  }
+
+  private long start(Duration away) {
+    prepare(away);
+    return story.publish();
+  }
+
+  private void prepare(Duration away) {
+    story.apply(new Command.EnableFeature(Features.RELEASE_5));
+    story.refresh();
+    story.run(ofSeconds(2));
+    story.actors.values().forEach(host -> host.drains = away);
+  }
+
+  private List<Actor> away() {
+    return story.actors.values().stream().filter(host -> host.state == State.LOADING).toList();
+  }
+
+  private List<String> problems() {
+    var query = new StatusAssembler.Query(10, ofDays(1), ofDays(1));
+    return story.observer().status(query).orElseThrow().problems().stream()
+        .map(FleetStatus.Problem::text)
+        .toList();
+  }
+}

@@ -65,20 +65,19 @@ final class Outcomes {
     }
   }
 
-  /** On a host that may drain, the first try beside the table is no failure. It shows the way. */
+  /** On a host that may drain, a delta or a first snapshot that lacks room only shows the way. */
   private void cramped(Step step, Staging.Cramped cramped) {
     boolean snapshot = step.kind() == Step.Kind.SNAPSHOT;
     boolean leadsToDrain =
         cramped.tried()
             && drain.isAllowed()
-            && (snapshot || step.kind() == Step.Kind.DELTA)
+            && (snapshot ? !failedBeside(step) : step.kind() == Step.Kind.DELTA)
             && table.loaded()
             && !parts.state().emptied()
-            && step.version() != table.version()
-            && !failedBeside(step);
+            && step.version() != table.version();
     tooLarge.add(step.version());
     repairCrowdedOut |= step.kind() == Step.Kind.REPAIR;
-    if (leadsToDrain || (snapshot && cramped.tried())) {
+    if (snapshot && cramped.tried()) {
       crowdedOut.put(step.version(), table.memoryCapBytes());
     }
     if (!leadsToDrain) {

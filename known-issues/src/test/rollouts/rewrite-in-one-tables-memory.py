@@ -26,7 +26,9 @@ def publish(label):
 def write():
     seq = 1
     while not over.wait(0.05):
-        changes = [{"op": "increment", "key": f"u{int(ROWS ** random.random()) - 1}", "name": "n", "by": 1} for _ in range(99)]
+        changes = [
+            {"op": "increment", "key": f"u{int(ROWS ** random.random()) - 1}", "name": "n", "by": 1} for _ in range(99)
+        ]
         changes.append({"op": "increment", "key": "writes", "name": "n", "by": 1})
         while call(BASE, "/v1/changes", {"writer": "w", "seq": seq, "changes": changes})[0] != 200:
             time.sleep(0.1)
@@ -57,7 +59,9 @@ def main():
     probe.terminate()
     probe.wait()
     flags = ["--memory-cap", int(1.2 * table), "--drain-notice", f"{NOTICE}s"]
-    hosts = [node("subscriber", f"s{i}", port, *flags, *["--share", SHM / str(i)] * (i % 2)) for i, port in enumerate(PORTS)]
+    hosts = [
+        node("subscriber", f"s{i}", port, *flags, *["--share", SHM / str(i)] * (i % 2)) for i, port in enumerate(PORTS)
+    ]
     must("the hosts", lambda: all(call(port, "/readyz")[0] == 200 for port in PORTS), 300)
     seen = {port: [] for port in PORTS}
     threads = [threading.Thread(target=watch, args=(port, seen[port]), daemon=True) for port in PORTS]

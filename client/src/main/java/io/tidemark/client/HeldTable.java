@@ -2,8 +2,6 @@ package io.tidemark.client;
 
 import static io.tidemark.client.Supervisor.LEAVE_TIME;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.time.Duration;
 import io.tidemark.client.watch.WatchSource;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
@@ -22,6 +20,7 @@ import io.tidemark.store.Scan;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;

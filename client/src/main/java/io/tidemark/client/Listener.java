@@ -1,8 +1,8 @@
 package io.tidemark.client;
 
-import java.time.Duration;
 import io.tidemark.core.Change;
 import io.tidemark.core.Health;
+import java.time.Duration;
 import java.util.List;
 
 /**

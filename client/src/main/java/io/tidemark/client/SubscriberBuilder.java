@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.replica.StagingAccount;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.client.http.KnownOrigins;
@@ -13,6 +12,7 @@ import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.replica.ReplicaSettings;
+import io.tidemark.replica.StagingAccount;
 import io.tidemark.replica.Subscription;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;

@@ -211,7 +211,7 @@ final class Samples {
         history(),
         point(),
         random.nextBoolean() ? new MemoryUse(position(), position()) : null,
- anyLong());
+        anyLong());
   }
 
   Digest digest() {

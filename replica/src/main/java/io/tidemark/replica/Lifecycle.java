@@ -1,9 +1,9 @@
 package io.tidemark.replica;
 
-import io.tidemark.replica.TableState.Draining;
 import io.tidemark.replica.Damage.Mismatch;
 import io.tidemark.replica.TableState.CatchingUp;
 import io.tidemark.replica.TableState.Damaged;
+import io.tidemark.replica.TableState.Draining;
 import io.tidemark.replica.TableState.Emptied;
 import io.tidemark.replica.TableState.Loading;
 import io.tidemark.replica.TableState.Opening;
@@ -36,7 +36,10 @@ final class Lifecycle {
 
   /** The disk has been read. A table that has rows by now is a shared one that was taken over. */
   void opened() {
-    become(table.loaded() ? new CatchingUp(new Readers(false, true, false)) : new Loading(Damage.NONE));
+    become(
+        table.loaded()
+            ? new CatchingUp(new Readers(false, true, false))
+            : new Loading(Damage.NONE));
   }
 
   /** A checkpoint of only these shards is about to be loaded. A repair must bring the others. */

@@ -1,13 +1,13 @@
 package io.tidemark.replica;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.VersionId;
 import io.tidemark.store.Table;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -354,7 +354,9 @@ final class Planner {
 
   /** What is being loaded, in words; empty if nothing is. */
   String activity() {
-    return staging == null || !staging.released() || drain.isWaiting() ? "" : "loading " + staging.step().describe();
+    return staging == null || !staging.released() || drain.isWaiting()
+        ? ""
+        : "loading " + staging.step().describe();
   }
 
   /** The newest version whose chunks have all arrived. */

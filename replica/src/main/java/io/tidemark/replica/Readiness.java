@@ -7,8 +7,8 @@ import java.time.Duration;
 /**
  * Decides when a table whose version may be served starts to serve: once it has caught up, or has
  * all that relays hold which are cut off from the origins, or once no fresh source has been in
- * reach for a while. It then stays ready, or an outage would take every host out at once. Only
- * a {@link Drain} takes it away again.
+ * reach for a while. It then stays ready, or an outage would take every host out at once. Only a
+ * {@link Drain} takes it away again.
  */
 final class Readiness {
   /** Caught up means as fresh as Tidemark normally is, not merely short of being behind. */
@@ -23,7 +23,8 @@ final class Readiness {
   private long replayedThrough = -1;
   private long replayedAtNanos;
 
-  Readiness(ReplicaParts parts, Keeper keeper, Admission admission, Drain drain, Rebuilding rebuilding) {
+  Readiness(
+      ReplicaParts parts, Keeper keeper, Admission admission, Drain drain, Rebuilding rebuilding) {
     this.drain = drain;
     this.admission = admission;
     this.rebuilding = rebuilding;

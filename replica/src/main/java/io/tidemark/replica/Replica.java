@@ -106,7 +106,8 @@ public final class Replica {
     this.keeper = keeper.apply(parts);
     this.planner = new Planner(parts, this.keeper, target, this::onSwitch);
     this.rebuilding = new Rebuilding(env.clock(), settings.behindAfter(), errands);
-    this.readiness = new Readiness(parts, this.keeper, planner.admission(), planner.drain(), rebuilding);
+    this.readiness =
+        new Readiness(parts, this.keeper, planner.admission(), planner.drain(), rebuilding);
     this.standing =
         new ReplicaHealth(env.clock(), table, served.freshness(), settings.behindAfter());
     budget.lift(true);
@@ -257,7 +258,9 @@ public final class Replica {
       planner.plan(catalog, target);
     }
     noteProgress();
-    readiness.update(planner.switching() && !planner.drain().isWaiting(), catalog == null ? 0 : target.wanted(catalog));
+    readiness.update(
+        planner.switching() && !planner.drain().isWaiting(),
+        catalog == null ? 0 : target.wanted(catalog));
     // A host that serves less than its disk holds, for want of a source, may rebuild the rest
     // later.
     if (parts.state().admitted()

@@ -82,6 +82,12 @@ public record ReplicaSettings(
   public static ReplicaSettings defaults() {
     double cores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2.0, 0.8, 4);
     return new ReplicaSettings(
-        Duration.ofSeconds(5), Duration.ofSeconds(30), cores, 4L << 20, 32L << 20, 256L << 20, Duration.ofSeconds(10));
+        Duration.ofSeconds(5),
+        Duration.ofSeconds(30),
+        cores,
+        4L << 20,
+        32L << 20,
+        256L << 20,
+        Duration.ofSeconds(10));
   }
 }

@@ -240,7 +240,8 @@ final class Room {
     if (back == WayBack.State.CLOSED || (!stored && (needsWayBack || (refreshes && moving)))) {
       return Answer.NO_WAY_BACK;
     }
-    // A checkpoint that starts meanwhile only delays the drop, or a busy host would never get there.
+    // A checkpoint that starts meanwhile only delays the drop, or a busy host would never get
+    // there.
     draining = back == WayBack.State.OPEN || drain.request() != 0;
     if (draining && drain.isComplete() && back == WayBack.State.OPEN) {
       draining = false;

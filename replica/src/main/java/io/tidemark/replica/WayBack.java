@@ -1,11 +1,12 @@
 package io.tidemark.replica;
 
-import java.time.Duration;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Footprint;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.VersionChain;
 import io.tidemark.store.Table;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +48,22 @@ final class WayBack {
 
   /** Has a checkpoint written if there is none that would do. */
   State prepare() {
-    if (keeper.checkpointOfTable() != null) {
+    if (checkpoint() != null) {
       return State.OPEN;
     }
     return keeper.checkpointSoon() ? State.COMING : State.CLOSED;
+  }
+
+  /** The disk's log always trails a table that moves, but the origins then have what it lacks. */
+  private @Nullable VersionChain checkpoint() {
+    Catalog catalog = parts.feed().catalog();
+    VersionChain kept = keeper.checkpointOf(table.version());
+    return kept != null
+            && catalog != null
+            && !parts.served().foreign()
+            && kept.snapshot().position() >= catalog.logAfter()
+        ? kept
+        : keeper.checkpointOfTable();
   }
 
   /** Whether this snapshot could fit in the table's place, by its size and by earlier tries. */
@@ -67,7 +80,7 @@ final class WayBack {
 
   /** The step that restores the dropped table; null if none is due. */
   @Nullable Step step() {
-    VersionChain kept = due ? keeper.checkpointOfTable() : null;
+    VersionChain kept = due ? checkpoint() : null;
     taken =
         kept == null
             ? null
@@ -92,7 +105,8 @@ final class WayBack {
   void ended(Staging staging, Staging.End end) {
     if (end instanceof Staging.Switched || staging.step().equals(taken)) {
       due = false;
-    } else if (parts.state().emptied() && (end instanceof Staging.Vetoed || end instanceof Staging.Unsound)) {
+    } else if (parts.state().emptied()
+        && (end instanceof Staging.Vetoed || end instanceof Staging.Unsound)) {
       due = true;
     } else if (parts.state().emptied()
         && end instanceof Staging.Cramped

@@ -2,7 +2,6 @@ package io.tidemark.replica;
 
 import static java.time.Duration.ofSeconds;
 
-import java.util.List;
 import io.tidemark.core.Groups;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Env;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 

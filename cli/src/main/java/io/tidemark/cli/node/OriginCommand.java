@@ -201,7 +201,9 @@ public final class OriginCommand extends NodeCommand {
       return DEFAULTS.maxUnreadyPercent();
     }
     double percent =
-        maxUnready.matches("\\d+(\\.\\d+)?%?") ? Double.parseDouble(maxUnready.replace("%", "")) : 0;
+        maxUnready.matches("\\d+(\\.\\d+)?%?")
+            ? Double.parseDouble(maxUnready.replace("%", ""))
+            : 0;
     if (percent <= 0 || percent > 100) {
       throw usage("--max-unready must be a percentage above 0, and at most 100");
     }

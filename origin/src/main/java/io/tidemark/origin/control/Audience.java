@@ -1,15 +1,15 @@
 package io.tidemark.origin.control;
 
-import java.util.Objects;
-import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
+import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;

@@ -27,11 +27,23 @@ public record ControlSettings(
     Duration patience =
         Collections.max(List.of(Duration.ofMinutes(2), waveInterval.multipliedBy(10)));
     return new ControlSettings(
-        logRetention, waveInterval, patience, Duration.ofSeconds(30), Duration.ofDays(7), 32 << 20, 0);
+        logRetention,
+        waveInterval,
+        patience,
+        Duration.ofSeconds(30),
+        Duration.ofDays(7),
+        32 << 20,
+        0);
   }
 
   public ControlSettings withMaxUnready(double percent) {
     return new ControlSettings(
-        logRetention, waveInterval, patience, relaySilence, rosterExpiry, snapshotFloorBytes, percent);
+        logRetention,
+        waveInterval,
+        patience,
+        relaySilence,
+        rosterExpiry,
+        snapshotFloorBytes,
+        percent);
   }
 }

@@ -44,7 +44,13 @@ public final class DeciderRunner {
     this.fresh =
         () ->
             Decider.all(
-                settings, wallMillis, positionAt, isWhole, anomalies, state::catalogHistory, state::features);
+                settings,
+                wallMillis,
+                positionAt,
+                isWhole,
+                anomalies,
+                state::catalogHistory,
+                state::features);
   }
 
   /** Makes the decisions that are due. They may read the disk, so this is not for a loop. */

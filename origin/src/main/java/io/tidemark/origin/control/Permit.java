@@ -14,11 +14,7 @@ public record Permit(
     String host, long request, long incarnation, long sequence, long grantedMillis) {
   static Permit answering(String host, Report asking, long nowMillis) {
     return new Permit(
-        host,
-        asking.health().drainRequest(),
-        asking.incarnation(),
-        asking.sequence(),
-        nowMillis);
+        host, asking.health().drainRequest(), asking.incarnation(), asking.sequence(), nowMillis);
   }
 
   /** A host that asks anew, as after a restart, goes on in the place that it has. */

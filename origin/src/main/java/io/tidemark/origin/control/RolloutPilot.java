@@ -1,11 +1,10 @@
 package io.tidemark.origin.control;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.MemoryUse;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
+import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Node;
 import io.tidemark.core.Point;
 import io.tidemark.core.Rendezvous;
@@ -27,6 +26,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -31,14 +31,19 @@ import java.util.stream.Stream;
  * @param permits of nodes that count
  */
 public record Roster(
-    Map<String, Node> nodes, Set<String> benched, List<Slice> slices, Placement placement, Permits permits) {
+    Map<String, Node> nodes,
+    Set<String> benched,
+    List<Slice> slices,
+    Placement placement,
+    Permits permits) {
   /** Five times the largest fleet designed for, so that a flood of names cannot fill the heap. */
   public static final int MAX_NODES = 100_000;
 
   /** Keeps one Raft entry small enough not to delay the writes behind it. */
   public static final int MAX_PER_ENTRY = 2_000;
 
-  static final Roster EMPTY = new Roster(Map.of(), Set.of(), List.of(), Placement.NONE, Permits.NONE);
+  static final Roster EMPTY =
+      new Roster(Map.of(), Set.of(), List.of(), Placement.NONE, Permits.NONE);
 
   public List<Node> nodes(Role role) {
     return nodes.values().stream().filter(node -> node.role() == role).toList();

@@ -65,7 +65,8 @@ class AdoptionTest {
             List.of(),
             history,
             Point.NONE,
-            null, 0);
+            null,
+            0);
     var node = new Node(name, Role.SUBSCRIBER, "z", "", "").holding(slice);
     fleet.put(name, new Sighting(new Report(node, 0, 1, 1, NODE_INFO, health, "", 0, false), 0));
   }

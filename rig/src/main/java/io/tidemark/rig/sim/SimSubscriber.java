@@ -1,6 +1,5 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.replica.StagingAccount;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
@@ -10,6 +9,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.core.io.TableScope;
 import io.tidemark.replica.Observer;
 import io.tidemark.replica.ReplicaSettings;
+import io.tidemark.replica.StagingAccount;
 import io.tidemark.replica.Subscription;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;

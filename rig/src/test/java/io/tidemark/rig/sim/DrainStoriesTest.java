@@ -138,7 +138,8 @@ class DrainStoriesTest {
   }
 
   private OriginHost leader() {
-    Predicate<OriginHost> leads = origin -> origin.life() != null && origin.life().origin().consensus().isLeader();
+    Predicate<OriginHost> leads =
+        origin -> origin.life() != null && origin.life().origin().consensus().isLeader();
     until(() -> fleet.origins().stream().anyMatch(leads));
     return fleet.origins().stream().filter(leads).findFirst().orElseThrow();
   }

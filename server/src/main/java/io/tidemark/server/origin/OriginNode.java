@@ -23,7 +23,6 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
 import io.tidemark.origin.consensus.Downtime;
-import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.origin.member.Chores;

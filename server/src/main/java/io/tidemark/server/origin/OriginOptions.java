@@ -1,9 +1,9 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.origin.consensus.ConsensusOptions;
+import io.tidemark.origin.control.ControlSettings;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;

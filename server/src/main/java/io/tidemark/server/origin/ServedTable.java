@@ -20,7 +20,6 @@ import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.Control;
-import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.ErasureTimes;
 import io.tidemark.origin.control.FeatureGate;

@@ -41,7 +41,8 @@ class FleetCostBenchmark {
               _ -> 0,
               _ -> true,
               _ -> OptionalLong.of(0),
-              story.state::catalogHistory, story.state::features);
+              story.state::catalogHistory,
+              story.state::features);
       var everyone = new StatusAssembler.Query(size, Duration.ofDays(1), Duration.ofDays(1));
       Supplier<FleetStatus> status = () -> story.observer().status(everyone).orElseThrow();
       assertThat(status.get().totals().live()).isEqualTo(size);

@@ -30,7 +30,8 @@ class RosterTest {
             Story.INTERVAL,
             Story.INTERVAL,
             Duration.ofMinutes(9),
-            0, 0);
+            0,
+            0);
     var keeper = new RosterKeeper(hasty);
     assertThat(keeper.decide(story.control(), Story.LOG, story.watch.survey())).isEmpty();
 

@@ -153,7 +153,7 @@ public final class Story implements Clock {
             _ -> true,
             _ -> OptionalLong.of(0),
             state::catalogHistory,
- state::features);
+            state::features);
   }
 
   public void apply(Command command) {

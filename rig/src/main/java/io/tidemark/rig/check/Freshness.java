@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Fleet freshness: for each change, the time from when it was due to be sent until 99% and 100% of
@@ -76,6 +77,22 @@ public final class Freshness {
         windows.merge(second, window, Window::worse);
       }
     }
+  }
+
+  /** How long each live subscriber took to show each of about a thousand evenly spread changes. */
+  public static long[] sampledWaitsMicros(History history, SavedLog log) {
+    long[] due = log.dueMicros();
+    var waits = LongStream.builder();
+    for (Trace trace : history.subscribers()) {
+      var viewer = new Viewer(trace, history, due);
+      for (int position = 1; position < due.length; position += due.length / 1009 + 1) {
+        long shown = viewer.showed(position, due[position]);
+        if (shown != Viewer.NOT_LIVE) {
+          waits.add(shown - due[position]);
+        }
+      }
+    }
+    return waits.build().toArray();
   }
 
   /** The index, among this many sorted times, of the one by which 99% were done. */

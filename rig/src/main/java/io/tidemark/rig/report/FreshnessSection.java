@@ -3,6 +3,7 @@ package io.tidemark.rig.report;
 import io.tidemark.rig.check.Evidence;
 import io.tidemark.rig.check.Freshness;
 import io.tidemark.rig.check.Freshness.Window;
+import io.tidemark.rig.history.Event.Read;
 import io.tidemark.rig.history.History;
 import io.tidemark.rig.history.Outage;
 import java.io.PrintStream;
@@ -34,6 +35,9 @@ final class FreshnessSection {
           "  %s of %s at %.1f s%n",
           outage.kind(), outage.node(), (outage.fromMicros() - start) / 1e6);
     }
+    printSingle(
+        "change, to one host", Freshness.sampledWaitsMicros(history, evidence.model().log()), out);
+    printSingle("read", history.all(Read.class).stream().mapToLong(Read::tookMicros).toArray(), out);
     if (!windows.isEmpty()) {
       figures.put("fresh99_ms", millis(windows.values(), Window::p99Micros, 1));
       figures.put("fresh100_ms", millis(windows.values(), Window::p100Micros, 1));
@@ -52,6 +56,14 @@ final class FreshnessSection {
       chart.add("99%", (double) window.second(), window.p99Micros() / 1e3);
     }
     return chart;
+  }
+
+  private static void printSingle(String what, long[] micros, PrintStream out) {
+    if (micros.length > 0) {
+      out.printf(
+          "  One %s: typically %.3f ms; the slowest 1%% over %.3f ms%n",
+          what, Freshness.quantile(micros, 0.5) / 1e3, Freshness.quantile(micros, 0.99) / 1e3);
+    }
   }
 
   private static void printRow(

@@ -43,6 +43,7 @@ final class RefreshSection {
       }
       long until = i + 1 < builds.size() ? builds.get(i + 1).startedMicros() : Long.MAX_VALUE;
       printBytes(history, build.startedMicros(), until, key, out, figures);
+      TimeSection.print(history, build, out);
       long start = history.run().micros();
       chart.add("version " + build.version(), (build.micros() - start) / 1e6, 0);
       for (int done = 0; done < switches.length; done++) {

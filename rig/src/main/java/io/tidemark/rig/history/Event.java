@@ -172,4 +172,7 @@ public sealed interface Event {
 
   /** Something that must happen did not, within a generous time. */
   record Stalled(long micros, String what) implements Event {}
+
+  /** This trace's {@link Visible} events give only the longest wait of each stretch. */
+  record Thinned(long micros) implements Event {}
 }

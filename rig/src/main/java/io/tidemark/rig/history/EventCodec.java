@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * such event, so most events take 6 to 16 bytes, and a thousand subscribers' files stay small.
  */
 final class EventCodec {
-  static final int FORMAT = 6;
+  static final int FORMAT = 7;
 
   private record Shape(Constructor<?> constructor, List<Method> components) {}
 

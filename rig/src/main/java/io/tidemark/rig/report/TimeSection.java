@@ -104,7 +104,8 @@ final class TimeSection {
     if (after.micros() < host.beganMicros()) {
       return Map.of(Use.ORIGINS, 1.0);
     } else if (before.micros() < host.fetchedMicros()) {
-      double link = mbit == 0 ? 0 : (after.bulkReceived() - before.bulkReceived()) * 8 / span / mbit;
+      double received = (after.bulkReceived() - before.bulkReceived()) * 8 / span;
+      double link = mbit == 0 ? 0 : Math.min(1, received / mbit);
       return Map.of(Use.LINK, link, Use.PEERS, 1 - link);
     } else if (after.micros() < build.micros()) {
       return Map.of(Use.COMMIT, 1.0);

@@ -80,14 +80,17 @@ public final class Freshness {
     }
   }
 
-  /** How long each live subscriber with an exact trace took to show each of about a thousand changes. */
+  /**
+   * How long each live subscriber with an exact trace took to show each of about a thousand
+   * changes.
+   */
   public static long[] sampledWaitsMicros(History history, SavedLog log) {
     long[] due = log.dueMicros();
     var waits = LongStream.builder();
     for (Trace trace : history.subscribers()) {
       if (!trace.all(Thinned.class).isEmpty()) {
- continue;
-}
+        continue;
+      }
       var viewer = new Viewer(trace, history, due);
       for (int position = 1; position < due.length; position += due.length / 1009 + 1) {
         long shown = viewer.showed(position, due[position]);

@@ -37,7 +37,8 @@ final class FreshnessSection {
     }
     printSingle(
         "change, to one host", Freshness.sampledWaitsMicros(history, evidence.model().log()), out);
-    printSingle("read", history.all(Read.class).stream().mapToLong(Read::tookMicros).toArray(), out);
+    printSingle(
+        "read", history.all(Read.class).stream().mapToLong(Read::tookMicros).toArray(), out);
     if (!windows.isEmpty()) {
       figures.put("fresh99_ms", millis(windows.values(), Window::p99Micros, 1));
       figures.put("fresh100_ms", millis(windows.values(), Window::p100Micros, 1));

@@ -119,14 +119,20 @@ final class TimeSection {
     List<Row> rows =
         List.of(
             new Row("download, s", host -> (host.fetchedMicros() - host.beganMicros()) / 1e6),
-            new Row("then to the switch, s", host -> (host.servedMicros() - host.fetchedMicros()) / 1e6),
+            new Row(
+                "then to the switch, s",
+                host -> (host.servedMicros() - host.fetchedMicros()) / 1e6),
             new Row("processor, s", host -> host.rise(Usage::cpuMillis) / 1e3),
             new Row("received, MB", host -> host.rise(Usage::bulkReceived) / 1e6),
             new Row("sent, MB", host -> host.rise(Usage::bulkSent) / 1e6),
             new Row("its machine's cores busy, %", host -> host.mean(Shortage::busyPercent)),
             new Row("its machine's cores stolen, %", host -> host.mean(Shortage::stolenPercent)),
-            new Row("some thread there waits for the disk, %", host -> host.mean(Shortage::diskPercent)),
-            new Row("some thread there waits for memory, %", host -> host.mean(Shortage::memoryPercent)));
+            new Row(
+                "some thread there waits for the disk, %",
+                host -> host.mean(Shortage::diskPercent)),
+            new Row(
+                "some thread there waits for memory, %",
+                host -> host.mean(Shortage::memoryPercent)));
     out.printf("  %-52s %11s %11s%n", "a host's means", "first 90%", "last 10%");
     for (Row row : rows) {
       out.printf(

@@ -42,6 +42,15 @@ The price is that removing something which expires before the publish can count 
 - Comparing an hourly row at the publish looked equal to comparing it at the cut, as the log overwrites the difference anyway. It is not: the edit also keeps a row that the nightly leaves out. Now any row that the log has touched is compared at the cut. That costs a busy table's hourly build a reading of those rows from the stored chain.
 - Deleting the guesses raised the refusals for want of a snapshot to 9 of 33 builds by offsets. The search for one had skipped rollbacks, whose chain outlasts that of the build they restore, and all versions before a cut that lay after the offsets. With those it was 4 of 25, in a test whose offsets often lag by several versions.
 
+## What the origins cannot know
+
+**An hourly deletion with no past.** If no stored version shows the rows at an hourly stamp, they are compared at the publish. A row that the job dropped as expired, and that the log then wrote anew, passed for deleted, and lost the nightly's tags.
+That is now refused, but only if every lasting tag of the row came from the log. Refusing every such build would stop hourly jobs by offsets whenever a snapshot fell between their stamp and publish.
+
+**An hourly build of 0.4.1.** Its record names the tags that it edited, and not how. Take a nightly row with no other tags. In one run the hourly build set the tag with a deadline, which has passed, and the merged row should be absent.
+In the other it removed the tag, and the row should be empty. Once the tag is swept and that version's chain is gone, the record, the log and the live row are the same in both, if the live row has another tag.
+To refuse would fail the first nightly build after an upgrade, for a row that has no tags either way. So this stays in the known issues.
+
 ## The test
 
 `SeamModelTest` plays seeded stories on the real build code. Its model rewrites history as each job means it, and never looks at how builds are merged. It does not tell an empty row from an absent one, which `HourlyEditsTest` covers.

@@ -53,6 +53,10 @@ A broker that is cut off is fenced, and cannot win until an epoch has passed wit
 - The last replica in sync can lose records in a power cut that a job read and the connector never saw. That counts as clean.
 - A source's first check looks back 48 hours, whatever the log's retention. It goes by the records' timestamps, so it misses an election among records that carry older ones.
 
+No rule closes the last of these. In one run a topic is a month old, had a clean election three weeks ago, and a job reads it today. In the other, a backfill wrote records with those same timestamps this morning, the job read some that an unclean election then lost, and others took their offsets.
+The stamp is the same, and so is all that Kafka answers: it keeps neither the time nor the kind of an election, and producers set the timestamps. To refuse both is to refuse the manual's warehouse job on every topic that has ever had a new leader.
+Only the job knows, and it says so by `leader_epochs`. The 48 hours are the assumption that a job publishes within the log's retention.
+
 `KafkaNightsTest` shows both sides on three real brokers.
 
 ## Eligible replicas

@@ -19,11 +19,16 @@
 
 **Cost.** A named load of a file makes about 15 more small requests; this was not timed. Loads with no name now use up hashes too. An old rotated file that is touched while the follower is down is a question.
 
-**What still goes unnoticed.**
+**What went unnoticed at first.**
 
-- Finished loads of 0.2.0 are in no backup, so a restored table does not doubt new names for them.
-- A late line in an untracked file in a subfolder is seen only with times of birth, and while a tracked file is there too.
-- A late line is missed if its file is then compressed by a tool that gives the result a new time, or on a file system with no times of birth.
+| Gap | Change | Dropped |
+|---|---|---|
+| Finished loads of 0.2.0 are in no backup | A backup has one bookmark that stands for them. An earlier backup gets it when it is read, unless its log has every epoch from position 0, and so began after 0.2.0 | Asking after every restore of an earlier backup |
+| A late line in a subfolder was seen only with times of birth, and beside a recorded file | Subfolders are searched every 2 s. With no births, whatever is no copy of a recorded file counts | Searching at every look: an archive can hold years |
+| A compressor hid a late line by giving its file a new time | A running follower holds the old plain files open, and sees one grow though it has lost its name. The note keeps a print of the last 16 files that left it, so at a start any other new compressed file asks | Asking about every one. `OldFilesTest` showed a daily `gzip -c` stopping a follower that restarts daily |
+| `--resume` read an old file again if it grew at a rotation, and its birth was unknown | A file whose name is older than all recorded ones must be moved away. No flag answers | Passing over it on `--resume`. Numbers can start over, and a real successor would be lost |
+
+A table that a release before 0.5.0 restored from a backup of 0.2.0 has a log of its own, and nothing shows where it came from. Its upgrade note still applies.
 
 **What an independent test changed.** Each of the first four doubled or skipped a line on real processes.
 

@@ -139,6 +139,13 @@ class EveryLateRequestNightsTest {
       run("sources retire f");
       assertThat(catchThrowable(() -> fed.call(proof))).hasMessageContaining("was retired");
       assertThat(fed.call(Call.get("/v1/feeds")).path("feeds")).isEmpty();
+
+      // As a running connector of release 0.4.1 does.
+      await()
+          .pollInterval(Duration.ofMillis(200))
+          .ignoreExceptions()
+          .until(() -> fed.call(proof).has("proved"));
+      assertThat(fed.call(Call.get("/v1/feeds")).path("feeds")).hasSize(1);
     }
   }
 

@@ -83,5 +83,17 @@ class KafkaTimestampsTest extends WithKafka {
     succeed("rollback", "--wait");
     begin("back");
     assertThat(ingest("back", "moment", "at").err()).contains(":iso");
+
+    // No column is recorded, as after an upgrade, a restore or a takeover.
+    Path cut = dir.resolve("cut");
+    succeed("cut", "--stamp", cut);
+    Files.writeString(
+        cut.resolve("rows.jsonl"),
+        "{\"key\": \"u\", \"tags\": {\"born\": \"2027-01-05T12:00:00Z\", \"left\": \"7\"}}");
+    succeed("publish", cut, "--force", "--wait");
+    begin("restored");
+    assertThat(ingest("restored", "born", "at").err()).contains("\"born\"", ":iso");
+    assertThat(source("restored-0").get("offset").asLong()).isEqualTo(-1);
+    assertThat(ingest("restored", "left", "at").code()).isZero();
   }
 }

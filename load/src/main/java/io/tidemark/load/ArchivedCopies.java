@@ -81,22 +81,33 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
   }
 
   /**
-   * The files there that are not known, and were written after one that followed them. The search
-   * is slow, so it is made only if a known file has left the folder too.
+   * Those of these files there that are not known, and may have been written after one that
+   * followed them. A compressed one has no birth to tell, so it counts unless it is a known one's.
    */
-  List<LogFile> writtenLate(List<TrackedFile> known, long horizonMillis) throws IOException {
-    if (known.stream().noneMatch(each -> each.file() == null && each.content() != null)) {
-      return List.of();
+  List<LogFile> writtenLate(List<LogFile> there, List<TrackedFile> known, long horizonMillis)
+      throws IOException, Ambiguity {
+    var late = new ArrayList<LogFile>();
+    for (LogFile file : there) {
+      boolean follows = false;
+      boolean isKnown = file.modifiedMillis() <= horizonMillis;
+      for (TrackedFile each : isKnown ? List.<TrackedFile>of() : known) {
+        FileOffset saved = each.saved();
+        long born = file.isPacked() ? 0 : file.id().bornMicros();
+        follows |= (born == 0 || born < saved.file().bornMicros()) && isLater(file, saved);
+        isKnown |= file.id().mayBe(saved.file()) || (born == 0 && isCopy(file, each));
+      }
+      if (follows && !isKnown) {
+        late.add(file);
+      }
     }
-    List<FileOffset> saved = known.stream().map(TrackedFile::saved).toList();
-    return folder.archived(0).stream()
-        .filter(file -> file.modifiedMillis() > horizonMillis)
-        .filter(file -> saved.stream().noneMatch(each -> file.id().mayBe(each.file())))
-        .filter(file ->
-            saved.stream()
-                .anyMatch(each ->
-                    file.id().bornMicros() < each.file().bornMicros() && isLater(file, each)))
-        .toList();
+    return late;
+  }
+
+  private boolean isCopy(LogFile file, TrackedFile of) throws IOException, Ambiguity {
+    return file.isPacked()
+        ? file.modifiedMillis() == of.saved().modifiedMillis()
+            || (file.isReadable() && file.unpacksTo(of.saved().size()) && open.of(file).holds(of.saved()))
+        : of.content() != null && of.content().startsWithAllOf(open.of(file));
   }
 
   /** Throws if a rotated file that is gone got more lines, and was then compressed there. */

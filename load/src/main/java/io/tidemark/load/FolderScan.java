@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -156,13 +155,9 @@ final class FolderScan {
             .anyMatch(old -> old.id().equals(file.id()) && old.size() < file.size());
   }
 
-  /**
-   * For one of the {@link #fresh}. Most compressors keep the time of the file that they replace,
-   * which then lies before their own file's birth.
-   */
+  /** For one of the {@link #fresh}. */
   boolean mayHaveGrownBeforePacking(LogFile file) {
     return file.isCompressed()
-        && file.modifiedMillis() < TimeUnit.MICROSECONDS.toMillis(file.id().bornMicros())
         && (previous == null
             || previous.namesakes(file).stream()
                 .anyMatch(old -> isOld(old) && !listing.has(old.id())));

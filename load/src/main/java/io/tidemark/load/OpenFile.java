@@ -171,7 +171,7 @@ final class OpenFile implements Closeable {
     return moved(start, offset, line);
   }
 
-  private long firstLine(long within) throws IOException {
+  long firstLine(long within) throws IOException {
     String head = head(within);
     int end = head.indexOf('\n');
     return hash(end < 0 ? head : head.substring(0, end));

@@ -40,9 +40,14 @@ final class Rotation {
   private final LogFolder folder;
   private final ArchivedCopies archived;
   private final OpenFiles open;
+  private final LateLines late;
   private final FolderScan scan;
   private final Interval interval;
   private final Choice choice;
+
+  /** Whether every file that was ever read is still recorded. */
+  private final boolean complete;
+
   private final List<TrackedFile> files;
   private final List<LogFile> fresh;
   private final @Nullable LogFile live;
@@ -58,14 +63,18 @@ final class Rotation {
   Rotation(
       LogFolder folder,
       OpenFiles open,
+      LateLines late,
       FolderScan scan,
       FileOffset saved,
       Interval interval,
-      Choice choice) {
+      Choice choice,
+      boolean complete) {
+    this.complete = complete;
     this.interval = interval;
     this.archived = new ArchivedCopies(folder, open);
     this.folder = folder;
     this.open = open;
+    this.late = late;
     this.scan = scan;
     this.saved = saved;
     this.choice = choice;
@@ -78,9 +87,15 @@ final class Rotation {
    * @param accepted files that an earlier plan had no room for
    * @param emptyIsNew whether the file at the path has had no whole line for too long to be an
    *     editor's
-   * @param complete whether every file that was ever read is still recorded
    */
-  Plan plan(long horizonMillis, Set<FileId> accepted, boolean emptyIsNew, boolean complete)
+  Plan plan(long horizonMillis, Set<FileId> accepted, boolean emptyIsNew)
+      throws IOException, Ambiguity {
+    Plan plan = planListed(horizonMillis, accepted, emptyIsNew);
+    requireAnswerAbout(late.grownAndGone());
+    return plan;
+  }
+
+  private Plan planListed(long horizonMillis, Set<FileId> accepted, boolean emptyIsNew)
       throws IOException, Ambiguity {
     recoverFinished();
     TrackedFile current = files.getLast();
@@ -96,9 +111,9 @@ final class Rotation {
     }
     if (rotated) {
       if (!complete) {
-        List<LogFile> late = earlierAmongFresh(accepted);
-        requireAnswerAbout(late);
-        fresh.removeAll(late);
+        List<LogFile> earlier = earlierAmongFresh(accepted);
+        requireAnswerAbout(earlier);
+        fresh.removeAll(earlier);
       }
       scan.requireOrder();
       doubtArchived();
@@ -114,12 +129,14 @@ final class Rotation {
       boolean behind = !withLines().isEmpty() || (live != null && live.size() > 0);
       return new Plan(files, horizonMillis, fresh, null, behind);
     }
-    List<LogFile> grown = complete ? List.of() : withLateLines(horizonMillis);
+    List<LogFile> there =
+        complete ? List.of() : archived.writtenLate(late.archived(), files, horizonMillis);
+    List<LogFile> grown = complete ? List.of() : withLateLines(there);
     requireAnswerAbout(grown);
     // The path has not changed hands, so none of these has had it since. An empty one may be a
     // copy that has only just begun.
     long horizon =
-        Stream.of(scan.unknown, grown, harmlessCopies(horizonMillis))
+        Stream.of(scan.unknown, grown, seenPacked(there), harmlessCopies(horizonMillis))
             .flatMap(List::stream)
             .filter(file -> file.size() > 0)
             .mapToLong(LogFile::modifiedMillis)
@@ -156,16 +173,51 @@ final class Rotation {
    * The files that are no longer recorded, and may have grown. A producer can hold only one that
    * had the path, and so is older than the one there.
    */
-  private List<LogFile> withLateLines(long horizonMillis) throws IOException {
+  private List<LogFile> withLateLines(List<LogFile> inSubfolders) throws IOException, Ambiguity {
     long liveBornMicros = Objects.requireNonNull(live).id().bornMicros();
     Stream<LogFile> plain =
         Stream.concat(
                 scan.unknown.stream().filter(scan::mayHaveGrown),
-                archived.writtenLate(files, horizonMillis).stream())
+                inSubfolders.stream())
             .filter(file -> !file.isPacked() && file.id().bornMicros() <= liveBornMicros);
-    return Stream.concat(plain, fresh.stream().filter(scan::mayHaveGrownBeforePacking))
-        .sorted(Comparator.comparing(LogFile::path))
-        .toList();
+    Stream<LogFile> packed =
+        Stream.concat(
+            fresh.stream().filter(scan::mayHaveGrownBeforePacking),
+            inSubfolders.stream().filter(file -> file.isCompressed() && !scan.isWatched()));
+    var grown = new ArrayList<>(plain.toList());
+    for (LogFile file : packed.toList()) {
+      if (!late.isAsReleased(file, open)) {
+        grown.add(file);
+      }
+    }
+    grown.sort(Comparator.comparing(LogFile::path));
+    return grown;
+  }
+
+  /** Those that were compressed under watch, and cannot be the copy from before a truncation. */
+  private List<LogFile> seenPacked(List<LogFile> inSubfolders) throws IOException, Ambiguity {
+    return !inSubfolders.isEmpty() && open.of(Objects.requireNonNull(live)).repeats(saved)
+        ? inSubfolders.stream().filter(LogFile::isCompressed).toList()
+        : List.of();
+  }
+
+  /** No flag answers for a file whose name is older than all that are recorded. */
+  private void requireNoneSavedAmong(List<LogFile> unread) throws Ambiguity {
+    List<LogFile> recorded =
+        scan.tracked.stream()
+            .flatMap(each -> Stream.ofNullable(each.file()))
+            .filter(file -> !file.rank().isEmpty())
+            .toList();
+    List<LogFile> suspects =
+        unread.stream()
+            .filter(file -> file.isPacked() || file.id().bornMicros() <= saved.file().bornMicros())
+            .filter(file -> RotationOrder.isBefore(file, recorded))
+            .toList();
+    if (!complete && !suspects.isEmpty()) {
+      throw new Ambiguity(
+          "%s may have grown, and by its name was rotated so long ago that nothing records how far it is saved. Make its producer reopen %s, and save any unsaved lines with `tidemark write --name NAME`. Then move it away, and follow again"
+              .formatted(suspects, folder.path));
+    }
   }
 
   /**
@@ -439,6 +491,7 @@ final class Rotation {
   private boolean ask(String event) throws IOException, Ambiguity {
     boolean holds = live != null && open.of(live).holds(saved);
     if (live != null && choice == Choice.AGAIN) {
+      requireNoneSavedAmong(withLines());
       doubts.clear();
       append(withLines());
       return true;
@@ -492,6 +545,7 @@ final class Rotation {
       between.removeLast(); // Its truncation may be still to come. The next plan sees to it.
     }
     if (!between.stream().allMatch(file -> accepted.contains(file.id())) && !isUnbroken()) {
+      requireNoneSavedAmong(between.stream().filter(file -> !accepted.contains(file.id())).toList());
       doubts.add("nothing records that %s ever had that path".formatted(between));
     }
     append(between);

@@ -118,6 +118,20 @@ final class RotationOrder {
     return isDated(file) && isDated(than) && RISING.compare(file, than) > 0;
   }
 
+  /** Whether its name puts it before all of these, which are in order. */
+  static boolean isBefore(LogFile file, List<LogFile> series) {
+    List<Integer> numbers = series.stream().map(RotationOrder::number).toList();
+    List<Integer> ordered = numbers.stream().distinct().sorted().toList();
+    boolean rising = numbers.size() > 1 && numbers.equals(ordered);
+    boolean falling = numbers.equals(ordered.reversed());
+    return !series.isEmpty() && series.stream()
+        .allMatch(each ->
+            isLaterDate(each, file)
+                || (number(file) >= 0
+                    && number(each) >= 0
+                    && (rising ? number(file) < number(each) : falling && number(file) > number(each))));
+  }
+
   /** The number in its name, or -1. */
   static int number(LogFile file) {
     return NUMBER.matcher(file.rank()).matches() ? Integer.parseInt(file.rank()) : -1;

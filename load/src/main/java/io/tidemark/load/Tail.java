@@ -62,6 +62,7 @@ final class Tail implements Closeable {
 
   private final LogFolder folder;
   private final OpenFiles open;
+  private final LateLines late;
   private final PathWatch watch;
   private final Store store;
   private final Consumer<String> progress;
@@ -106,6 +107,7 @@ final class Tail implements Closeable {
       LongSupplier nanos) {
     this.folder = folder;
     this.open = new OpenFiles(folder);
+    this.late = new LateLines(folder, state.released(), nanos);
     this.watch = new PathWatch();
     this.stored = state;
     this.choice = choice;
@@ -225,13 +227,13 @@ final class Tail implements Closeable {
     PathWatch.Counts events = watch.count(folder.paths(), !scan.isLive(scan.tracked.getLast()));
     var interval =
         new Rotation.Interval(recent, unexplained(events, scan.listing.live()), pending.hasBegun());
-    var rotation = new Rotation(folder, open, scan, files.getLast().saved(), interval, choice);
+    var rotation = new Rotation(folder, open, late, scan, files.getLast().saved(), interval, choice, complete);
     return new Look(
         startNanos,
         startMillis,
         events,
         scan,
-        rotation.plan(horizon, accepted, emptyIsNew, complete));
+        rotation.plan(horizon, accepted, emptyIsNew));
   }
 
   /** Covers the files beside a link's new target that were rotated before it led there. */
@@ -389,6 +391,9 @@ final class Tail implements Closeable {
       emptyIsNew = blank.hasLasted(live.id(), PATIENCE);
     }
     held().forEach(OpenFile::rewatch);
+    if (!complete && settled) {
+      late.settle(look.scan.unknown, horizonMillis);
+    }
   }
 
   /**
@@ -427,6 +432,7 @@ final class Tail implements Closeable {
       long millis = changedMillis.getOrDefault(each, each.saved().modifiedMillis());
       if ((each.isMissing() || spare > 0) && millis < limit) {
         all.remove(each);
+        late.release(each.saved());
         spare--;
         raised = TailState.raise(raised, millis);
       }
@@ -500,7 +506,7 @@ final class Tail implements Closeable {
   }
 
   private TailState state() {
-    return new TailState(files.stream().map(TrackedFile::saved).toList(), horizonMillis, complete);
+    return new TailState(files.stream().map(TrackedFile::saved).toList(), horizonMillis, complete, late.released());
   }
 
   private List<FileId> ids() {
@@ -513,7 +519,7 @@ final class Tail implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (watch) {
+    try (watch; late) {
       open.close();
     }
   }

@@ -1,5 +1,7 @@
 package io.tidemark.load;
 
+import java.util.stream.Collectors;
+import java.util.HexFormat;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -19,10 +21,17 @@ import org.jspecify.annotations.Nullable;
  * @param horizonMillis a rotated file that is not listed, and no later than this, has no line to
  *     save
  * @param complete whether every file that was ever read is listed
+ * @param released the {@link LateLines#print} of the last files that have left the list, the latest first
  */
-record TailState(List<FileOffset> files, long horizonMillis, boolean complete) {
+record TailState(List<FileOffset> files, long horizonMillis, boolean complete, List<Integer> released) {
+  TailState(List<FileOffset> files, long horizonMillis, boolean complete) {
+    this(files, horizonMillis, complete, List.of());
+  }
+
   /** As many as fit in a note. */
   static final int MAX_FILES = 12;
+
+  private static final int PRINT_CHARACTERS = 9;
 
   /** A time further ahead than this is wrong, and would hide the files that are still to come. */
   private static final Duration CLOCK_SKEW = Duration.ofSeconds(10);
@@ -73,7 +82,11 @@ record TailState(List<FileOffset> files, long horizonMillis, boolean complete) {
           to.varint(each.offset()).varint(each.line());
           to.i64(each.fingerprint()).i64(each.firstLine());
         });
-    return "3 " + Base64.getEncoder().encodeToString(out.toBytes());
+    String note = "3 " + Base64.getEncoder().encodeToString(out.toBytes());
+    // Release 0.4.1 passes over further words.
+    int room = (Bookmark.NOTE_BYTES - Bookmark.UNSURE.length() - note.length()) / PRINT_CHARACTERS;
+    return note
+        + released.stream().limit(Math.max(0, room)).map(" %08x"::formatted).collect(Collectors.joining());
   }
 
   /** Of a note that may be {@link Bookmark#UNSURE}. Null if no line is sure. */
@@ -87,12 +100,12 @@ record TailState(List<FileOffset> files, long horizonMillis, boolean complete) {
     return switch (field[0]) {
       case "1" -> FileNotes.fromRelease2(Arrays.stream(field).mapToLong(Long::parseLong).toArray());
       case "2" -> Decoder.whole(Base64.getDecoder().decode(field[1]), FileNotes::fromRelease3);
-      case "3" -> Decoder.whole(Base64.getDecoder().decode(field[1]), TailState::format3);
+      case "3" -> Decoder.whole(Base64.getDecoder().decode(field[1]), in -> format3(in, field));
       default -> throw new Failure("a newer release has followed this file; use that one");
     };
   }
 
-  private static TailState format3(Decoder in) {
+  private static TailState format3(Decoder in, String[] words) {
     boolean complete = in.bool();
     long horizon = in.varint();
     List<FileOffset> files =
@@ -106,6 +119,6 @@ record TailState(List<FileOffset> files, long horizonMillis, boolean complete) {
                 each.varint(),
                 each.i64(),
                 each.i64()));
-    return new TailState(files, horizon, complete);
+    return new TailState(files, horizon, complete, Arrays.stream(words).skip(2).map(HexFormat::fromHexDigits).toList());
   }
 }

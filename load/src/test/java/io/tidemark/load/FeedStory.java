@@ -40,6 +40,9 @@ abstract class FeedStory {
   int questions;
   boolean hasBirths = true;
 
+  /** A link to the feed, if that is what is followed. */
+  @Nullable Path followed;
+
   private long nanos;
   private long fileMillis = 1_700_000_000_000L;
 
@@ -76,7 +79,7 @@ abstract class FeedStory {
 
   private Tail started(Choice choice) throws IOException {
     if (tail == null) {
-      var folder = new LogFolder(feed, hasBirths);
+      var folder = new LogFolder(followed == null ? feed : followed, hasBirths);
       note = note == null ? TailState.start(folder).toNote() : note;
       tail = new Tail(folder, TailState.fromNote(note), choice, this::save, _ -> {}, () -> nanos);
     }

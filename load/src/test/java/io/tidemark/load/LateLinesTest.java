@@ -1,12 +1,12 @@
 package io.tidemark.load;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tidemark.core.Change;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,13 +48,13 @@ class LateLinesTest extends FeedStory {
     "'', false, false",
     "'', true, false",
     "old, false, true",
-    "old, true, true"
+    "old, true, true",
+    "old, false, false",
+    "old, true, false"
   })
   void aLateLineIsAQuestionAtEachStartUntilItIsAnswered(String into, boolean down, boolean births)
       throws IOException {
     hasBirths = births;
-    assumeThat(new LogFolder(feed).list().live())
-        .matches(live -> into.isEmpty() || live.id().bornMicros() != 0);
     Path first = rotateForAWeek(dir.resolve(into));
     if (down) {
       stop();
@@ -99,9 +99,81 @@ class LateLinesTest extends FeedStory {
     assertAllSavedOnce();
     stop();
     pack(dir.resolve("feed.jsonl-20270102"));
-    // Some compressors give the new file its own time.
-    Files.setLastModifiedTime(
-        pack(dir.resolve("feed.jsonl-20270103")), FileTime.from(Instant.now()));
+    packAnew(dir.resolve("feed.jsonl-20270103"), ".gz");
+    assertAllSavedOnce();
+  }
+
+  /** As a compressor that gives the new file its own time. */
+  private void packAnew(Path file, String ending) throws IOException {
+    stamp(Files.move(pack(file), Path.of(file + ending)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', .gz", "'', .zst", "old, .gz", "old, .zst"})
+  void norIsOneThatIsCompressedUnderWatchByAToolThatKeepsNoTime(String into, String ending)
+      throws IOException {
+    Path first = rotateForAWeek(dir.resolve(into));
+    append(feed, "more");
+    follow();
+    packAnew(first, ending);
+    assertAllSavedOnce();
+    stop();
+    assertAllSavedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', .gz, false", "'', .zst, false", "old, .gz, false", "old, .zst, false",
+    "'', .gz, true", "'', .zst, true", "old, .gz, true", "old, .zst, true"
+  })
+  void butALateLineBeforeSuchAToolIs(String into, String ending, boolean down) throws IOException {
+    Path first = rotateForAWeek(dir.resolve(into));
+    if (down) {
+      stop();
+    }
+    append(first, "late");
+    packAnew(first, ending);
+    assertAsks(first.toString(), "may have grown");
+    stop();
+    assertAsks(first.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneInASubfolderThatHasNoRecordedFile(boolean down) throws IOException {
+    Path first = rotateForAWeek(dir);
+    first = Files.move(first, Files.createDirectory(dir.resolve("old")).resolve(first.getFileName()));
+    assertAllSavedOnce();
+    if (down) {
+      stop();
+    }
+    append(first, "late");
+    assertAsks(first + "] may have grown");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"packed,false", "packed,true", "no births,false", "no births,true", "link,false", "link,true"})
+  void anOldFileThatGrowsAtARotationIsNotReadAgain(String how, boolean down) throws IOException {
+    hasBirths = !how.equals("no births");
+    Path link = Files.createSymbolicLink(Files.createDirectory(dir.resolve("at")).resolve("in"), feed);
+    if (how.equals("link")) {
+      followed = link;
+    }
+    Path first = rotateForAWeek(dir);
+    if (down) {
+      stop();
+    }
+    append(first, "late");
+    Path grown = how.equals("packed") ? pack(first) : first;
+    rename(dir.resolve("feed.jsonl-20270108"));
+    append(feed, "next");
+    assertAsks(first.toString(), "may have grown");
+
+    List<Change> before = List.copyOf(saved);
+    answer(Choice.RESUME);
+    assertThat(saved).isEqualTo(before);
+    Files.delete(grown);
+    saved.add(change("late"));
     assertAllSavedOnce();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.load;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +33,13 @@ class TailStateTest {
       assertThat(state.toNote()).as("seed " + seed).hasSizeLessThanOrEqualTo(Bookmark.NOTE_BYTES);
       assertThat(TailState.fromNote(state.toNote())).as("seed " + seed).isEqualTo(state);
     }
+  }
+
+  @Test
+  void soDoThePrintsOfReleasedFiles() {
+    var file = new FileOffset(new FileId(1, 2), false, 3, 4, 4, 1, 5, 6);
+    var state = new TailState(List.of(file), 7, false, List.of(-1, 0, Integer.MIN_VALUE));
+    assertThat(TailState.fromNote(state.toNote())).isEqualTo(state);
   }
 
   @Test

@@ -421,6 +421,11 @@ public final class Publication implements Closeable {
               "window_unknown",
               "the row %s has a counter of which the build lacks one increment and includes a later one, and the job's window is not the log's. So the origins cannot tell a correction from a late record. %s. Otherwise build from a cut, or to take the difference for a correction, add %s"
                   .formatted(row.key(), keep, Guess.WINDOW.flag()));
+      case DELETION ->
+          new RefusedException(
+              "expiry_unknown",
+              "the build deletes the row %s, which the log has written since the stamp, and the origins no longer have it as the job read it. So they cannot tell whether the job dropped it as expired, which would leave a nightly build's tags in it. Build again from a `cut --stamp`. If the job drops no expired rows, add --expired-by 0, or to take it for a deletion in any case, add %s"
+                  .formatted(row.key(), Guess.WINDOW.flag()));
       case EXPIRY ->
           new RefusedException(
               "expiry_unknown",

@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,6 +101,29 @@ class HourlyEditsTest extends ExpiringStory {
     expiredBy = says ? Long.valueOf(now + 5) : null;
     hourlyDeletion();
     assertThat(nightly(cap(2))).isEqualTo(cap(2));
+  }
+
+  @Test
+  void withoutItsPastTheDeletionOfARowThatWasWrittenAnewIsAQuestion()
+      throws IOException {
+    cutAfter(count(5, 5));
+    now += 10;
+    write(Change.setTags("u", Map.of("new", "")));
+    loseThePast();
+    assertThatThrownBy(this::hourlyDeletion)
+        .hasMessageContainingAll("deletes the row \"u\"", "cut --stamp", "--expired-by 0");
+      expiredBy = 0L;
+      hourlyDeletion();
+      assertThat(live(now).get("u")).isEqualTo(Tags.of(Map.of("new", "")));
+  }
+
+  @Test
+  void butNotThatOfOneWhichHadALastingTag() throws IOException {
+    cutAfter(Change.put("u", Map.of("old", "")));
+    write(count(5, 500));
+    loseThePast();
+    hourlyDeletion();
+    assertThat(live(now).get("u").toMap()).containsOnlyKeys("cap");
   }
 
   @ParameterizedTest(name = "it keeps a tag that expires with it: {0}")

@@ -1,5 +1,6 @@
 package io.tidemark.api.write;
 
+import io.tidemark.core.Cursors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.ChunkId;
@@ -27,6 +28,9 @@ public record EvictedNames(List<String> hashes) {
    */
   public static final String TRUSTED = PREFIX + "trusted";
 
+  /** Stands in a backup for the loads of release 0.2.0, which no backup has. */
+  public static final String RELEASE_TWO = PREFIX + "release-2";
+
   /** Fewer than the unfinished bookmarks that an origin keeps without the strict rules. */
   private static final int BUCKETS = 16_384;
 
@@ -37,6 +41,10 @@ public record EvictedNames(List<String> hashes) {
   /** The name of the bookmark that holds the bucket of a load's bookmark. */
   public static String bucketOf(String load) {
     return PREFIX + Math.floorMod(ChunkId.of(load.getBytes(UTF_8)).a(), BUCKETS);
+  }
+
+  public static Cursors.Bookmark markOfReleaseTwo() {
+    return new Cursors.Bookmark(RELEASE_TWO, 1, of(RELEASE_TWO).toNote());
   }
 
   public static boolean isBucket(String bookmark) {

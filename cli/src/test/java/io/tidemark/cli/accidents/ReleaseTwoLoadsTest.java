@@ -1,5 +1,7 @@
 package io.tidemark.cli.accidents;
 
+import static org.awaitility.Awaitility.await;
+import io.tidemark.cli.OneOrigin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -49,6 +51,21 @@ class ReleaseTwoLoadsTest {
     long head = head();
     cluster.attempt("write", corrected("tuesday"), "--name", "b");
     assertThat(head()).isEqualTo(head);
+  }
+
+  @Test
+  void soAreTheyAfterARestore() throws Exception {
+    Path backup = dir.resolve("backup");
+    await().until(() -> cluster.run("status", "--json").json().path("features").valueStream().allMatch(each -> each.path("enabled").asBoolean()));
+    cluster.run("publish", Files.writeString(dir.resolve("rows.jsonl"), "{\"key\": \"a\", \"tags\": {}}\n"), "--at", 0, "--wait");
+    cluster.run("backup", "--to", backup);
+    try (var restored = new OneOrigin(dir.resolve("restored"))) {
+      assertThat(restored.run("restore", "--from", backup).code()).isZero();
+      Path monday = corrected("monday");
+      assertThat(restored.run("write", monday, "--name", "a").err()).contains("0.2.0", "--forget-oldest");
+      assertThat(restored.run("write", monday, "--name", "a", "--forget-oldest").code()).isZero();
+      assertThat(restored.run("write", monday, "--name", "b").code()).isZero();
+    }
   }
 
   private Path corrected(String name) throws IOException {

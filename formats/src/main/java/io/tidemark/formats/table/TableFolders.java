@@ -59,6 +59,9 @@ final class TableFolders {
 
   private static final Pattern NO_PART = Pattern.compile("^[._]|(\\.crc|_\\$folder\\$)$");
 
+  private static final Pattern UUID_IN_NAME =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
   private TableFolders() {}
 
   static void walk(Path folder, Consumer<Path> onFolder, Consumer<Path> onPart) throws IOException {
@@ -124,15 +127,50 @@ final class TableFolders {
       }
       for (CommitLog log : CommitLog.values()) {
         if (log != CommitLog.ICEBERG || below.stream().anyMatch(each -> each.endsWith("data"))) {
-          log.refuseIfIs(above.resolve(log.folder));
+          try {
+            log.refuseIfIs(above.resolve(log.folder));
+          } catch (AccessDeniedException _) {
+            requireOwnOutput(above, below, given);
+          }
         }
       }
-      for (Path entry : inOutput ? entries(above) : List.<Path>of()) {
+      for (Path entry : inOutput ? readableEntries(above) : List.<Path>of()) {
         requireFinished(entry, given);
       }
       inOutput &= isPartition(above);
       below = List.of(above);
     }
+  }
+
+  /**
+   * A job may be granted only its own folder. But a table's writers put a UUID in each file's name
+   * and no {@code _SUCCESS} in a partition, so such a partition may lie under a log that is unseen.
+   */
+  private static void requireOwnOutput(Path denied, List<Path> below, List<Path> given)
+      throws IOException {
+    if (below.stream().noneMatch(each -> isPartition(each) || each.endsWith("data"))
+        && given.stream().noneMatch(each -> denied.equals(each.getParent()) && Files.isRegularFile(each))) {
+      return;
+    }
+    var parts = new ArrayList<Path>();
+    for (Path each : given) {
+      walk(each, _ -> {}, parts::add);
+    }
+    var vouched = new HashMap<Path, Boolean>();
+    for (Path part : parts) {
+      if (UUID_IN_NAME.matcher(name(part)).find()
+          && !vouched.computeIfAbsent(part.getParent(), TableFolders::hasSuccessAbove)) {
+        throw new FormatException(
+            "%s may belong to a Delta, Iceberg or Hudi table or a streaming query, whose files can hold deleted rows, and the credentials may not look in %s for its log. Grant listing there. Or if it is a plain job's finished output, put an empty _SUCCESS in its folder"
+                .formatted(part, denied));
+      }
+    }
+  }
+
+  private static boolean hasSuccessAbove(@Nullable Path folder) {
+    return folder != null
+        && (Files.exists(folder.resolve("_SUCCESS"))
+            || (isPartition(folder) && hasSuccessAbove(folder.getParent())));
   }
 
   /**
@@ -195,11 +233,10 @@ final class TableFolders {
     return String.valueOf(path.getFileName());
   }
 
-  /** A job may be granted only its own folder, and nothing above that can then count against it. */
   private static boolean isFolder(Path path) throws IOException {
     try {
       return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
-    } catch (NoSuchFileException | AccessDeniedException _) {
+    } catch (NoSuchFileException _) {
       return false;
     }
   }
@@ -207,6 +244,12 @@ final class TableFolders {
   private static List<Path> entries(Path folder) throws IOException {
     try (var entries = Files.list(folder)) {
       return entries.toList();
+    }
+  }
+
+  private static List<Path> readableEntries(Path folder) throws IOException {
+    try {
+      return entries(folder);
     } catch (AccessDeniedException _) {
       return List.of();
     }

@@ -392,6 +392,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return summary.feeds;
   }
 
+  synchronized boolean hasTimestampNumbers(String tag) {
+    return ledger.hasTimestampNumbers(tag);
+  }
+
   synchronized long lastRetirement(List<String> names) {
     return ledger.lastRetirement(names);
   }

@@ -61,6 +61,11 @@ public final class Proofs {
     return feeds().stream().filter(feed -> feed.name().equals(name)).findAny();
   }
 
+  /** See {@link io.tidemark.origin.ledger.Ledger#hasTimestampNumbers}. */
+  public boolean hasTimestampNumbers(String tag) {
+    return applier.hasTimestampNumbers(tag);
+  }
+
   /** See {@link io.tidemark.origin.ledger.Ledger#lastRetirement}. */
   public long lastRetirement(List<String> names) {
     return applier.lastRetirement(names);

@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import java.util.Comparator;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Copy;
@@ -160,7 +161,7 @@ final class Bookmarks {
   }
 
   private boolean hasRunsOfReleaseTwo() {
-    return isLedByReleaseTwo(unfinished) || isLedByReleaseTwo(finished);
+    return unfinished.containsKey(EvictedNames.RELEASE_TWO) || isLedByReleaseTwo(unfinished) || isLedByReleaseTwo(finished);
   }
 
   private static boolean isLedByReleaseTwo(SequencedMap<String, Kept> idlestFirst) {
@@ -274,7 +275,14 @@ final class Bookmarks {
 
   /** The unfinished ones, by name. */
   List<Cursors.Bookmark> cursors() {
-    return unfinished.keySet().stream().sorted().map(this::cursor).toList();
+    Stream<Cursors.Bookmark> own = unfinished.keySet().stream().sorted().map(this::cursor);
+    boolean marks =
+        hashesAll && !isTrusted() && !unfinished.containsKey(EvictedNames.RELEASE_TWO) && hasRunsOfReleaseTwo();
+    return marks
+        ? Stream.concat(own, Stream.of(EvictedNames.markOfReleaseTwo()))
+            .sorted(Comparator.comparing(Cursors.Bookmark::name))
+            .toList()
+        : own.toList();
   }
 
   /** The finished ones too. */

@@ -640,6 +640,11 @@ public final class Ledger {
     return heldTime.seconds() == 0 ? 0 : Math.max(writeTime, datingMillis() / 1000);
   }
 
+  /** Whether a source has set this tag to a timestamp's number. */
+  public boolean hasTimestampNumbers(String tag) {
+    return sources.timestamps().hasNumbers(tag);
+  }
+
   /** The position since which the time has been held. */
   public long heldAfter() {
     return heldTime.after();

@@ -97,6 +97,13 @@ public sealed interface Outcome {
       this(reason, message, 0);
     }
 
+    public static Refused secondSpelling(String table, String tag, String source) {
+      return new Refused(
+          Reason.TIMESTAMP_SPELLING,
+          "%s has timestamps in the tag \"%s\" as text, and the source %s would set it to a number. Map the field as ${FIELD:iso}, or publish a build that casts the column to that number"
+              .formatted(table, tag, source));
+    }
+
     void writeFields(FieldWriter out) {
       out.constant(1, reason).string(2, message).uint(3, number);
       out.values(4, faults, Receipt.Fault::encode);

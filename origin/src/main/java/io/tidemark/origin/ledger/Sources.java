@@ -212,11 +212,7 @@ final class Sources {
   private @Nullable Outcome secondSpelling(IdempotencyKey.Offsets claim) {
     return timestamps
         .textAmong(claim.notes().timestampNumbers(), build)
-        .map(tag ->
-            new Outcome.Refused(
-                Reason.TIMESTAMP_SPELLING,
-                "version %d has the tag \"%s\" from a Parquet timestamp, as text, and the source %s would set it to a number. Map the field as ${FIELD:iso}, or publish a build that casts the column to that number"
-                    .formatted(build, tag, claim.source())))
+        .map(tag -> Outcome.Refused.secondSpelling("version " + build, tag, claim.source()))
         .orElse(null);
   }
 

@@ -43,6 +43,10 @@ final class TimestampTags {
     return tags.stream().filter(tag -> covers(text, tag)).min(String::compareTo);
   }
 
+  boolean hasNumbers(String tag) {
+    return numbers.keySet().stream().anyMatch(each -> each.tag.equals(tag));
+  }
+
   void wroteNumbers(IdempotencyKey.Offsets claim, long head) {
     for (String tag : new TreeSet<>(claim.notes().timestampNumbers())) {
       numbers.putLast(new Numbered(claim.source(), tag), new Place(claim.through(), head));

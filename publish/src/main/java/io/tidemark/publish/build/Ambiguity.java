@@ -7,5 +7,7 @@ public enum Ambiguity {
   /** The job saw other windows than the log's, so a late record looks like a correction. */
   WINDOW,
   /** The job left the counter out, and may have reset it or have dropped it as expired. */
-  EXPIRY
+  EXPIRY,
+  /** An hourly job deleted a row that the log has since written, and may have seen it expired. */
+  DELETION
 }

@@ -55,8 +55,9 @@ final class Edits implements AutoCloseable {
    *
    * @param named the keys in the job's files
    * @param built the rows that it gave them
+   * @return a row whose deletion may or may not be an edit; null if there is none
    */
-  void note(int partition, Keys named, Keys built, Rows base, Rows next, RollForward log) {
+  @Nullable EncodedRow note(int partition, Keys named, Keys built, Rows base, Rows next, RollForward log) {
     long time = log.time();
     // A sweep may have left no trace of what expired.
     Keys blurred = expiring ? named : new Keys();
@@ -85,6 +86,27 @@ final class Edits implements AutoCloseable {
           }
         };
     join(partition, output.write(partition, edits));
+    if (read != null || !expiring || live.jobTime().dropsNone()) {
+      return null;
+    }
+    Keys deleted = Keys.of(keys.all().stream().filter(key -> !built.contains(key)).toList());
+    Rows written = log.alone(partition, deleted);
+    return deleted.all().stream()
+        .filter(key -> isOnlyWritten(base.at(key, time), written.get(key), expired))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether all that the job could not have dropped as expired came with these changes. */
+  private static boolean isOnlyWritten(
+      @Nullable EncodedRow row, @Nullable EncodedRow written, LongPredicate expired) {
+    Map<ByteBuffer, Value> lasting = LaterBuilds.tags(row);
+    boolean bare = lasting.isEmpty();
+    lasting.values().removeIf(tag -> expired.test(tag.deadline()));
+    return row != null
+        && written != null
+        && (bare || !lasting.isEmpty())
+        && LaterBuilds.tags(written).keySet().containsAll(lasting.keySet());
   }
 
   /** Compares two rows of one time. Leaving out what had expired for the job is no edit. */

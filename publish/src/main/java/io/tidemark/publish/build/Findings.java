@@ -114,13 +114,16 @@ public final class Findings implements Closeable {
     }
     erased.correct(partition, next, firstBase, log);
     if (edits != null) {
-      edits.note(
+      EncodedRow doubted = edits.note(
           partition,
           Objects.requireNonNull(named),
           built,
           Objects.requireNonNull(firstBase),
           next,
           log);
+      if (doubted != null) {
+        ambiguous.compareAndSet(null, new Ambiguous(BytesJson.quote(doubted.key()), Ambiguity.DELETION));
+      }
     }
     misfit.compareAndSet(null, misfits.first(next, firstBase, erased));
     for (EncodedRow row : overfull) {

@@ -51,6 +51,11 @@ final class JobTime {
     return kept <= stamped || plan.isChangedOnly() ? Math.clamp(kept - 1, stamped, latest) : latest;
   }
 
+  /** Whether the job has said that it drops no expired tags. */
+  boolean dropsNone() {
+    return said != null && said == 0;
+  }
+
   boolean hadPassed(long deadline, long logTime) {
     return !stillHeld(time -> deadline > time, logTime);
   }

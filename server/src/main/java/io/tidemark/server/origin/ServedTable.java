@@ -1,5 +1,7 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.publish.build.TimestampTexts;
+import io.tidemark.server.routes.SpellingScreen;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Catalog;
@@ -174,12 +176,13 @@ final class ServedTable {
             seeds::awaited);
 
     seeds.register(http);
+    var spellings = new SpellingScreen(consensus, new TimestampTexts(publisher.site()));
     // With no version there is no table to check an increment against.
     new WriteRoutes(
             consensus,
             () -> lacksEmptyVersion.getAsBoolean() ? "this new table to go live" : seeds.awaited(),
             backlogs::pass,
-            withholder::filter,
+            proposal -> withholder.filter(spellings.filter(proposal)),
             () -> state.control().adoptStep() > 0,
             () -> state.features().contains(Features.RELEASE_5))
         .addTo(http);

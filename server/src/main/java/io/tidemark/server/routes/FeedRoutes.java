@@ -41,7 +41,8 @@ public record FeedRoutes(Consensus member) {
         "/v1/feeds/token",
         Permission.WRITE,
         _ -> Response.json(Json.object("token", proofs().now().token())));
-    server.post("/v1/feeds/proof", Permission.WRITE, this::proof);
+    var insistence = new Insistence();
+    server.post("/v1/feeds/proof", Permission.WRITE, request -> proof(request, insistence));
     server.post("/v1/copies/level", Permission.WRITE, this::level);
     server.get("/v1/feeds", Permission.OBSERVE, _ -> list());
     server.get("/v1/following", Permission.OBSERVE, _ -> following());
@@ -81,7 +82,7 @@ public record FeedRoutes(Consensus member) {
         Json.object("lag_ms", millis(proofs.copyLagNanos()), "standings", proofs.standings()));
   }
 
-  private Response proof(Request request) throws Exception {
+  private Response proof(Request request, Insistence insistence) throws Exception {
     byte[] bytes = request.bytes(BODY_BYTES);
     Body body = JsonStreams.whole(bytes, 0, bytes.length, FeedRoutes::read);
     Proofs proofs = proofs();
@@ -99,7 +100,11 @@ public record FeedRoutes(Consensus member) {
     if (known.isEmpty()) {
       newNames.add(body.feed);
     }
-    requireSentAfter(proofs.lastRetirement(newNames), request);
+    long retirement = proofs.lastRetirement(newNames);
+    if (retirement > request.queryLong("retirement", 0)
+        && !insistence.insists(retirement + " " + body.feed, System.nanoTime())) {
+      throw retired(retirement);
+    }
     if ((proved != null || known.isEmpty() || !added.isEmpty())
         && proofs.record(body.feed, added, proved == null ? Moment.NONE : proved).get()
             instanceof Outcome.Refused refused) {
@@ -111,15 +116,13 @@ public record FeedRoutes(Consensus member) {
   }
 
   /** A late request looks like a feed that has started again, but nobody reads its answer. */
-  private static void requireSentAfter(long retirement, Request request) {
-    if (retirement > request.queryLong("retirement", 0)) {
-      throw new ApiException(
-              409,
-              "feed_retired",
-              "the feed, or a source that it names, was retired. To declare it again, send the same with ?retirement="
-                  + retirement)
-          .with("retirement", retirement);
-    }
+  private static ApiException retired(long retirement) {
+    return new ApiException(
+            409,
+            "feed_retired",
+            "the feed, or a source that it names, was retired. To declare it again, send the same with ?retirement="
+                + retirement)
+        .with("retirement", retirement);
   }
 
   /** A follower's word, which holds as of {@code lag_ms} before its token. */

@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.api.write.EvictedNames;
 import static io.tidemark.transfer.DurableFiles.sync;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -256,6 +257,7 @@ public final class BackupFolder {
                 .formatted(file, tree.path("format"), Backup.FORMAT));
       }
       readStartsAsEpochs(tree.path("cursors"));
+      markLoadsOfReleaseTwo(tree);
       return Json.mapper().treeToValue(tree, Backup.class);
     } catch (JacksonException e) {
       throw damaged(file, e.getOriginalMessage());
@@ -273,6 +275,19 @@ public final class BackupFolder {
                   new Epoch(start.path("process").asLong(), 0, start.path("after").asLong()))
               .toList();
       cursors.set("epochs", Json.mapper().valueToTree(epochs));
+    }
+  }
+
+  /** Before 0.5.0 a backup did not say whether it had any. A log with every epoch is younger. */
+  private static void markLoadsOfReleaseTwo(JsonNode backup) {
+    if (!backup.has("features")
+        && backup.path("cursors") instanceof ObjectNode cursors
+        && cursors.path("sourceless").asBoolean(true)
+        && backup.path("position").asLong(0) > 0
+        && cursors.at("/epochs/0/after").asLong(1) > 0) {
+      cursors
+          .withArrayProperty("bookmarks")
+          .add(Json.mapper().<JsonNode>valueToTree(EvictedNames.markOfReleaseTwo()));
     }
   }
 

@@ -68,7 +68,9 @@ class NarrowGrantTest {
                         .formatted(each))
                 .collect(
                     Collectors.joining(
-                        "", "<ListBucketResult><IsTruncated>false</IsTruncated>", "</ListBucketResult>"))
+                        "",
+                        "<ListBucketResult><IsTruncated>false</IsTruncated>",
+                        "</ListBucketResult>"))
                 .getBytes(UTF_8);
         call.sendResponseHeaders(200, page.length);
         call.getResponseBody().write(page);

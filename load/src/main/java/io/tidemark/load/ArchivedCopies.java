@@ -106,7 +106,9 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
   private boolean isCopy(LogFile file, TrackedFile of) throws IOException, Ambiguity {
     return file.isPacked()
         ? file.modifiedMillis() == of.saved().modifiedMillis()
-            || (file.isReadable() && file.unpacksTo(of.saved().size()) && open.of(file).holds(of.saved()))
+            || (file.isReadable()
+                && file.unpacksTo(of.saved().size())
+                && open.of(file).holds(of.saved()))
         : of.content() != null && of.content().startsWithAllOf(open.of(file));
   }
 

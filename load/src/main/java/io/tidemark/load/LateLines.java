@@ -1,6 +1,5 @@
 package io.tidemark.load;
 
-import java.util.stream.Stream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Watches the rotated files that a follower no longer records. It holds the plain ones open, as a
@@ -58,7 +58,8 @@ final class LateLines implements Closeable {
   /** Whether a compressed file has just the lines that one had when it was released. */
   boolean isAsReleased(LogFile packed, OpenFiles open) throws IOException, Ambiguity {
     return packed.isReadable()
-        && released.contains(print(open.of(packed).firstLine(Long.MAX_VALUE), packed.unpackedSize()));
+        && released.contains(
+            print(open.of(packed).firstLine(Long.MAX_VALUE), packed.unpackedSize()));
   }
 
   /** The rotated files in subfolders, if it is time to look there. */

@@ -176,9 +176,7 @@ final class Rotation {
   private List<LogFile> withLateLines(List<LogFile> inSubfolders) throws IOException, Ambiguity {
     long liveBornMicros = Objects.requireNonNull(live).id().bornMicros();
     Stream<LogFile> plain =
-        Stream.concat(
-                scan.unknown.stream().filter(scan::mayHaveGrown),
-                inSubfolders.stream())
+        Stream.concat(scan.unknown.stream().filter(scan::mayHaveGrown), inSubfolders.stream())
             .filter(file -> !file.isPacked() && file.id().bornMicros() <= liveBornMicros);
     Stream<LogFile> packed =
         Stream.concat(
@@ -545,7 +543,8 @@ final class Rotation {
       between.removeLast(); // Its truncation may be still to come. The next plan sees to it.
     }
     if (!between.stream().allMatch(file -> accepted.contains(file.id())) && !isUnbroken()) {
-      requireNoneSavedAmong(between.stream().filter(file -> !accepted.contains(file.id())).toList());
+      requireNoneSavedAmong(
+          between.stream().filter(file -> !accepted.contains(file.id())).toList());
       doubts.add("nothing records that %s ever had that path".formatted(between));
     }
     append(between);

@@ -124,12 +124,15 @@ final class RotationOrder {
     List<Integer> ordered = numbers.stream().distinct().sorted().toList();
     boolean rising = numbers.size() > 1 && numbers.equals(ordered);
     boolean falling = numbers.equals(ordered.reversed());
-    return !series.isEmpty() && series.stream()
-        .allMatch(each ->
-            isLaterDate(each, file)
-                || (number(file) >= 0
-                    && number(each) >= 0
-                    && (rising ? number(file) < number(each) : falling && number(file) > number(each))));
+    return !series.isEmpty()
+        && series.stream()
+            .allMatch(each ->
+                isLaterDate(each, file)
+                    || (number(file) >= 0
+                        && number(each) >= 0
+                        && (rising
+                            ? number(file) < number(each)
+                            : falling && number(file) > number(each))));
   }
 
   /** The number in its name, or -1. */

@@ -227,13 +227,10 @@ final class Tail implements Closeable {
     PathWatch.Counts events = watch.count(folder.paths(), !scan.isLive(scan.tracked.getLast()));
     var interval =
         new Rotation.Interval(recent, unexplained(events, scan.listing.live()), pending.hasBegun());
-    var rotation = new Rotation(folder, open, late, scan, files.getLast().saved(), interval, choice, complete);
+    var rotation =
+        new Rotation(folder, open, late, scan, files.getLast().saved(), interval, choice, complete);
     return new Look(
-        startNanos,
-        startMillis,
-        events,
-        scan,
-        rotation.plan(horizon, accepted, emptyIsNew));
+        startNanos, startMillis, events, scan, rotation.plan(horizon, accepted, emptyIsNew));
   }
 
   /** Covers the files beside a link's new target that were rotated before it led there. */
@@ -506,7 +503,8 @@ final class Tail implements Closeable {
   }
 
   private TailState state() {
-    return new TailState(files.stream().map(TrackedFile::saved).toList(), horizonMillis, complete, late.released());
+    return new TailState(
+        files.stream().map(TrackedFile::saved).toList(), horizonMillis, complete, late.released());
   }
 
   private List<FileId> ids() {
@@ -519,7 +517,8 @@ final class Tail implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (watch; late) {
+    try (watch;
+        late) {
       open.close();
     }
   }

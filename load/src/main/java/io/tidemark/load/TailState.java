@@ -1,7 +1,5 @@
 package io.tidemark.load;
 
-import java.util.stream.Collectors;
-import java.util.HexFormat;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -11,7 +9,9 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +21,11 @@ import org.jspecify.annotations.Nullable;
  * @param horizonMillis a rotated file that is not listed, and no later than this, has no line to
  *     save
  * @param complete whether every file that was ever read is listed
- * @param released the {@link LateLines#print} of the last files that have left the list, the latest first
+ * @param released the {@link LateLines#print} of the last files that have left the list, the latest
+ *     first
  */
-record TailState(List<FileOffset> files, long horizonMillis, boolean complete, List<Integer> released) {
+record TailState(
+    List<FileOffset> files, long horizonMillis, boolean complete, List<Integer> released) {
   TailState(List<FileOffset> files, long horizonMillis, boolean complete) {
     this(files, horizonMillis, complete, List.of());
   }
@@ -86,7 +88,10 @@ record TailState(List<FileOffset> files, long horizonMillis, boolean complete, L
     // Release 0.4.1 passes over further words.
     int room = (Bookmark.NOTE_BYTES - Bookmark.UNSURE.length() - note.length()) / PRINT_CHARACTERS;
     return note
-        + released.stream().limit(Math.max(0, room)).map(" %08x"::formatted).collect(Collectors.joining());
+        + released.stream()
+            .limit(Math.max(0, room))
+            .map(" %08x"::formatted)
+            .collect(Collectors.joining());
   }
 
   /** Of a note that may be {@link Bookmark#UNSURE}. Null if no line is sure. */
@@ -119,6 +124,10 @@ record TailState(List<FileOffset> files, long horizonMillis, boolean complete, L
                 each.varint(),
                 each.i64(),
                 each.i64()));
-    return new TailState(files, horizon, complete, Arrays.stream(words).skip(2).map(HexFormat::fromHexDigits).toList());
+    return new TailState(
+        files,
+        horizon,
+        complete,
+        Arrays.stream(words).skip(2).map(HexFormat::fromHexDigits).toList());
   }
 }

@@ -1,9 +1,9 @@
 package io.tidemark.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tidemark.core.Change;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import io.tidemark.core.Change;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -142,7 +142,8 @@ class LateLinesTest extends FeedStory {
   @ValueSource(booleans = {false, true})
   void soIsOneInASubfolderThatHasNoRecordedFile(boolean down) throws IOException {
     Path first = rotateForAWeek(dir);
-    first = Files.move(first, Files.createDirectory(dir.resolve("old")).resolve(first.getFileName()));
+    first =
+        Files.move(first, Files.createDirectory(dir.resolve("old")).resolve(first.getFileName()));
     assertAllSavedOnce();
     if (down) {
       stop();
@@ -152,10 +153,18 @@ class LateLinesTest extends FeedStory {
   }
 
   @ParameterizedTest
-  @CsvSource({"packed,false", "packed,true", "no births,false", "no births,true", "link,false", "link,true"})
+  @CsvSource({
+    "packed,false",
+    "packed,true",
+    "no births,false",
+    "no births,true",
+    "link,false",
+    "link,true"
+  })
   void anOldFileThatGrowsAtARotationIsNotReadAgain(String how, boolean down) throws IOException {
     hasBirths = !how.equals("no births");
-    Path link = Files.createSymbolicLink(Files.createDirectory(dir.resolve("at")).resolve("in"), feed);
+    Path link =
+        Files.createSymbolicLink(Files.createDirectory(dir.resolve("at")).resolve("in"), feed);
     if (how.equals("link")) {
       followed = link;
     }

@@ -1,8 +1,8 @@
 package io.tidemark.publish;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.core.Change;
@@ -104,17 +104,16 @@ class HourlyEditsTest extends ExpiringStory {
   }
 
   @Test
-  void withoutItsPastTheDeletionOfARowThatWasWrittenAnewIsAQuestion()
-      throws IOException {
+  void withoutItsPastTheDeletionOfARowThatWasWrittenAnewIsAQuestion() throws IOException {
     cutAfter(count(5, 5));
     now += 10;
     write(Change.setTags("u", Map.of("new", "")));
     loseThePast();
     assertThatThrownBy(this::hourlyDeletion)
         .hasMessageContainingAll("deletes the row \"u\"", "cut --stamp", "--expired-by 0");
-      expiredBy = 0L;
-      hourlyDeletion();
-      assertThat(live(now).get("u")).isEqualTo(Tags.of(Map.of("new", "")));
+    expiredBy = 0L;
+    hourlyDeletion();
+    assertThat(live(now).get("u")).isEqualTo(Tags.of(Map.of("new", "")));
   }
 
   @Test

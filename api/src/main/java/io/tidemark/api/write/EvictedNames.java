@@ -1,9 +1,9 @@
 package io.tidemark.api.write;
 
-import io.tidemark.core.Cursors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
 import java.util.Base64;
 import java.util.List;

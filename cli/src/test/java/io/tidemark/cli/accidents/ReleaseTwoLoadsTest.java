@@ -1,9 +1,9 @@
 package io.tidemark.cli.accidents;
 
-import static org.awaitility.Awaitility.await;
-import io.tidemark.cli.OneOrigin;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.tidemark.cli.OneOrigin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,13 +56,26 @@ class ReleaseTwoLoadsTest {
   @Test
   void soAreTheyAfterARestore() throws Exception {
     Path backup = dir.resolve("backup");
-    await().until(() -> cluster.run("status", "--json").json().path("features").valueStream().allMatch(each -> each.path("enabled").asBoolean()));
-    cluster.run("publish", Files.writeString(dir.resolve("rows.jsonl"), "{\"key\": \"a\", \"tags\": {}}\n"), "--at", 0, "--wait");
+    await()
+        .until(() ->
+            cluster
+                .run("status", "--json")
+                .json()
+                .path("features")
+                .valueStream()
+                .allMatch(each -> each.path("enabled").asBoolean()));
+    cluster.run(
+        "publish",
+        Files.writeString(dir.resolve("rows.jsonl"), "{\"key\": \"a\", \"tags\": {}}\n"),
+        "--at",
+        0,
+        "--wait");
     cluster.run("backup", "--to", backup);
     try (var restored = new OneOrigin(dir.resolve("restored"))) {
       assertThat(restored.run("restore", "--from", backup).code()).isZero();
       Path monday = corrected("monday");
-      assertThat(restored.run("write", monday, "--name", "a").err()).contains("0.2.0", "--forget-oldest");
+      assertThat(restored.run("write", monday, "--name", "a").err())
+          .contains("0.2.0", "--forget-oldest");
       assertThat(restored.run("write", monday, "--name", "a", "--forget-oldest").code()).isZero();
       assertThat(restored.run("write", monday, "--name", "b").code()).isZero();
     }

@@ -149,7 +149,8 @@ final class TableFolders {
   private static void requireOwnOutput(Path denied, List<Path> below, List<Path> given)
       throws IOException {
     if (below.stream().noneMatch(each -> isPartition(each) || each.endsWith("data"))
-        && given.stream().noneMatch(each -> denied.equals(each.getParent()) && Files.isRegularFile(each))) {
+        && given.stream()
+            .noneMatch(each -> denied.equals(each.getParent()) && Files.isRegularFile(each))) {
       return;
     }
     var parts = new ArrayList<Path>();
@@ -159,7 +160,7 @@ final class TableFolders {
     var vouched = new HashMap<Path, Boolean>();
     for (Path part : parts) {
       if (UUID_IN_NAME.matcher(name(part)).find()
-          && !vouched.computeIfAbsent(part.getParent(), TableFolders::hasSuccessAbove)) {
+          && !vouched.computeIfAbsent(part.getParent(), folder -> hasSuccess(folder, denied))) {
         throw new FormatException(
             "%s may belong to a Delta, Iceberg or Hudi table or a streaming query, whose files can hold deleted rows, and the credentials may not look in %s for its log. Grant listing there. Or if it is a plain job's finished output, put an empty _SUCCESS in its folder"
                 .formatted(part, denied));
@@ -167,10 +168,11 @@ final class TableFolders {
     }
   }
 
-  private static boolean hasSuccessAbove(@Nullable Path folder) {
+  private static boolean hasSuccess(@Nullable Path folder, Path denied) {
     return folder != null
+        && !folder.equals(denied)
         && (Files.exists(folder.resolve("_SUCCESS"))
-            || (isPartition(folder) && hasSuccessAbove(folder.getParent())));
+            || (isPartition(folder) && hasSuccess(folder.getParent(), denied)));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tidemark.origin.ledger;
 
-import java.util.Comparator;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Copy;
@@ -13,6 +12,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -161,7 +161,9 @@ final class Bookmarks {
   }
 
   private boolean hasRunsOfReleaseTwo() {
-    return unfinished.containsKey(EvictedNames.RELEASE_TWO) || isLedByReleaseTwo(unfinished) || isLedByReleaseTwo(finished);
+    return unfinished.containsKey(EvictedNames.RELEASE_TWO)
+        || isLedByReleaseTwo(unfinished)
+        || isLedByReleaseTwo(finished);
   }
 
   private static boolean isLedByReleaseTwo(SequencedMap<String, Kept> idlestFirst) {
@@ -277,7 +279,10 @@ final class Bookmarks {
   List<Cursors.Bookmark> cursors() {
     Stream<Cursors.Bookmark> own = unfinished.keySet().stream().sorted().map(this::cursor);
     boolean marks =
-        hashesAll && !isTrusted() && !unfinished.containsKey(EvictedNames.RELEASE_TWO) && hasRunsOfReleaseTwo();
+        hashesAll
+            && !isTrusted()
+            && !unfinished.containsKey(EvictedNames.RELEASE_TWO)
+            && hasRunsOfReleaseTwo();
     return marks
         ? Stream.concat(own, Stream.of(EvictedNames.markOfReleaseTwo()))
             .sorted(Comparator.comparing(Cursors.Bookmark::name))

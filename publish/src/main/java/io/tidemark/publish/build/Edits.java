@@ -57,7 +57,8 @@ final class Edits implements AutoCloseable {
    * @param built the rows that it gave them
    * @return a row whose deletion may or may not be an edit; null if there is none
    */
-  @Nullable EncodedRow note(int partition, Keys named, Keys built, Rows base, Rows next, RollForward log) {
+  @Nullable EncodedRow note(
+      int partition, Keys named, Keys built, Rows base, Rows next, RollForward log) {
     long time = log.time();
     // A sweep may have left no trace of what expired.
     Keys blurred = expiring ? named : new Keys();

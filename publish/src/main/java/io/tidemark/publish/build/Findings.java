@@ -114,15 +114,17 @@ public final class Findings implements Closeable {
     }
     erased.correct(partition, next, firstBase, log);
     if (edits != null) {
-      EncodedRow doubted = edits.note(
-          partition,
-          Objects.requireNonNull(named),
-          built,
-          Objects.requireNonNull(firstBase),
-          next,
-          log);
+      EncodedRow doubted =
+          edits.note(
+              partition,
+              Objects.requireNonNull(named),
+              built,
+              Objects.requireNonNull(firstBase),
+              next,
+              log);
       if (doubted != null) {
-        ambiguous.compareAndSet(null, new Ambiguous(BytesJson.quote(doubted.key()), Ambiguity.DELETION));
+        ambiguous.compareAndSet(
+            null, new Ambiguous(BytesJson.quote(doubted.key()), Ambiguity.DELETION));
       }
     }
     misfit.compareAndSet(null, misfits.first(next, firstBase, erased));

@@ -1,7 +1,5 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.publish.build.TimestampTexts;
-import io.tidemark.server.routes.SpellingScreen;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Catalog;
@@ -38,6 +36,7 @@ import io.tidemark.publish.Publisher;
 import io.tidemark.publish.build.EmptyVersion;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.RoomClaims;
+import io.tidemark.publish.build.TimestampTexts;
 import io.tidemark.publish.erasure.BacklogScreen;
 import io.tidemark.publish.erasure.Withholder;
 import io.tidemark.server.routes.AdminRoutes;
@@ -49,6 +48,7 @@ import io.tidemark.server.routes.FeedRoutes;
 import io.tidemark.server.routes.Lookups;
 import io.tidemark.server.routes.PublishRoutes;
 import io.tidemark.server.routes.RestoreRoutes;
+import io.tidemark.server.routes.SpellingScreen;
 import io.tidemark.server.routes.StatusRoutes;
 import io.tidemark.server.routes.TicketRoutes;
 import io.tidemark.server.routes.WriteRoutes;

@@ -17,7 +17,8 @@ public record SpellingScreen(Consensus member, TimestampTexts texts) {
         && save.claim() instanceof IdempotencyKey.Offsets claim) {
       for (String tag : claim.notes().timestampNumbers()) {
         if (!member.proofs().hasTimestampNumbers(tag) && hasText(tag)) {
-          return new Proposal.Decline(claim, Outcome.Refused.secondSpelling("the live table", tag, claim.source()));
+          return new Proposal.Decline(
+              claim, Outcome.Refused.secondSpelling("the live table", tag, claim.source()));
         }
       }
     }

@@ -1,12 +1,12 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.api.write.EvictedNames;
 import static io.tidemark.transfer.DurableFiles.sync;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.status.Drops;
+import io.tidemark.api.write.EvictedNames;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.TableName;

@@ -177,13 +177,24 @@ public record Catalog(
    *
    * @param share how much of the fleet it has reached beside the canaries, from 0 to 1
    * @param stagingPercent how much of the fleet is to stage it, if that is more than one wave ahead
+   * @param paused whether it waits for an operator, as it is held or paused
    */
-  public record Rollout(long version, List<String> canaries, double share, int stagingPercent) {
+  public record Rollout(
+      long version, List<String> canaries, double share, int stagingPercent, boolean paused) {
     /** As much of the fleet as one wave adds. */
     private static final double WAVE_SHARE = 0.3;
 
     public Rollout(long version, List<String> canaries, double share) {
       this(version, canaries, share, 0);
+    }
+
+    public Rollout(long version, List<String> canaries, double share, int stagingPercent) {
+      this(version, canaries, share, stagingPercent, false);
+    }
+
+    /** As origins of release 0.4.1 make it, so that all make the same catalog beside them. */
+    private Rollout beforeRelease5() {
+      return new Rollout(version, canaries, share, stagingPercent);
     }
 
     /** The subscriber's place in the order of the waves, from 0 up to 1. */
@@ -202,13 +213,13 @@ public record Catalog(
     }
 
     void write(FieldWriter out) {
-      out.uint(1, version).strings(2, canaries).real(3, share).uint(4, stagingPercent);
+      out.uint(1, version).strings(2, canaries).real(3, share).uint(4, stagingPercent).bool(5, paused);
     }
 
     static Rollout read(FieldReader in) {
       double share = in.real(3);
       Decoder.require(share >= 0 && share <= 1, "a rollout's share is out of range");
-      return new Rollout(in.uint(1), in.strings(2), share, in.upTo(4, 100));
+      return new Rollout(in.uint(1), in.strings(2), share, in.upTo(4, 100), in.bool(5));
     }
   }
 
@@ -243,7 +254,7 @@ public record Catalog(
         nodes,
         versions,
         live,
-        rollout,
+        rollout == null || enabled.contains(Features.RELEASE_5) ? rollout : rollout.beforeRelease5(),
         logAfter,
         adoptShare,
         states,

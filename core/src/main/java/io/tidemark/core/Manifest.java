@@ -112,7 +112,7 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
 
   /**
    * One chunk, which covers the shards or the log positions from {@code from} up to {@code to}. The
-   * chunks of a table cover every shard that it holds once, in order.
+   * chunks of a table cover every shard that it holds once, in order. An image's names cover none.
    *
    * @param rawBytes its size before compression; for rows, about their size in a table
    * @param digest that of its rows, if it is of a snapshot and its writer stated it

@@ -14,6 +14,17 @@ public record RowChunk(int firstShard, int endShard, byte[] entries, int length)
    */
   public static final int TARGET_BYTES = 1152 << 10;
 
+  /** A smaller chunk would be mostly its list of names. */
+  private static final int LEAST_BYTES = 64 << 10;
+
+  /**
+   * Whether a chunk of this size should end before this shard, though it is not full. A slice
+   * fetches whole chunks, so they end with each sixteenth of a table.
+   */
+  public static boolean endsEarlyAt(int shard, long bytes) {
+    return shard % (Shards.COUNT / 16) == 0 && bytes >= LEAST_BYTES;
+  }
+
   /** What an entry says of its key. A snapshot holds only rows. */
   public enum Kind {
     ROW,

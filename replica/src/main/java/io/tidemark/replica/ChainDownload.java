@@ -1,5 +1,7 @@
 package io.tidemark.replica;
 
+import io.tidemark.store.ImageNames;
+
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
@@ -15,6 +17,7 @@ import java.util.function.Predicate;
 
 /** The downloads of all that one step loads. They run side by side. */
 final class ChainDownload {
+  private final Chunks bulk;
   private final Groups groups;
   private final List<Transfer> links;
   private final List<Download> downloads;
@@ -22,6 +25,7 @@ final class ChainDownload {
 
   /** {@code adopts} says that the step continues no table. */
   ChainDownload(ReplicaParts parts, Step step, Chunks.Fetch how, Groups groups, boolean adopts) {
+    this.bulk = parts.chunks();
     this.groups = groups;
     links = step.links();
     Predicate<Manifest.Chunk> wanted = chunk -> step.wants(chunk) && groups.overlaps(chunk);
@@ -52,6 +56,20 @@ final class ChainDownload {
 
   Download link(int number) {
     return downloads.get(number);
+  }
+
+  /** Whether a link is an image of this node's memory. The manifests must have come. */
+  boolean isImage(int number) {
+    return ImageNames.areIn(manifests.resultNow().get(number));
+  }
+
+  /** The names of a link that is an image, which only this node's disk has. */
+  CompletableFuture<byte[]> namesOf(int number) {
+    Download names = bulk.fetch(links.get(number).manifest(), Chunks.Fetch.LOCAL, ImageNames::areIn);
+    return names
+        .next()
+        .thenApply(piece -> piece.orElseThrow().bytes())
+        .whenComplete((_, _) -> names.close());
   }
 
   CompletableFuture<List<Manifest>> manifests() {

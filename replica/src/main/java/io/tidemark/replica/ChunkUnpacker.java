@@ -1,11 +1,15 @@
 package io.tidemark.replica;
 
+import java.util.function.Supplier;
+
+import java.util.concurrent.CompletableFuture;
+
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
 import io.tidemark.core.PackedChunk;
 import io.tidemark.core.io.Turn;
-import io.tidemark.store.PreparedChunk;
+import io.tidemark.store.Prepared;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ChunkUnpacker {
   private record Buffers(Encoder entries, Encoder rows) {}
 
-  private record Unpacked(PreparedChunk chunk, Buffers buffers) {}
+  private record Unpacked(Prepared chunk, Buffers buffers) {}
 
   static final int MOST_AHEAD = 6;
   private static final int FEW_AHEAD = 3;
@@ -29,7 +33,7 @@ final class ChunkUnpacker {
 
   private final ReplicaParts parts;
   private final Download download;
-  private final Groups groups;
+  private final Supplier<CompletableFuture<ChunkReader>> opener;
   private final Runnable wake;
   private final Turn turn;
   private final int mostAhead;
@@ -40,19 +44,20 @@ final class ChunkUnpacker {
   private final ArrayDeque<Buffers> buffers = new ArrayDeque<>();
 
   private final AtomicLong workNanos = new AtomicLong();
+  private @Nullable CompletableFuture<ChunkReader> reader;
   private @Nullable Unpacked lent;
   private int underWay;
   private boolean ended;
 
   ChunkUnpacker(
       ReplicaParts parts,
-      Download download,
-      Groups groups,
+      ChainDownload links,
+      int link,
       Runnable wake,
       Consumer<Throwable> failed) {
-    this.groups = groups;
+    this.opener = () -> ChunkReader.of(parts, links, link);
     this.parts = parts;
-    this.download = download;
+    this.download = links.link(link);
     this.wake = wake;
     this.failed = failed;
     int most = Double.isInfinite(parts.settings().stagingCores()) ? AHEAD_AT_AN_ORIGIN : MOST_AHEAD;
@@ -64,7 +69,7 @@ final class ChunkUnpacker {
    * The next chunk, which is valid until the next call, or null if none is at hand; {@code wake}
    * runs when that changes.
    */
-  @Nullable PreparedChunk poll() {
+  @Nullable Prepared poll() {
     if (lent != null) {
       buffers.add(lent.buffers());
     }
@@ -76,9 +81,10 @@ final class ChunkUnpacker {
       underWay++;
       Buffers spare =
           buffers.isEmpty() ? new Buffers(new Encoder(0), new Encoder(0)) : buffers.remove();
+      reader = reader == null ? opener.get() : reader;
       download
           .next()
-          .thenApplyAsync(piece -> piece.map(it -> unpack(it, spare)), parts.budget()::work)
+          .thenCombineAsync(reader, (piece, with) -> piece.map(it -> unpack(it, with, spare)), parts.budget()::work)
           .whenCompleteAsync(this::arrived, parts.env().loop());
     }
     if (ended && inUse() == 0) {
@@ -103,14 +109,13 @@ final class ChunkUnpacker {
     buffers.clear();
   }
 
-  private Unpacked unpack(Download.Piece piece, Buffers spare) {
+  private Unpacked unpack(Download.Piece piece, ChunkReader with, Buffers spare) {
     int bytes = piece.chunk().rawBytes();
     var own = new Buffers(withRoom(spare.entries(), bytes), withRoom(spare.rows(), bytes));
     parts.table().prepareMemory();
     long before = parts.env().clock().threadNanos();
     try {
-      PackedChunk chunk = PackedChunk.open(piece.bytes(), own.entries());
-      return new Unpacked(parts.table().prepare(chunk, own.rows(), groups), own);
+      return new Unpacked(with.read(piece.bytes(), own.entries(), own.rows()), own);
     } finally {
       workNanos.addAndGet(parts.env().clock().threadNanos() - before);
     }

@@ -22,6 +22,9 @@ final class Costs {
   /** At 2,000 changes a second, this keeps a day's checkpoints and log under 100 GB. */
   private static final int MOST_BYTES_A_CHANGE = 530;
 
+  /** Weighs time against bytes: a download at 200 Mbit/s. */
+  private static final double BYTES_A_NANO = 0.025;
+
   private double loadNanosPerByte = LOAD_NANOS_A_BYTE;
   private double storedShare = 1;
   private double replayNanos = GUESS_CHANGES * NANOS_A_CHANGE;
@@ -29,12 +32,21 @@ final class Costs {
 
   /** A snapshot has been loaded, for this processor time of workers. */
   void loaded(long rowBytes, long workerNanos) {
+    if (rowBytes >= LEAST_LOAD_BYTES && workerNanos > 0) {
+      loadNanosPerByte = wallNanos(workerNanos) / (double) rowBytes;
+    }
+  }
+
+  /** A stage has been replayed in a pass, for this processor time of workers. */
+  void replayedOnWorkers(long changes, long workerNanos) {
+    replayed(changes, (long) wallNanos(workerNanos));
+  }
+
+  /** How long work takes on idle cores, of which the loop does its share alone. */
+  private static double wallNanos(long workerNanos) {
     long loopNanos = workerNanos / PLACING_SHARE;
     int cores = Math.min(Runtime.getRuntime().availableProcessors(), ChunkUnpacker.MOST_AHEAD);
-    if (rowBytes >= LEAST_LOAD_BYTES && loopNanos > 0) {
-      loadNanosPerByte =
-          (double) Math.max(loopNanos, (loopNanos + workerNanos) / cores) / (double) rowBytes;
-    }
+    return Math.max(loopNanos, (double) (loopNanos + workerNanos) / cores);
   }
 
   /** A snapshot or checkpoint of rows of this size took so much of the disk. */
@@ -42,7 +54,7 @@ final class Costs {
     storedShare = rowBytes < LEAST_LOAD_BYTES ? 1 : (double) storedBytes / (double) rowBytes;
   }
 
-  /** The loop has applied changes of a backlog in this processor time. */
+  /** The loop has applied so many of its own groups' changes of a backlog in this processor time. */
   void replayed(long changes, long nanos) {
     double kept = Math.min(1, 10 * GUESS_CHANGES / replayedChanges);
     replayNanos = replayNanos * kept + (double) nanos;
@@ -57,6 +69,19 @@ final class Costs {
     return changes * MOST_BYTES_A_CHANGE
             > Math.min((long) (storedShare * (double) rowBytes), memoryBytes)
         && replayNanos(changes) > Math.max(LEAST_REPLAY_NANOS, loadNanos(rowBytes) / 2);
+  }
+
+  /** Whether a table of this size loads noticeably sooner from an image than from a download. */
+  boolean isWorthAnImage(long rowBytes) {
+    return loadNanos(rowBytes) > LEAST_REPLAY_NANOS;
+  }
+
+  static double downloadNanos(long bytes) {
+    return bytes / BYTES_A_NANO;
+  }
+
+  static long bytesDownloadedIn(double nanos) {
+    return (long) (nanos * BYTES_A_NANO);
   }
 
   double loadNanos(long rowBytes) {

@@ -40,6 +40,16 @@ final class CursorTracker {
     manifest = offered;
   }
 
+  /** The same, where another has carried that manifest's cursors on beside the stage. */
+  void loaded(CursorTracker carried, boolean sameHistory, long position) {
+    if (!sameHistory || book == null || book.position() < position) {
+      book = carried.book;
+      table = carried.table;
+      readChain = null;
+    }
+    manifest = carried.manifest;
+  }
+
   private void startFrom(@Nullable Cursors start) {
     book = start == null ? null : new CursorBook(start);
     table = new TableCursors(start == null ? 0 : start.position());

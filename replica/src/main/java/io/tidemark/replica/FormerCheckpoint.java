@@ -7,20 +7,18 @@ import java.util.List;
  * The checkpoint that a rewrite has replaced. It stays on the disk while the {@link
  * PreviousVersion} does in memory, so that a restart can repeat a rollback by a switch.
  *
- * @param checkpoint loads it
- * @param appliedBytes what {@link Served#appliedBytes} was at its position
  * @param steps lead from its version to the kept one
  */
 record FormerCheckpoint(
-    Step checkpoint, long version, long position, long appliedBytes, List<Step> steps) {
+Checkpoint.Placed checkpoint, List<Step> steps) {
   long leadsTo() {
-    return steps.isEmpty() ? version : steps.getLast().version();
+    return steps.isEmpty() ? checkpoint.version() : steps.getLast().version();
   }
 
   /** Whether a restart could take its steps one after another. */
   boolean isUnbroken() {
     return steps.stream().allMatch(Step::derived)
-        && (steps.isEmpty() || steps.getFirst().transfer().base() == version);
+        && (steps.isEmpty() || steps.getFirst().transfer().base() == checkpoint.version());
   }
 
   /** The position after which it needs the log. */
@@ -28,13 +26,13 @@ record FormerCheckpoint(
     return steps.stream()
         .filter(Step::needsOriginsLog)
         .mapToLong(step -> step.transfer().position())
-        .reduce(position, Math::min);
+        .reduce(checkpoint.position(), Math::min);
   }
 
   /** The disk has room for two tables, and may hold nothing older than the origins' log. */
   boolean mayStay(Catalog catalog, long served) {
     Catalog.Coming coming = catalog.coming();
-    return position >= catalog.logAfter()
+    return checkpoint.position() >= catalog.logAfter()
         && (coming == null || coming.version() <= served)
         && catalog.versions().stream()
             .allMatch(each -> each.number() <= served || each.restores() == leadsTo());

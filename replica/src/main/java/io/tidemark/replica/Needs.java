@@ -19,9 +19,6 @@ final class Needs {
 
   record Need(Step step, Reach reach) {}
 
-  /** Weighs time against bytes: a download at 200 Mbit/s. */
-  private static final double BYTES_A_NANO = 0.025;
-
   private final ReplicaParts parts;
   private final Table table;
   private final Outcomes outcomes;
@@ -30,6 +27,7 @@ final class Needs {
   private final LastServed lastServed;
   private final DeltasOnDisk leftovers;
   private final WayBack wayBack;
+  private final HeadStart headStart;
 
   /** The served version's snapshot, as last offered. The origins keep it for rollbacks. */
   private @Nullable Step lastOwn;
@@ -44,6 +42,7 @@ final class Needs {
     this.keeper = keeper;
     this.lastServed = keeper.lastServed();
     this.leftovers = new DeltasOnDisk(parts);
+    this.headStart = new HeadStart(parts, admission);
   }
 
   /** After a restart, no route is chosen before it is known what is on the disk already. */
@@ -54,9 +53,10 @@ final class Needs {
   /**
    * Null if following the log is all that can be done.
    *
-   * @param underWay whether some step is being carried out already
+   * @param staging the step that is being carried out already, if any
    */
-  @Nullable Need next(Catalog catalog, Target target, boolean underWay) {
+  @Nullable Need next(Catalog catalog, Target target, @Nullable Staging staging) {
+    boolean underWay = staging != null;
     var routes =
         new RoutePlanner(
             target.offered(catalog),
@@ -77,7 +77,11 @@ final class Needs {
     // If the origins offer nothing that it can take, a restart still rebuilds what it last served.
     needed = needed != null ? needed : retake(catalog);
     if (needed != null) {
-      return new Need(needed, Reach.SWITCH);
+      Need instead =
+          table.loaded() || lastServed.took(needed)
+              ? null
+              : headStart.insteadOf(needed, catalog, target, routes, staging);
+      return instead != null ? instead : new Need(needed, Reach.SWITCH);
     }
     Step ahead = ahead(catalog, target.coming(catalog), routes);
     if (ahead == null) {
@@ -257,7 +261,7 @@ final class Needs {
   private long reloadMargin(long snapshotAt) {
     Costs costs = parts.served().costs();
     double savedNanos =
-        costs.replayNanos(snapshotAt - table.position()) - costs.loadNanos(table.rowBytes());
-    return parts.settings().reloadSavesBytes() - (long) (Math.max(0, savedNanos) * BYTES_A_NANO);
+        costs.replayNanos(parts.served().ownChanges(table.position(), snapshotAt)) - costs.loadNanos(table.rowBytes());
+    return parts.settings().reloadSavesBytes() - Costs.bytesDownloadedIn(Math.max(0, savedNanos));
   }
 }

@@ -113,7 +113,8 @@ final class Planner {
 
   /**
    * How far the table may follow the log. One that is not served yet stops where a link of its
-   * chain can be checked, and until the route is chosen, where any link could be. Any table that is
+   * chain can be checked, and until the route is chosen, where any link could be. It stands still
+   * while a later snapshot is loaded. Any table that is
    * on its way to a lost version stops where the histories part.
    */
   long followThrough() {
@@ -128,6 +129,9 @@ final class Planner {
     // A step of several deltas opens only past the last, so it must not stop the table at the
     // first.
     Staging current = staging;
+    if (current != null && isAboutToBePassed(current)) {
+      return table.position();
+    }
     return catalog.versions().stream()
         .filter(version -> version.chain() == null)
         .flatMap(version -> version.deltas().stream())
@@ -138,6 +142,16 @@ final class Planner {
         .mapToLong(Catalog.Transfer::position)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Whether nobody reads the table, and a snapshot that lies past it will take its place. */
+  private boolean isAboutToBePassed(Staging current) {
+    return current.released()
+        && current.step().kind() == Step.Kind.SNAPSHOT
+        && current.step().asChain().last().position() > table.position()
+        && !parts.state().hasReaders()
+        && !parts.served().foreign()
+        && !parts.served().unconfirmed();
   }
 
   /** Whether it has nothing under way, and has seen this catalog. */
@@ -184,7 +198,7 @@ final class Planner {
     if (staging != null && !admission.admits(catalog, staging.step())) {
       wayBack.calledOff();
     }
-    Needs.Need need = salvage.amend(needs.next(catalog, target, staging != null), catalog, staging);
+    Needs.Need need = salvage.amend(needs.next(catalog, target, staging), catalog, staging);
     if (staging != null && (need == null || !suits(staging, need, catalog))) {
       log.info(
           "dropped {} at position {}: no longer needed",
@@ -216,6 +230,10 @@ final class Planner {
     if (!current.released()
         && needsChunks(current)
         && step.transfer().position() < catalog.logAfter()) {
+      return false;
+    }
+    // A host is not let in before it has its wave's version, which owes nothing to this one.
+    if (!table.loaded() && next.version() > step.version() && HeadStart.isRewrite(catalog, next.version())) {
       return false;
     }
     boolean leadsThere =
@@ -354,9 +372,10 @@ final class Planner {
 
   /** What is being loaded, in words; empty if nothing is. */
   String activity() {
-    return staging == null || !staging.released() || drain.isWaiting()
-        ? ""
-        : "loading " + staging.step().describe();
+    if (staging == null || drain.isWaiting() || (!staging.released() && table.loaded())) {
+      return "";
+    }
+    return "loading " + staging.step().describe() + (staging.released() ? "" : ", to serve it once its wave starts");
   }
 
   /** The newest version whose chunks have all arrived. */

@@ -1,56 +1,58 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
+import io.tidemark.core.CursorMove;
 import io.tidemark.core.Decoder;
-import io.tidemark.core.Groups;
-import io.tidemark.store.Replay;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.store.Stage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replays the log on a stage. Workers unpack it, pick out the changes to staged rows and work out
- * those rows, a few stretches ahead. That leaves the loop only the copying.
+ * Replays the log on a stage. A backlog goes in {@linkplain ReplayPass passes}, on workers. The loop
+ * itself takes the last few changes, and all of them if the memory cap leaves no room for a pass.
  */
-final class Replayer {
-  private static final int MOST_UNDER_WAY = 6;
+final class Replayer implements ReplayPass.Witness {
+  /** A step on the loop has about so many changes that concern the stage. */
+  private static final int STEP_CHANGES = 300;
 
-  /** A stretch is to have about so many changes that concern the stage. */
-  private static final int PICKED_CHANGES = 300;
+  /** And at most about so many of the log, as each must be looked at. */
+  private static final int STEP_LOG_CHANGES = 4000;
 
-  private static final int MOST_CHANGES = 8000;
+  /** The goal moves on during a pass. The loop closes a gap of up to so many least passes. */
+  private static final int CLOSING_PASSES = 8;
 
-  /** Bounds the heap that the stretches under way take. */
-  private static final int MOST_RAW_BYTES = 4 << 20;
+  /** A pass takes at most this part of the table's memory, but may take so many bytes. */
+  private static final int TABLE_SHARE = 8;
 
-  private record Stretch(
-      List<Batch> batches, long rawBytes, Replay replay, CompletableFuture<Void> prepared) {
-    long through() {
-      return batches.getLast().through();
-    }
-  }
+  private static final long SMALL_PASS_BYTES = 32 << 20;
+  private static final long LEAST_PASS_BYTES = 1 << 20;
 
   private final ReplicaParts parts;
+  private final EpochHistory commit;
   private final Runnable wake;
   private final LogReader reader;
-  private final Deque<Stretch> underWay = new ArrayDeque<>();
-  private int stretchChanges = PICKED_CHANGES;
-
-  /** Whether the last stretch ended where the goal was then. */
+  private final CursorTracker cursors;
+  private @Nullable ReplayPass pass;
   private boolean closing;
+  private int passesToGoal;
+
+  /** A pass that started here took nothing. */
+  private long barrenAt = -1;
 
   private long chain;
   private long bytes;
 
-  Replayer(ReplicaParts parts, Runnable wake) {
+  /** {@code commit} is the history of the staged version's commit. */
+  Replayer(ReplicaParts parts, EpochHistory commit, Runnable wake) {
     this.parts = parts;
+    this.commit = commit;
     this.wake = wake;
     reader = new LogReader(parts.env(), parts.feed(), wake);
+    cursors = new CursorTracker(reader);
   }
 
   /** The stage has this hash chain, and nothing has been replayed. */
@@ -60,106 +62,130 @@ final class Replayer {
 
   /** Brings the stage closer to a position, and tells whether it could. */
   boolean advance(Stage staged, long goal) {
-    boolean advanced = step(staged, goal);
-    if (underWay.isEmpty()) {
+    staged.seal();
+    if (isInPass(staged, goal, 0)) {
+      return advancePass(staged, goal, true);
+    }
+    try {
+      return step(staged, goal);
+    } finally {
       reader.turn().release();
     }
-    return advanced;
+  }
+
+  /**
+   * Whether a pass is under way, once it has begun one if the way to the goal is worth it.
+   *
+   * @param comingBytes the memory that the stage has yet to take for its chunks
+   */
+  boolean isInPass(Stage staged, long goal, long comingBytes) {
+    long least = parts.settings().passFromChanges() * (closing ? CLOSING_PASSES : 1);
+    if (pass != null
+        || goal - staged.position() <= least
+        || staged.position() == barrenAt
+        || reader.failing()) {
+      return pass != null;
+    }
+    long tableBytes = parts.table().memoryBytes() + comingBytes;
+    // The rows may grow by as much again, and the table that is served goes on changing too.
+    long roomBytes = (parts.table().memoryCapBytes() / 20 * 19 - tableBytes) / 3;
+    if (roomBytes >= LEAST_PASS_BYTES) {
+      long most = Math.min(roomBytes, Math.max(SMALL_PASS_BYTES, tableBytes / TABLE_SHARE));
+      pass =
+          new ReplayPass(
+              parts, staged.startReplay(), reader, staged.position(), chain, most, this, wake);
+    }
+    return pass != null;
+  }
+
+  /**
+   * Does a piece of the pass under way, and tells whether another can follow at once.
+   *
+   * @param loaded whether the stage has all its chunks, so that the pass may end
+   */
+  boolean advancePass(Stage staged, long goal, boolean loaded) {
+    ReplayPass current = Objects.requireNonNull(pass);
+    if (!current.replay().isLinked()) {
+      return current.advance(goal);
+    }
+    reader.turn().release();
+    long from = staged.position();
+    if (loaded && current.replay().finish(StageBuilder.FILL_PIECE * 8)) {
+      pass = null;
+      closing = current.reachedGoal();
+      passesToGoal += closing ? 1 : 0;
+      barrenAt = staged.position() == from ? from : -1;
+      parts.served().costs().replayedOnWorkers(current.replay().changes(), current.workerNanos());
+    }
+    return loaded;
   }
 
   private boolean step(Stage staged, long goal) {
-    Stretch first = underWay.peek();
-    if (first != null && first.batches.getFirst().after() != staged.position()) {
-      close();
-    }
-    // The table moves on while a worker is at it, so only the loop itself can take the last step.
-    if (closing && underWay.isEmpty()) {
-      start(staged, goal, MOST_CHANGES, Runnable::run);
-    }
-    // Handing a stretch to a worker may have to start a thread.
-    long endNanos = parts.env().clock().nanos() + Staging.SLICE_NANOS;
-    boolean outOfTime = false;
-    while (!outOfTime && hasRoom() && start(staged, goal, stretchChanges, parts.budget()::work)) {
-      outOfTime = parts.env().clock().nanos() > endNanos;
-    }
-    if (underWay.isEmpty() || !underWay.element().prepared.isDone()) {
-      return outOfTime;
-    }
-    replay(staged, underWay.remove());
-    return true;
-  }
-
-  private boolean hasRoom() {
-    return !closing
-        && underWay.size() < MOST_UNDER_WAY
-        && underWay.stream().mapToLong(Stretch::rawBytes).sum() < MOST_RAW_BYTES
-        && (underWay.isEmpty() || !reader.turn().isOver())
-        && reader.turn().take();
-  }
-
-  private boolean start(Stage staged, long goal, int changes, Executor thread) {
-    Stretch last = underWay.peekLast();
-    long through = last == null ? staged.position() : last.through();
-    long linked = last == null ? chain : last.batches.getLast().chain();
-    var batches = new ArrayList<Batch>();
-    var limit = new UnpackLimit(changes);
-    for (Batch batch; !limit.full() && through < goal && (batch = reader.next(through)) != null; ) {
+    var changes = new ArrayList<Change>();
+    var batches = new ArrayList<BatchIndex>();
+    var limit = new UnpackLimit(STEP_LOG_CHANGES);
+    long through = staged.position();
+    long linked = chain;
+    for (Batch batch;
+        !limit.full()
+            && changes.size() < STEP_CHANGES
+            && through < goal
+            && (batch = reader.next(through)) != null; ) {
       Decoder.require(batch.chainBefore() == linked, "the log does not continue its snapshot");
       Decoder.require(batch.through() <= goal, Staging.OFF_THE_TABLE);
       limit.add(batch);
-      batches.add(batch);
+      batches.add(BatchIndex.of(batch));
+      staged.pick(batches.getLast(), changes);
       linked = batch.chain();
       through = batch.through();
     }
-    closing = through == goal;
-    if (batches.isEmpty()) {
-      return false;
+    if (!batches.isEmpty()) {
+      staged.replay(changes, through);
+      batches.forEach(batch -> taken(batch.batch(), batch.move()));
     }
-    Replay replay = staged.newReplay();
-    Groups groups = parts.table().groups();
-    var prepared =
-        CompletableFuture.runAsync(() -> replay.prepare(changesOf(batches, groups)), thread);
-    prepared.whenCompleteAsync((_, _) -> wake.run(), parts.env().loop());
-    underWay.add(new Stretch(batches, limit.rawBytes(), replay, prepared));
-    return true;
+    return !batches.isEmpty();
   }
 
-  private static List<Change> changesOf(List<Batch> batches, Groups groups) {
-    var changes = new ArrayList<Change>();
-    batches.forEach(batch -> changes.addAll(batch.changes(groups)));
-    return changes;
+  @Override
+  public boolean admits(CursorMove move) {
+    return !Served.partsFrom(commit, move.stated());
   }
 
-  private void replay(Stage staged, Stretch stretch) {
-    long changes = stretch.through() - staged.position();
-    try (Replay replay = stretch.replay) {
-      if (stretch.prepared.isCompletedExceptionally()) {
-        rethrow(stretch.prepared.exceptionNow());
-      }
-      staged.replay(replay, stretch.through());
-      stretchChanges =
-          Math.clamp(
-              changes * PICKED_CHANGES / (replay.changes() + 1), PICKED_CHANGES, MOST_CHANGES);
-    }
-    chain = stretch.batches.getLast().chain();
-    bytes += stretch.batches.stream().mapToLong(batch -> batch.packed().length).sum();
+  @Override
+  public void taken(Batch batch, CursorMove move) {
+    chain = batch.chain();
+    bytes += batch.packed().length;
+    parts.table().timeIsAtLeast(move.time());
+    cursors.applied(batch, move);
   }
 
-  private static void rethrow(Throwable failure) {
-    if (failure instanceof Error error) {
-      throw error;
-    }
-    throw (RuntimeException) failure;
-  }
-
-  /** The hash chain at the position to which it has brought the stage. */
+  /** The hash chain at the position to which it has brought the stage, if it is in no pass. */
   long chain() {
     return chain;
   }
 
-  /** The size of the log that it has replayed. */
+  /** The size of the log that it has read. */
   long bytes() {
     return bytes;
+  }
+
+  /** Whichever cursors it was given, carried on by that log. */
+  CursorTracker cursors() {
+    return cursors;
+  }
+
+  /** The stage's position, or one that moves steadily from there while a pass is under way. */
+  long progress(Stage staged) {
+    return pass == null ? staged.position() : pass.progress();
+  }
+
+  boolean hasPass() {
+    return pass != null;
+  }
+
+  /** How many passes have ended where their goal then was. */
+  int passesToGoal() {
+    return passesToGoal;
   }
 
   /** Whether it waits for log that cannot be had. */
@@ -167,10 +193,8 @@ final class Replayer {
     return reader.failing();
   }
 
-  /** Drops what is under way. It can go on afterwards. */
+  /** Gives up its turn. It can go on afterwards. */
   void close() {
-    underWay.forEach(stretch -> stretch.replay.close());
-    underWay.clear();
     reader.turn().leave();
     closing = false;
   }

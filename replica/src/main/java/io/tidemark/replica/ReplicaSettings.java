@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param checkpointAfterBytes the least log, on average, that makes a new checkpoint worthwhile
  * @param reloadSavesBytes the least that a snapshot must save to be loaded in place of the log
  * @param drainNotice how long reads go on after readiness is withdrawn, before the rows are dropped
+ * @param passFromChanges the least log that a stage replays shard by shard, on workers
  */
 public record ReplicaSettings(
     Duration behindAfter,
@@ -21,7 +22,7 @@ public record ReplicaSettings(
     long scrubBytesPerSecond,
     long checkpointAfterBytes,
     long reloadSavesBytes,
-    Duration drainNotice) {
+    Duration drainNotice, long passFromChanges) {
   public ReplicaSettings {
     if (!behindAfter.isPositive() || !(stagingCores > 0)) {
       throw new IllegalArgumentException(
@@ -40,7 +41,7 @@ public record ReplicaSettings(
         scrubBytesPerSecond,
         checkpointAfterBytes,
         reloadSavesBytes,
-        drainNotice);
+drainNotice, passFromChanges);
   }
 
   public ReplicaSettings withStagingCores(double cores) {
@@ -51,7 +52,7 @@ public record ReplicaSettings(
         scrubBytesPerSecond,
         checkpointAfterBytes,
         reloadSavesBytes,
-        drainNotice);
+drainNotice, passFromChanges);
   }
 
   public ReplicaSettings withScrubBytesPerSecond(long bytes) {
@@ -65,7 +66,7 @@ public record ReplicaSettings(
         bytes,
         checkpointAfterBytes,
         reloadSavesBytes,
-        drainNotice);
+drainNotice, passFromChanges);
   }
 
   public ReplicaSettings withDrainNotice(Duration notice) {
@@ -76,7 +77,11 @@ public record ReplicaSettings(
         scrubBytesPerSecond,
         checkpointAfterBytes,
         reloadSavesBytes,
-        notice);
+notice, passFromChanges);
+  }
+
+  ReplicaSettings withPassFromChanges(long changes) {
+    return new ReplicaSettings(behindAfter, readyWithoutSourceAfter, stagingCores, scrubBytesPerSecond, checkpointAfterBytes, reloadSavesBytes, drainNotice, changes);
   }
 
   public static ReplicaSettings defaults() {
@@ -88,6 +93,6 @@ public record ReplicaSettings(
         4L << 20,
         32L << 20,
         256L << 20,
-        Duration.ofSeconds(10));
+        Duration.ofSeconds(10), 1000);
   }
 }

@@ -94,6 +94,7 @@ final class Served {
   private long unconfirmedThrough = -1;
   private long appliedBytes;
   private long appliedChanges;
+  private long ownChanges;
   private long backlogSinceNanos = Long.MAX_VALUE;
   private boolean noting;
 
@@ -335,7 +336,7 @@ final class Served {
           return Block.FORKED;
         }
         LogReader.Unpacked contents = reader.contents(batch, table.groups());
-        if (partsFromVersion(contents.move().stated())) {
+        if (partsFrom(commit, contents.move().stated())) {
           return Block.FORKED;
         }
         moves.add(contents.move());
@@ -376,6 +377,7 @@ final class Served {
       cursors.applied(run.get(i), moves.get(i));
     }
     appliedChanges += last.through() - run.getFirst().after();
+    ownChanges += changes.size();
     noting = false;
     applyingThrough = -1;
     changes.removeIf(change -> change.op() == Change.Op.SWEEP);
@@ -386,7 +388,7 @@ final class Served {
   /**
    * A commit does not move the chain, so a history that lacks the version can still continue it.
    */
-  private boolean partsFromVersion(Cursors stated) {
+  static boolean partsFrom(EpochHistory commit, Cursors stated) {
     return !stated.epochs().isEmpty() && commit.forksFrom(stated.history().partial());
   }
 
@@ -642,6 +644,12 @@ final class Served {
   /** The size of all the log that this process has applied. */
   long appliedBytes() {
     return appliedBytes;
+  }
+
+  /** A guess at how many changes between two positions are of its groups, by those seen so far. */
+  long ownChanges(long after, long through) {
+    double share = (ownChanges + table.groups().shareOf(1000)) / (appliedChanges + 1000.0);
+    return (long) (Math.max(0, through - after) * share);
   }
 
   /** A guess at the size of the log between two positions, by the changes seen so far. */

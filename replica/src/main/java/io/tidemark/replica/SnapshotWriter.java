@@ -1,5 +1,7 @@
 package io.tidemark.replica;
 
+import io.tidemark.store.ImageWriter;
+
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Digest;
@@ -19,14 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a state as a snapshot, chunk by chunk on workers, while the table moves on. */
 public final class SnapshotWriter {
-  /** Each chunk lists its names, so large ones take half the time to write and to load. */
-  private static final int CHECKPOINT_CHUNK_BYTES = 4 * RowChunk.TARGET_BYTES;
-
-  /** Takes the next chunk from a scan; null after the last. */
-  private interface Cut {
-    @Nullable UnpackedChunk next(Scan scan);
-  }
-
   /** Says whether a snapshot of this size has room. It may block. */
   public interface Allowance {
     boolean fits(long bytes) throws IOException;
@@ -34,7 +28,7 @@ public final class SnapshotWriter {
 
   private final ExactState state;
   private final Groups held;
-  private final Cut cut;
+  private final @Nullable ImageWriter image;
   private final Chunks.Writer writer;
   private final Env paced;
   private final Allowance allowance;
@@ -45,14 +39,14 @@ public final class SnapshotWriter {
   private SnapshotWriter(
       ExactState state,
       Groups held,
-      Cut cut,
+      @Nullable ImageWriter image,
       Chunks.Writer writer,
       Env paced,
       Allowance allowance) {
     this.held = held;
     this.allowance = allowance;
     this.state = state;
-    this.cut = cut;
+    this.image = image;
     this.writer = writer;
     this.paced = paced;
   }
@@ -73,14 +67,14 @@ public final class SnapshotWriter {
   public static CompletableFuture<Catalog.Transfer> write(
       Env env, ExactState state, Chunks.Writer writer, double cores, Allowance allowance) {
     Env paced = new Pacer(env, cores).paced(env);
-    return new SnapshotWriter(state, Groups.ALL, Scan::next, writer, paced, allowance).start();
+    return new SnapshotWriter(state, Groups.ALL, null, writer, paced, allowance).start();
   }
 
-  /** As {@link #write}, for a snapshot that stays on its machine. Rows keep the bytes they have. */
+  /** As {@link #write}, for an image of memory, which stays on its machine. */
   static CompletableFuture<Catalog.Transfer> checkpoint(
       Env env, ExactState state, Groups held, Chunks.Writer writer, double cores) {
-    Cut cut = scan -> scan.holdNext(CHECKPOINT_CHUNK_BYTES);
-    return new SnapshotWriter(state, held, cut, writer, new Pacer(env, cores).paced(env), _ -> true)
+    var image = new ImageWriter(state.scan());
+    return new SnapshotWriter(state, held, image, writer, new Pacer(env, cores).paced(env), _ -> true)
         .start();
   }
 
@@ -103,7 +97,7 @@ public final class SnapshotWriter {
 
   private Optional<Catalog.Transfer> writeNext() throws IOException {
     Scan scan = state.scan();
-    UnpackedChunk rows = cut.next(scan);
+    UnpackedChunk rows = image == null ? scan.next() : image.next();
     if (rows != null && !held.shards().get(rows.firstShard(), rows.endShard()).isEmpty()) {
       chunks.add(writer.add(rows));
       bytes += chunks.getLast().bytes();
@@ -126,6 +120,9 @@ public final class SnapshotWriter {
             held);
     List<Digest> shards = scan.shardDigests();
     chunks.replaceAll(chunk -> chunk.digestedFrom(shards));
+    if (image != null) {
+      chunks.add(writer.add(image.names()));
+    }
     var manifest = new Manifest(table, chunks, state.cursors());
     return Optional.of(
         new Catalog.Transfer(writer.finish(manifest), 0, scan.position(), manifest.bytes()));

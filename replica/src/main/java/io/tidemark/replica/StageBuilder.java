@@ -1,5 +1,9 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.MalformedException;
+
+import io.tidemark.store.Prepared;
+
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Footprint;
@@ -25,6 +29,8 @@ final class StageBuilder {
   /** So many rows take about 0.1 ms to place, once their code is compiled. */
   static final int FILL_PIECE = 150;
 
+  private static final int MOST_PASSES = 5;
+
   /** Whom it works for. */
   interface Owner {
     /** More can be done. */
@@ -45,6 +51,8 @@ final class StageBuilder {
   private boolean filling;
   private boolean loaded;
   private int chunksStaged;
+  private long forecastBytes = -1;
+  private long bytesBefore;
 
   /** Starts to unpack chunks once it is asked to load. */
   StageBuilder(ReplicaParts parts, Step step, ChainDownload download, Owner owner) {
@@ -52,7 +60,7 @@ final class StageBuilder {
     this.step = step;
     this.download = download;
     this.owner = owner;
-    replayer = new Replayer(parts, owner::wake);
+    replayer = new Replayer(parts, step.commit(), owner::wake);
     intake = unpacker();
     loaded = step.kind() == Step.Kind.ROLLBACK;
   }
@@ -60,8 +68,8 @@ final class StageBuilder {
   private ChunkUnpacker unpacker() {
     return new ChunkUnpacker(
         parts,
-        download.link(link),
-        download.groups(),
+        download,
+        link,
         owner::wake,
         error -> owner.end(Staging.Failed.by(error)));
   }
@@ -84,24 +92,66 @@ final class StageBuilder {
     return step.kind() == Step.Kind.DELTA && Footprint.compactBytes(manifest) == 0;
   }
 
+  /** The manifests have come. */
+  void startWith(List<Manifest> manifests) {
+    Manifest.Table start = startOf(manifests);
+    replayer.startAt(start.chain());
+    replayer.cursors().loaded(manifests.getLast().cursors(), false, start.position());
+  }
+
+  /**
+   * Does one piece of loading, and beside it one of replaying the shards that have come. Tells
+   * whether more can follow at once.
+   *
+   * @param goal how far the whole stage is to be replayed, as far as is known yet
+   */
+  boolean load(Stage staged, long goal) {
+    boolean replayed = false;
+    if (link == 0 && step.whole() && download.groups().equals(parts.table().groups())) {
+      long until = step.deltas().isEmpty() ? goal : firstDeltaAt();
+      if (replayer.hasPass() || replayer.isInPass(staged, until, comingBytes())) {
+        replayed = replayer.advancePass(staged, until, false);
+      }
+    }
+    return load(staged) || replayed;
+  }
+
+  private long firstDeltaAt() {
+    List<Manifest> manifests = download.manifests().resultNow();
+    long position = Objects.requireNonNull(manifests.get(1).table()).position();
+    if (parts.feed().catalog() == null) {
+      return 0;
+    }
+    return step.kind() == Step.Kind.CHECKPOINT
+        ? Math.min(position, parts.feed().heldThrough(startOf(manifests).position()))
+        : position;
+  }
+
+  /** The memory that the chunks which have yet to be placed will take. */
+  private long comingBytes() {
+    if (forecastBytes < 0) {
+      forecastBytes = Footprint.memoryBytes(download.forecast());
+      bytesBefore = parts.table().memoryBytes();
+    }
+    return Math.max(0, bytesBefore + forecastBytes - parts.table().memoryBytes());
+  }
+
   /** Does one piece of loading, and tells whether another can follow at once. */
-  boolean load(Stage staged) {
+  private boolean load(Stage staged) {
     List<Manifest> manifests = download.manifests().resultNow();
     Manifest.Table to = Objects.requireNonNull(manifests.get(link).table());
     boolean anywhere = fitsAnywhere(manifests.get(link));
-    if (link == 0) {
-      replayer.startAt(startOf(manifests).chain());
-    } else if (!anywhere && staged.position() < to.position()) {
+    if (link > 0 && !anywhere && (staged.position() < to.position() || replayer.hasPass())) {
       return replayToDelta(staged, to.position());
     }
     Decoder.require(
-        anywhere || (staged.position() == to.position() && chain() == to.chain()),
+        anywhere || link == 0 || (staged.position() == to.position() && chain() == to.chain()),
         "the log does not lead to its next delta");
     if (!blanked) {
       blanked = true;
       filling = startBlanking(staged);
     }
-    PreparedChunk chunk = filling ? null : intake.poll();
+    Prepared chunk = filling ? null : intake.poll();
     if (chunk != null) {
       start(staged, chunk);
       filling = true;
@@ -146,21 +196,24 @@ final class StageBuilder {
     return replay(staged, position);
   }
 
-  private void start(Stage staged, PreparedChunk chunk) {
+  private void start(Stage staged, Prepared chunk) {
     chunksStaged++;
-    if (link > 0) {
-      staged.startAmending(chunk);
-    } else if (step.kind() == Step.Kind.DELTA) {
-      staged.startOverlaying(chunk);
-    } else {
+    if (link == 0 && step.kind() != Step.Kind.DELTA) {
       staged.startReplacing(
           chunk, shard -> step.shards().get(shard) && download.groups().hasShard(shard));
+    } else if (!(chunk instanceof PreparedChunk delta)) {
+      throw new MalformedException("an image is no delta");
+    } else if (link > 0) {
+      staged.startAmending(delta);
+    } else {
+      staged.startOverlaying(delta);
     }
   }
 
   private void finishLink(Stage staged, Manifest.Table to) {
     if (link == 0 && step.whole()) {
-      parts.served().costs().loaded(to.rowBytes(), intake.workNanos());
+      if (!download.isImage(0)) {
+      parts.served().costs().loaded(to.rowBytes(), intake.workNanos());}
       List<Manifest.Chunk> chunks = download.manifests().resultNow().getFirst().chunks();
       parts
           .served()
@@ -174,7 +227,6 @@ final class StageBuilder {
     } else if (!loaded) {
       log.info("loaded link {} of {}, at position {}", link + 1, step.describe(), to.position());
       link++;
-      replayer.close();
       intake = unpacker();
     }
   }
@@ -183,15 +235,41 @@ final class StageBuilder {
   private boolean addsUp(Stage staged, Manifest.Table to) {
     Groups groups = download.groups();
     Digest stated = to.digestOf(groups);
-    return stated == null
-        || (groups.isAll()
-            ? staged.loadedAs(stated)
-            : stated.equals(staged.groupDigests().of(groups)));
+    return stated == null || staged.loadedAs(stated, groups);
   }
 
   /** Replays some of the log up to a position, and tells whether it could. */
   boolean replay(Stage staged, long goal) {
     return replayer.advance(staged, goal);
+  }
+
+  /**
+   * Whether a pass of the log is under way, once it has begun one if that is worth it. It may stop
+   * anywhere short of the goal, and does not chase one that keeps moving.
+   */
+  boolean isInPass(Stage staged, long goal) {
+    staged.seal();
+    return replayer.hasPass()
+        || (replayer.passesToGoal() < MOST_PASSES && replayer.isInPass(staged, goal, 0));
+  }
+
+  /** Does a piece of that pass, and tells whether another can follow at once. */
+  boolean advancePass(Stage staged, long goal) {
+    return replayer.advancePass(staged, goal, true);
+  }
+
+  boolean hasPass() {
+    return replayer.hasPass();
+  }
+
+  /** See {@link Replayer#progress}. */
+  long progress(Stage staged) {
+    return replayer.progress(staged);
+  }
+
+  /** The last manifest's, carried on by the log that it has replayed. */
+  CursorTracker cursors() {
+    return replayer.cursors();
   }
 
   /** Gives the stage's tasks to workers, and tells whether it must wait for them. */

@@ -92,7 +92,6 @@ final class Staging implements StageBuilder.Owner {
   private final long startNanos;
 
   private Manifest.@Nullable Table target;
-  private @Nullable Cursors cursors;
 
   private volatile @Nullable Stage stage;
   private @Nullable CompletableFuture<Optional<String>> review;
@@ -170,7 +169,8 @@ final class Staging implements StageBuilder.Owner {
 
     } else {
       target = Objects.requireNonNull(manifests.getLast().table());
-      cursors = manifests.getLast().cursors();
+      Cursors cursors = manifests.getLast().cursors();
+      builder.startWith(manifests);
       table.timeIsAtLeast(cursors == null ? 0 : cursors.time());
       loadedAt = builder.startOf(manifests).position();
       verifiedPosition =
@@ -287,10 +287,14 @@ final class Staging implements StageBuilder.Owner {
         end(new Cramped("it would not fit beside the table under the memory cap", true));
         return false;
       }
-      return builder.load(staged);
+      return builder.load(staged, Math.max(sameHistory ? table.position() : 0, headway(staged, to)));
     }
     if (sameHistory && staged.position() < table.position()) {
       return catchUp(staged);
+    }
+    long headway = headway(staged, to);
+    if (builder.isInPass(staged, headway)) {
+      return builder.advancePass(staged, headway);
     }
     if (!sameHistory && !rolledForward(staged)) {
       return rollForward(staged);
@@ -325,6 +329,12 @@ final class Staging implements StageBuilder.Owner {
       switchTo(staged, to);
     }
     return false;
+  }
+
+  /** How far the stage may go by itself, ahead of any table. */
+  private long headway(Stage staged, Manifest.Table to) {
+    boolean judged = review != null || noted != null;
+    return judged ? 0 : Headway.from(staged.position(), parts, lastServed, step, to);
   }
 
   /** Makes room for the stage and opens it. Tells whether more can be done at once. */
@@ -382,7 +392,7 @@ final class Staging implements StageBuilder.Owner {
     boolean level = sameHistory && staged.position() == table.position();
     long chain = level ? parts.served().chain() : builder.chain();
     parts.integrity().switching(staged);
-    parts.served().switching(chain, new Resumption(to.logId(), step.commit(), cursors));
+    parts.served().switching(chain, new Resumption(to.logId(), step.commit(), builder.cursors().cursors()));
     if (level && to.version() > table.version() && !parts.state().diverged()) {
       parts.previous().switchTo(staged);
     } else {
@@ -391,7 +401,7 @@ final class Staging implements StageBuilder.Owner {
     stage = null;
 
     parts.served().switched(to.logId(), chain, sameHistory, step.commit());
-    parts.served().cursors().loaded(cursors, sameHistory, table.position());
+    parts.served().cursors().loaded(builder.cursors(), sameHistory, table.position());
     if (step.kind() == Step.Kind.CHECKPOINT) {
       parts.served().restored();
     }
@@ -465,12 +475,12 @@ final class Staging implements StageBuilder.Owner {
   }
 
   private boolean catchUp(Stage staged) {
-    long from = staged.position();
+    long from = builder.progress(staged);
     if (!builder.replay(staged, table.position())) {
       return false;
     }
 
-    lag.onReplayed(staged.position() - from);
+    lag.onReplayed(builder.progress(staged) - from);
     // A stage that starts before a fork is continued by the log of either history.
     Decoder.require(
         staged.position() < table.position() || builder.chain() == parts.served().chain(),
@@ -632,7 +642,7 @@ final class Staging implements StageBuilder.Owner {
 
   /** The stage, while it holds one whole state at the table's position. */
   @Nullable Stage level() {
-    return merged && stage != null && !stage.ended() && stage.position() == table.position()
+    return merged && !builder.hasPass() && stage != null && !stage.ended() && stage.position() == table.position()
         ? stage
         : null;
   }
@@ -646,7 +656,7 @@ final class Staging implements StageBuilder.Owner {
   /** How many changes a loaded stage has yet to replay to reach the table. */
   private long behind() {
     return stage != null && builder.loaded() && sameHistory
-        ? Math.max(0, table.position() - stage.position())
+        ? Math.max(0, table.position() - builder.progress(stage))
         : 0;
   }
 
@@ -671,6 +681,11 @@ final class Staging implements StageBuilder.Owner {
 
   boolean released() {
     return reach == Needs.Reach.SWITCH;
+  }
+
+  /** Whether it has gone as far as it is allowed, short of a switch. */
+  boolean awaitsItsTurn() {
+    return !released() && (begun() ? builder.loaded() : download.progress() == 1);
   }
 
   /** Whether it is applying another history's log, to take the place of the table. */

@@ -57,6 +57,12 @@ final class Host implements AutoCloseable {
     if (replica != null) {
       sim.runUntil(replica.close()::isDone, ofSeconds(5));
     }
+    launch();
+    sim.runUntil(replica::ready, ofSeconds(60));
+  }
+
+  /** Starts a process where none is running. */
+  void launch() {
     Env env = versions.env;
     Table rows = open(env.clock());
     rows.holdGroups(groups);
@@ -77,7 +83,6 @@ final class Host implements AutoCloseable {
                     host.disk(),
                     after -> keepsLogAfter = after,
                     () -> CompletableFuture.completedFuture(null)));
-    sim.runUntil(replica::ready, ofSeconds(60));
   }
 
   private void permitAnyDrain() {

@@ -66,7 +66,7 @@ final class WholeLog implements Feed {
         this,
         new Bulk(env, host.disk().folder("chunks"), self, BulkSettings.defaults()),
         table,
-        ReplicaSettings.defaults(),
+        ReplicaSettings.defaults().withPassFromChanges(0),
         Observer.NONE,
         lifecycle,
         served,

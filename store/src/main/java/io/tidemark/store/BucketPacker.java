@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.core.RowLayout;
+
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Footprint;
@@ -99,6 +101,34 @@ final class BucketPacker {
       long start = Buckets.address(buckets, Buckets.entry(buckets, number));
       Block.write(start, content, 0, gather(number, content, Long.BYTES));
       Buckets.seal(buckets, shard, number);
+    }
+    return buckets;
+  }
+
+  /** Appends the sorted rows as an {@link ImageChunk} holds them: the sizes, and then the buckets. */
+  void writeTo(Encoder out, int shard) {
+    out.varint(sizes.length);
+    Arrays.stream(sizes).forEach(out::varint);
+    for (int number = 0; number < sizes.length; number++) {
+      int start = out.length();
+      byte[] to = out.reserve(sizes[number]);
+      out.length(gather(number, to, start + Long.BYTES));
+      long sum = Seal.sumOf(to, start + Long.BYTES, sizes[number] - Long.BYTES);
+      RowLayout.putWord(to, start, Buckets.checksum(sizes.length, shard, number, sum));
+    }
+  }
+
+  /** Copies what {@link #writeTo} wrote, within {@link Drafting#allOrNone}, an extent at a time. */
+  static long copy(ShardWriter blocks, int shard, int[] sizes, byte[] from, int offset) {
+    long buckets = layOut(blocks, shard, sizes);
+    for (int end = 0, at = offset; end < sizes.length; ) {
+      long start = Buckets.address(buckets, Buckets.entry(buckets, end));
+      int bytes = 0;
+      while (end < sizes.length && Buckets.address(buckets, Buckets.entry(buckets, end)) == start + bytes) {
+        bytes += sizes[end++];
+      }
+      Block.write(start, from, at, bytes);
+      at += bytes;
     }
     return buckets;
   }

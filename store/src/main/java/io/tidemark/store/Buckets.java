@@ -80,8 +80,8 @@ final class Buckets {
    * What the first word of a bucket must be whose rows have this sum. No other bucket can pass for
    * it.
    */
-  private static long checksum(long buckets, int shard, int number, long sum) {
-    long place = ((long) count(buckets) << Slot.HASH_BITS | number) << 16 | shard;
+  static long checksum(int count, int shard, int number, long sum) {
+    long place = ((long) count << Slot.HASH_BITS | number) << 16 | shard;
     return Seal.mix(sum, place);
   }
 
@@ -92,12 +92,12 @@ final class Buckets {
     MEMORY.set(
         JAVA_LONG_UNALIGNED,
         start,
-        checksum(buckets, shard, number, Seal.sum(start + Long.BYTES, start + bytes(entry))));
+        checksum(count(buckets), shard, number, Seal.sum(start + Long.BYTES, start + bytes(entry))));
   }
 
   /** Returns where a bucket's rows start, or throws {@link DivergedException}. */
   private static long open(long buckets, int shard, int number, long start, long sum) {
-    if (Block.near(start, 0) != checksum(buckets, shard, number, sum)) {
+    if (Block.near(start, 0) != checksum(count(buckets), shard, number, sum)) {
       throw Block.damaged(shard);
     }
     return start + Long.BYTES;

@@ -117,6 +117,24 @@ final class Dictionary implements Names {
     taken.set(id);
   }
 
+  /** Takes all these names under their ids, unless it has any. Says whether it did. */
+  boolean adopt(NameTable others) {
+    lock.lock();
+    try {
+      if (!taken.isEmpty()) {
+        return false;
+      }
+      names = others;
+      replace(_ -> true);
+      for (int id = 1; id < others.capacity(); id++) {
+        taken.set(id, others.has(id));
+      }
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   long learned() {
     return learned;
   }

@@ -109,6 +109,9 @@ final class Engine {
   /** A bit for each group of shards that the table holds. */
   volatile long groups = -1;
 
+  /** What a stage's {@link Replay} holds of the log. */
+  long sortedLogBytes;
+
   private Runnable unlock = () -> {};
   private long fileBytes;
 
@@ -217,11 +220,16 @@ final class Engine {
 
   /** What counts against the cap. */
   long takenBytes() {
-    return allocator.residentBytes() + dictionary.memoryBytes();
+    return allocator.residentBytes() + privateBytes();
+  }
+
+  /** What lies in the process's own memory, even if the table is in a shared file. */
+  private long privateBytes() {
+    return dictionary.memoryBytes() + sortedLogBytes;
   }
 
   private void claimShare() {
-    allowance.take(takenBytes() + (freeShared == null ? 0 : sharedBytes), dictionary.memoryBytes());
+    allowance.take(takenBytes() + (freeShared == null ? 0 : sharedBytes), privateBytes());
   }
 
   /** Whether scans keep so much that moving more blocks from under them would do harm. */

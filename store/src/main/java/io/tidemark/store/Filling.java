@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** One chunk on its way into a stage's shards, a few rows at a time. */
-final class Filling {
+/** Puts a {@link PreparedChunk} into a stage's shards. */
+final class Filling implements Placing {
 
   private final Engine engine;
   private final Shard[] served;
@@ -54,8 +54,8 @@ final class Filling {
     number = prepared.firstShard;
   }
 
-  /** Places about {@code budget} rows, and says whether any are left. */
-  boolean advance(int budget) {
+  @Override
+  public boolean advance(int budget) {
     if (prepared.era != engine.dictionary.era()) {
       throw new DivergedException("the dictionary has changed since the chunk was prepared");
     }
@@ -94,6 +94,11 @@ final class Filling {
       next = 0;
     }
     return number < prepared.endShard;
+  }
+
+  @Override
+  public void clearUnplaced(BitSet shards) {
+    shards.clear(number, prepared.endShard);
   }
 
   private void prefetch(List<PreparedChunk.Entry> entries) {

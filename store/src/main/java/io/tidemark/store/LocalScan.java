@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.core.NameTable;
+
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldChunk;
@@ -214,7 +216,7 @@ final class LocalScan extends Scan {
     return new DivergedException("shard " + shard + " cannot be vouched for; it awaits repair");
   }
 
-  private void pass(int firstShard, int endShard, IntPredicate readsSoundly) {
+  void pass(int firstShard, int endShard, IntPredicate readsSoundly) {
     for (int shard = firstShard; shard < endShard; shard++) {
       requireOpen();
       Table.require(progress.compareAndSet(shard, UNREAD, READING), "a shard is scanned twice");
@@ -233,6 +235,19 @@ final class LocalScan extends Scan {
       furthest.accumulateAndGet(shard + 1, Math::max);
       unpassed.decrementAndGet();
     }
+  }
+
+  ShardRows rows(int shard) {
+    return contents[shard];
+  }
+
+  Dictionary dictionary() {
+    return engine.dictionary;
+  }
+
+  /** Has every id of the shards that it has yet to pass. */
+  NameTable names() {
+    return engine.dictionary.names();
   }
 
   Digest digest(int shard) {

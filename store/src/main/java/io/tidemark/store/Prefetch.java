@@ -33,18 +33,18 @@ final class Prefetch {
   void workedOut(List<RowChanges> rows, Shard[] shards) {
     long read = 0;
     for (RowChanges row : rows) {
-      NextImage next = row.served;
+      NextImage next = row.workedOut();
       read += shards[row.shard()].index() + (next == null ? 0 : next.previous());
     }
     for (RowChanges row : rows) {
-      NextImage next = row.served;
+      NextImage next = row.workedOut();
       read += Block.near(Index.homeAddress(shards[row.shard()].index(), row.keyHash), 0);
       if (next != null && next.length() > 0) {
         read += next.row()[0] + next.row()[next.length() / 2] + next.row()[next.length() - 1];
       }
     }
     for (RowChanges row : rows) {
-      NextImage next = row.served;
+      NextImage next = row.workedOut();
       read += next == null ? 0 : allocator.readAhead(Slot.block(next.previous()));
     }
     Block.keep(read + twins(rows, shards));

@@ -17,7 +17,7 @@ import java.util.List;
  * A chunk with its rows hashed, and packed for one table. Any thread may {@linkplain Table#prepare
  * prepare} one, which leaves the writer only the copying.
  */
-public final class PreparedChunk {
+public final class PreparedChunk implements Prepared {
   /** One of the chunk's entries. Offsets point into its packed rows. */
   record Entry(
       RowChunk.Kind kind,

@@ -71,6 +71,12 @@ final class RowChanges implements Comparable<RowChanges> {
     return next != null && next.previous() == previous ? next : null;
   }
 
+  /** What has been worked out for it, if anything: for the served row, or else for a staged one. */
+  @Nullable NextImage workedOut() {
+    NextImage next = served;
+    return next != null ? next : staged;
+  }
+
   /** As {@link Lookahead#keep}. */
   @Nullable NextImage keep(NextImage image) {
     return lookahead == null ? null : lookahead.keep(image);

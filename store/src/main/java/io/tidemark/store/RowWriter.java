@@ -49,7 +49,7 @@ final class RowWriter {
   Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer) {
     onTime.accept(row.changes.getLast().time());
     try {
-      NextImage seen = row.served;
+      NextImage seen = row.workedOut();
       if (seen != null && isNewest(seen.previous(), shard) && row.after(seen.previous()) != null) {
         // Another thread has checked the image, so the writer need not read it.
         return draft(row, shard, sharer, seen);

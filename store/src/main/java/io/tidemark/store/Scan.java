@@ -59,20 +59,16 @@ public abstract class Scan implements AutoCloseable {
    * Throws as {@link #read} does.
    */
   public final @Nullable RowChunk next() {
-    return next(RowChunk.TARGET_BYTES, this::read);
+    return next(true, this::read);
   }
 
-  /** As {@link #next}, for about this many bytes of rows, which are as {@link #hold} gives them. */
-  public final @Nullable HeldChunk holdNext(int targetBytes) {
-    return next(targetBytes, this::hold);
-  }
-
-  private <T> @Nullable T next(int targetBytes, BiFunction<Integer, Integer, T> shards) {
+  /** Has the next chunk's shards read. Only one that travels is cut to suit slices. */
+  final <T> @Nullable T next(boolean travels, BiFunction<Integer, Integer, T> shards) {
     int first;
     int end;
     synchronized (this) {
       first = nextShard;
-      for (long bytes = 0; nextShard < endShard && bytes < targetBytes; ) {
+      for (long bytes = 0; nextShard < endShard && bytes < RowChunk.TARGET_BYTES && !(travels && RowChunk.endsEarlyAt(nextShard, bytes)); ) {
         bytes += shardBytes(nextShard++);
       }
       end = nextShard;

@@ -1,5 +1,15 @@
 package io.tidemark.store;
 
+import java.util.function.LongPredicate;
+
+import java.util.Objects;
+
+import io.tidemark.core.Groups;
+
+import io.tidemark.core.Decoder;
+
+import io.tidemark.core.BatchIndex;
+
 import static io.tidemark.store.Table.require;
 
 import io.tidemark.core.Change;
@@ -52,8 +62,12 @@ public final class Stage {
   private boolean kept;
   private @Nullable KeyFilter overlaidKeys;
   private Digest formerExcess = Digest.ZERO;
-  private @Nullable Filling filling;
+  private @Nullable Placing filling;
   private @Nullable Editing editing;
+  private @Nullable Replay replay;
+
+  /** What a {@link Replay} has done to the digests. */
+  private GroupDigests.Sums replayedSums = new GroupDigests.Sums();
 
   /** Summed when it is first whole, and kept in step from then on. */
   private @Nullable Totals totals;
@@ -104,11 +118,26 @@ public final class Stage {
     startReplacing(prepared, _ -> true);
   }
 
-  /** The same for some of the chunk's shards. The others need no room. */
-  public void startReplacing(PreparedChunk prepared, IntPredicate wanted) {
-    start(prepared, wanted, false);
-    engine.allocator.expect(prepared.forAllShards(prepared.rows.length()));
-    formerExcess = formerExcess.plus(prepared.formerExcess);
+  /**
+   * The same for some of the chunk's shards. The others need no room. An image's chunk needs a table
+   * that {@linkplain Table#adopt has taken its names}.
+   */
+  public void startReplacing(Prepared chunk, IntPredicate wanted) {
+    switch (chunk) {
+      case PreparedChunk prepared -> {
+        start(prepared, wanted, false);
+        engine.allocator.expect(prepared.forAllShards(prepared.rows.length()));
+        formerExcess = formerExcess.plus(prepared.formerExcess);
+      }
+      case ImageChunk image -> {
+        requireBetweenChunks();
+        Groups held = table.groups();
+        filling = new ImageFilling(engine, served, shards, replaced, image, wanted.and(held::hasShard));
+        long tableBytes = image.bytesFor(held.shareOf(Shards.COUNT));
+        engine.allocator.expect(tableBytes);
+        engine.dictionary.allowFor(tableBytes);
+      }
+    }
   }
 
   /**
@@ -146,7 +175,7 @@ public final class Stage {
    * they are.
    */
   public void startAmending(PreparedChunk prepared) {
-    require(awaitsDeltas, "the stage awaits no delta");
+    require(awaitsDeltas && replay == null, "the stage awaits no delta");
     phase = phase == Phase.SEALED ? Phase.LOADING : phase;
     requireBetweenChunks();
     totals = null;
@@ -209,7 +238,7 @@ public final class Stage {
    *     anything but rows
    */
   public boolean fill(int budget) {
-    Filling rows = filling;
+    Placing rows = filling;
     Editing changed = editing;
     if (rows != null) {
       alter(Phase.LOADING, () -> filling = rows.advance(budget) ? rows : null);
@@ -235,32 +264,81 @@ public final class Stage {
    * @throws TableFullException if they do not fit; the stage has then not changed
    */
   public void replay(List<Change> changes, long through) {
+    seal();
+    require(replay == null, "the stage is being replayed");
+    requireMayReach(through);
     table.noteTime(changes);
-    replayRows(RowChanges.group(Sweep.expand(changes, shards, shards), table.groups()), through);
+    List<RowChanges> rows = RowChanges.group(Sweep.expand(changes, shards, shards), table.groups());
+    engine.prefetch.rows(rows, shards);
+    replayRows(rows, through);
   }
 
-  /** The same, for changes that have been prepared. */
-  public void replay(Replay prepared, long through) {
-    table.timeIsAtLeast(prepared.time);
-    if (prepared.unprepared.isEmpty()) {
-      replayRows(new ArrayList<>(prepared.lookahead.rows()), through);
-    } else {
-      replay(prepared.unprepared, through);
+  /** Adds those of a batch's changes that may concern the stage, which has all its chunks. */
+  public void pick(BatchIndex batch, List<Change> picked) {
+    seal();
+    requireGroups(batch);
+    LongPredicate concerns = concerns();
+    for (int i = 0; i < batch.size(); i++) {
+      if (batch.op(i) == Change.Op.SWEEP || concerns.test(batch.keyHash(i))) {
+        picked.add(batch.change(i));
+      }
     }
   }
 
-  /** Lets another thread prepare a replay. No chunk may be taken until that is closed. */
-  public Replay newReplay() {
-    seal();
+  void requireGroups(BatchIndex batch) {
+    Decoder.require(
+        batch.selection().groups().hasAll(table.groups()), "the batch lacks some of the groups");
+  }
+
+  /** By its hash, whether a key may be staged. Until it is sealed, any that is held may be. */
+  private LongPredicate concerns() {
+    Groups held = table.groups();
     KeyFilter keys = overlaidKeys;
-    var lookahead = new Lookahead(engine, (tools, share) -> tools.workOut(share, shards));
-    return new Replay(
-        lookahead,
-        change -> {
-          long hash = Shards.hash(change.key(), 0, change.key().length);
-          return replaced.get(Shards.of(hash)) || (keys != null && keys.mayHold(hash));
-        },
-        table.groups());
+    boolean all = phase != Phase.SEALED;
+    return hash ->
+        held.hasShard(Shards.of(hash))
+            && (all || replaced.get(Shards.of(hash)) || (keys != null && keys.mayHold(hash)));
+  }
+
+  /**
+   * Starts to replay a long stretch of the log. Unless the stage is sealed, it must be taking a
+   * snapshot of all the table's groups.
+   */
+  public Replay startReplay() {
+    require(replay == null, "the stage is being replayed");
+    require(phase == Phase.SEALED || !overlaid, "a delta's stage has chunks to come");
+    replayedSums = new GroupDigests.Sums();
+    replay = new Replay(this, table, concerns());
+    return replay;
+  }
+
+  /** The shards that no chunk will alter any more. */
+  BitSet placedShards() {
+    var placed = (BitSet) replaced.clone();
+    if (phase == Phase.SEALED) {
+      placed.set(0, Shards.COUNT);
+    } else if (filling != null) {
+      filling.clearUnplaced(placed);
+    }
+    return placed;
+  }
+
+  void requireMayReach(long through) {
+    require(through >= position, "the position would go back");
+    require(!overlaid || through <= table.position(), "a delta's stage would pass the table");
+  }
+
+  /** Takes some rows of its {@link Replay}, or else none of them. */
+  void replayAhead(List<RowChanges> rows) {
+    require(phase == Phase.LOADING || phase == Phase.SEALED, "the stage is spoiled or has ended");
+    engine.prefetch.workedOut(rows, shards);
+    replayRows(rows, position);
+  }
+
+  void onReplayed(long through) {
+    replay = null;
+    position = through;
+    table.publish();
   }
 
   /**
@@ -286,11 +364,8 @@ public final class Stage {
     return shards;
   }
 
-  private void replayRows(List<RowChanges> rows, long through) {
-    seal();
-    require(through >= position, "the position would go back");
-    require(!overlaid || through <= table.position(), "a delta's stage would pass the table");
-    engine.prefetch.rows(rows, shards);
+  private void replayRows(List<RowChanges> changed, long through) {
+    var rows = new ArrayList<>(changed);
     rows.removeIf(row -> !staged(row));
     var drafts = new ArrayList<Draft>(rows.size());
     var indexes = new LinkedHashMap<Shard, Long>();
@@ -302,6 +377,9 @@ public final class Stage {
         });
     indexes.forEach(engine.shards::replaceIndex);
     link(drafts);
+    if (replay != null) {
+      drafts.forEach(draft -> replayedSums.add(draft.shard().number, draft.difference().digest()));
+    }
     position = through;
     table.publish();
     engine.reclaim(2 * rows.size());
@@ -334,6 +412,7 @@ public final class Stage {
   /** Whether it holds one whole state: level with the table with no work left, or all replaced. */
   public boolean whole() {
     return phase == Phase.SEALED
+        && replay == null
         && edits.isEmpty()
         && (followsTable() || replaced.cardinality() == Shards.COUNT);
   }
@@ -352,11 +431,18 @@ public final class Stage {
   }
 
   /**
-   * Whether a snapshot that was just loaded has the digest that its manifest states, by today's
-   * rules or by those of the release that wrote its chunks.
+   * Whether a snapshot or chain that was just loaded has the digest that its manifest states for
+   * these groups, by today's rules or by those of the release that wrote its chunks. What an open
+   * {@link Replay} has done does not count.
    */
-  public boolean loadedAs(Digest stated) {
-    return digest().equals(stated) || digest().plus(formerExcess).equals(stated);
+  public boolean loadedAs(Digest stated, Groups groups) {
+    seal();
+    require(replay != null || whole(), "the stage has work left");
+    totals();
+    GroupDigests sums = groupSums.digests();
+    Digest loaded =
+        Objects.requireNonNull((replay == null ? sums : sums.minus(replayedSums.digests())).of(groups));
+    return loaded.equals(stated) || (groups.isAll() && loaded.plus(formerExcess).equals(stated));
   }
 
   private Totals totals() {
@@ -493,6 +579,10 @@ public final class Stage {
   }
 
   private void close() {
+    if (replay != null) {
+      replay.close();
+      replay = null;
+    }
     phase = Phase.ENDED;
     published.current = null;
     engine.keepsViews = false;
@@ -556,7 +646,7 @@ public final class Stage {
   }
 
   boolean followsTable() {
-    return phase == Phase.SEALED && !awaitsDeltas && table.loaded() && position == table.position();
+    return phase == Phase.SEALED && replay == null && !awaitsDeltas && table.loaded() && position == table.position();
   }
 
   /**

@@ -113,6 +113,14 @@ public final class Table implements AutoCloseable {
     return prepare(PackedChunk.of(chunk), new Encoder(chunk.length() / 2));
   }
 
+  /**
+   * Gives the table an image's names under their ids, so that its stage can take that image's chunks
+   * as they are. Returns false if it has rows or names of its own, and must have them spelled out.
+   */
+  public boolean adopt(ImageNames names) {
+    return !loaded && engine.dictionary.adopt(names.table);
+  }
+
   /** Whether a change has failed part-way. */
   public boolean torn() {
     return torn;

@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Groups;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -332,7 +334,7 @@ class CompactRowTest {
           assertThat(stage.scrub(Model.shard("k" + i))).isTrue();
         }
         stage.seal();
-        if (stage.whole() && stage.loadedAs(model.digest())) {
+        if (stage.whole() && stage.loadedAs(model.digest(), Groups.ALL)) {
           try (TableView view = stage.newView().open()) {
             model.rows.forEach((key, tags) -> assertThat(Model.read(view, key)).isEqualTo(tags));
           }
@@ -358,8 +360,8 @@ class CompactRowTest {
     var stated = new Digest(0xdce88a8278e7d8c2L, 0x2931f8e700f5f372L);
     Stage stage = stage(HexFormat.of().parseHex(chunk));
     assertThat(stage.digest()).isEqualTo(model.digest()).isNotEqualTo(stated);
-    assertThat(stage.loadedAs(stated)).isTrue();
-    assertThat(stage.loadedAs(stated.plus(new Digest(0, 1)))).isFalse();
+    assertThat(stage.loadedAs(stated, Groups.ALL)).isTrue();
+    assertThat(stage.loadedAs(stated.plus(new Digest(0, 1)), Groups.ALL)).isFalse();
   }
 
   @Test

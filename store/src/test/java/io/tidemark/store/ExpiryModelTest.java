@@ -42,6 +42,7 @@ class ExpiryModelTest {
     private final Table table = Fixtures.emptyTable(Fixtures.SETTINGS, new Fixtures.ManualClock());
     private final ExpiryModel model = new ExpiryModel();
     private final List<Change> sinceSnapshot = new ArrayList<>();
+    private final List<Change> withSweeps = new ArrayList<>();
     private final long[] horizons = new long[SHARDS];
     private final String[] names;
     private final TagMatcher matcher;
@@ -67,6 +68,7 @@ class ExpiryModelTest {
           byte[] snapshot = snapshot();
           long position = table.position();
           sinceSnapshot.clear();
+          withSweeps.clear();
           for (int step = 0; step < 25; step++) {
             step();
           }
@@ -92,8 +94,12 @@ class ExpiryModelTest {
       stage.startReplacing(
           table.prepare(PackedChunk.open(snapshot, new Encoder(0)), new Encoder(0)));
       while (stage.fill(100)) {}
-      stage.replay(sinceSnapshot, table.position());
-      IntStream.range(0, SHARDS).forEach(shard -> stage.sweep(shard, horizons[shard]));
+      if (random.nextBoolean()) {
+        new Pass(stage, withSweeps, table.position(), random).finish(() -> {});
+      } else {
+        stage.replay(sinceSnapshot, table.position());
+        IntStream.range(0, SHARDS).forEach(shard -> stage.sweep(shard, horizons[shard]));
+      }
       assertThat(stage.digest()).isEqualTo(table.digest());
       step();
       assertThat(stage.digest()).isEqualTo(table.digest());
@@ -110,10 +116,12 @@ class ExpiryModelTest {
       table.apply(changes, table.position() + changes.size());
       changes.forEach(model::apply);
       sinceSnapshot.addAll(changes);
+      withSweeps.addAll(changes);
       int shard = random.nextInt(SHARDS);
       if (random.nextInt(5) == 0) {
         horizons[shard] = Math.max(horizons[shard], now - random.nextInt(10));
         table.sweep(shard, horizons[shard]);
+        withSweeps.add(Change.sweepShards(shard, shard + 1).at(horizons[shard]));
       }
       Fixtures.settle(table);
       assertThat(table.scrub(shard)).isTrue();

@@ -118,16 +118,9 @@ class LookaheadTest {
     do {
       tasksThenChanges.run();
     } while (stage.fill(400));
-    var replays = new ArrayList<Replay>();
-    for (int from = 0; from < log.size(); from += 100) {
-      replays.add(stage.newReplay());
-      replays.getLast().prepare(log.subList(from, from + 100));
-    }
-    for (Replay replay : replays) {
-      stage.replay(replay, stage.position() + 100);
-      replay.close();
-      clock.advance(ofSeconds(expire ? 6 : 0));
-    }
+    stage.seal();
+    new Pass(stage, log, table.position(), random)
+        .finish(() -> clock.advance(ofSeconds(expire ? 6 : 0)));
     do {
       tasksThenChanges.run();
     } while (stage.work(400));

@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Groups;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
@@ -105,15 +107,25 @@ class TableModelTest {
           }
           carryOn(true);
         }
+        checkItsImage();
         checkNothingLeaks();
       }
     }
 
     private void refreshBySnapshot(long at, Model target) {
       Stage stage = table.stage(table.version() + 1, at);
+      Pass pass = at < table.position() && random.nextBoolean() ? passTo(table.position(), stage) : null;
       for (int[] range : ranges()) {
         stage.startReplacing(prepare(target.snapshot(range[0], range[1])));
+        for (int steps = pass == null ? 0 : random.nextInt(8); steps > 0; steps--) {
+          pass.step();
+          stage.fill(random.nextInt(1, 20));
+        }
         fill(stage);
+      }
+      if (pass != null) {
+        assertThat(stage.loadedAs(target.digest(), Groups.ALL)).isTrue();
+        pass.finish(() -> carryOn(false));
       }
       long goal = Math.max(at, table.position()) + random.nextInt(3);
       if (!table.loaded() || random.nextBoolean()) {
@@ -165,10 +177,33 @@ class TableModelTest {
       levelAndFinish(stage, truth, at);
     }
 
+    private Pass passTo(long position, Stage stage) {
+      var changes = new ArrayList<Change>();
+      for (long at = stage.position(); at < position; at++) {
+        changes.addAll(batch(at));
+      }
+      return new Pass(stage, changes, position, random);
+    }
+
+    private void checkItsImage() {
+      Model expected = stateAt(table.position());
+      Image image = Image.of(table, () -> carryOn(true));
+      try (var loaded = new Table(Fixtures.SETTINGS, new Fixtures.ManualClock())) {
+        image.loadInto(loaded);
+        assertThat(loaded.digest()).isEqualTo(expected.digest());
+        try (TableView view = loaded.newView().open()) {
+          KEYS.forEach(key -> assertThat(Model.read(view, key)).isEqualTo(expected.rows.get(key)));
+        }
+      }
+    }
+
     private void levelAndFinish(Stage stage, Model target, long at) {
       stage.seal();
       while (stage.position() != table.position()) {
-        if (stage.position() < table.position()) {
+        if (stage.position() < table.position() && random.nextInt(4) == 0) {
+          passTo(random.nextLong(stage.position(), table.position()) + 1, stage)
+              .finish(() -> carryOn(random.nextInt(20) == 0));
+        } else if (stage.position() < table.position()) {
           stage.replay(batch(stage.position()), stage.position() + 1);
           carryOn(random.nextInt(6) == 0);
         } else {

@@ -40,7 +40,7 @@ public record Wave(
 
   /** The wave as the fleet is told of it. */
   public Catalog.Rollout rollout() {
-    return new Catalog.Rollout(version, canaries, share(step), stagingPercent);
+    return new Catalog.Rollout(version, canaries, share(step), stagingPercent, held || paused);
   }
 
   Wave withCanaries(List<String> more) {

@@ -34,17 +34,23 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotCutter {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCutter.class);
 
-  /** The log may grow to this share of the snapshot's size. */
-  private static final double SHARE = 0.25;
+  /**
+   * The log and the deltas may grow to this share of the snapshot's size. A newcomer downloads them,
+   * and replays them while it waits for the snapshot. So cuts write at most 16 times as much.
+   */
+  private static final double SHARE = 1.0 / 16;
 
-  /** A delta's byte takes a newcomer several times as long as a snapshot's. */
+  /** A smaller change takes no less time to replay. */
+  private static final int LEAST_BYTES_A_CHANGE = 32;
+
+  /** Against the floor, which is about time, a delta's byte counts as so many of the log. */
   private static final int DELTA_WEIGHT = 4;
 
   /** A cut is expected to get through at least this much of the table in a second. */
   private static final long SLOWEST_BYTES_PER_SECOND = 10 << 20;
 
   /** Rests this many times as long as a cut took, since every relay then fetches the result. */
-  private static final int REST_FACTOR = 10;
+  private static final int REST_FACTOR = 3;
 
   private static final Duration MIN_REST = Duration.ofSeconds(30);
 
@@ -177,11 +183,11 @@ public final class SnapshotCutter {
     Transfer snapshot = chain.snapshot();
     long head = feed.head();
     double bytesPerChange = (double) feed.bytes() / Math.max(1, head - feed.after());
-    double replayed =
-        (head - snapshot.position()) * bytesPerChange
-            + DELTA_WEIGHT * (chain.bytes() - snapshot.bytes());
+    double logBytes = (head - snapshot.position()) * Math.max(LEAST_BYTES_A_CHANGE, bytesPerChange);
+    long deltaBytes = chain.bytes() - snapshot.bytes();
     return chain.deltas().size() >= VersionChain.MAX_DELTAS / 2
-        || replayed > Math.max(settings.snapshotFloorBytes(), (long) (SHARE * snapshot.bytes()));
+        || (logBytes + deltaBytes > SHARE * snapshot.bytes()
+            && logBytes + DELTA_WEIGHT * deltaBytes > settings.snapshotFloorBytes());
   }
 
   /** Cuts a snapshot of this version, whether or not one is due. */

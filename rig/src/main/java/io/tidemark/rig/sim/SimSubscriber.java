@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class SimSubscriber extends Member {
   static final long CHECKPOINT_AFTER_BYTES = 40_000;
 
-  /** Reaches checkpoints and reloads within seconds. */
+  /** Reaches checkpoints, reloads and passes of the log within seconds. */
   private static final ReplicaSettings REPLICA =
       new ReplicaSettings(
           Duration.ofSeconds(5),
@@ -35,7 +35,7 @@ final class SimSubscriber extends Member {
           16L << 20,
           CHECKPOINT_AFTER_BYTES,
           256L << 20,
-          Duration.ofSeconds(2));
+          Duration.ofSeconds(2), 8);
 
   /** What its next process starts with. */
   TableSettings table = new TableSettings(1L << 30, Duration.ofSeconds(10));

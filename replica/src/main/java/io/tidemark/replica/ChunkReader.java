@@ -1,0 +1,41 @@
+package io.tidemark.replica;
+
+import io.tidemark.core.Encoder;
+import io.tidemark.core.Groups;
+import io.tidemark.core.PackedChunk;
+import io.tidemark.store.ImageChunk;
+import io.tidemark.store.ImageNames;
+import io.tidemark.store.Prepared;
+import io.tidemark.store.Table;
+import java.util.concurrent.CompletableFuture;
+
+/** Prepares the chunks of one manifest for a stage, on any thread. */
+interface ChunkReader {
+  /** The result is valid until the two buffers are used again. */
+  Prepared read(byte[] chunk, Encoder entries, Encoder rows);
+
+  /** That for one link of a download whose manifests have come. It completes on the loop. */
+  static CompletableFuture<ChunkReader> of(ReplicaParts parts, ChainDownload download, int link) {
+    Table table = parts.table();
+    Groups groups = download.groups();
+    if (!download.isImage(link)) {
+      return CompletableFuture.completedFuture(
+          (chunk, entries, rows) ->
+              table.prepare(
+                  PackedChunk.open(chunk, entries), rows, groups));
+    }
+    return download
+        .namesOf(link)
+        .thenApplyAsync(ImageNames::open, parts.budget()::work)
+        .thenApplyAsync(names -> ofImage(table, groups, names), parts.env().loop());
+  }
+
+  /** A table that has ids of its own, as in a repair, takes an image as it does a snapshot. */
+  private static ChunkReader ofImage(Table table, Groups groups, ImageNames names) {
+    return table.adopt(names)
+        ? (chunk, entries, _) -> new ImageChunk(chunk, entries)
+        : (chunk, entries, rows) ->
+            table.prepare(
+                PackedChunk.of(new ImageChunk(chunk, entries).spell(names)), rows, groups);
+  }
+}

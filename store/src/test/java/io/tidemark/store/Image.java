@@ -1,0 +1,34 @@
+package io.tidemark.store;
+
+import io.tidemark.core.Encoder;
+import io.tidemark.core.UnpackedChunk;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The chunks of a table's image. */
+record Image(byte[] names, List<byte[]> chunks) {
+  static Image of(Table table, Runnable betweenChunks) {
+    try (Scan scan = table.scan()) {
+      var writer = new ImageWriter(scan);
+      var chunks = new ArrayList<byte[]>();
+      for (UnpackedChunk chunk; (chunk = writer.next()) != null; betweenChunks.run()) {
+        chunks.add(chunk.pack());
+      }
+      return new Image(writer.names().pack(), chunks);
+    }
+  }
+
+  /** Serves it from a table, and tells whether that could take it as it is. */
+  boolean loadInto(Table table) {
+    Stage stage = table.stage(table.version() + 1, table.position());
+    ImageNames listed = ImageNames.open(names);
+    boolean adopted = table.adopt(listed);
+    for (byte[] bytes : chunks) {
+      var chunk = new ImageChunk(bytes, new Encoder(0));
+      stage.startReplacing(adopted ? chunk : table.prepare(chunk.spell(listed)), _ -> true);
+      while (stage.fill(7)) {}
+    }
+    stage.switchOver();
+    return adopted;
+  }
+}

@@ -230,7 +230,7 @@ final class ChunkStore {
           if (manifest.table() != null
               && !file.holds(manifest).stream()
                   .mapToObj(manifest.chunks()::get)
-.filter(chunk -> chunk.from() < chunk.to())
+                  .filter(chunk -> chunk.from() < chunk.to())
                   .allMatch(held::overlaps)) {
             found.add(ChunkId.of(bytes));
           }

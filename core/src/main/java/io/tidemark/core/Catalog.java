@@ -213,7 +213,11 @@ public record Catalog(
     }
 
     void write(FieldWriter out) {
-      out.uint(1, version).strings(2, canaries).real(3, share).uint(4, stagingPercent).bool(5, paused);
+      out.uint(1, version)
+          .strings(2, canaries)
+          .real(3, share)
+          .uint(4, stagingPercent)
+          .bool(5, paused);
     }
 
     static Rollout read(FieldReader in) {
@@ -254,7 +258,9 @@ public record Catalog(
         nodes,
         versions,
         live,
-        rollout == null || enabled.contains(Features.RELEASE_5) ? rollout : rollout.beforeRelease5(),
+        rollout == null || enabled.contains(Features.RELEASE_5)
+            ? rollout
+            : rollout.beforeRelease5(),
         logAfter,
         adoptShare,
         states,

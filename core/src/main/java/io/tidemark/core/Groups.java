@@ -49,7 +49,9 @@ public record Groups(long bits) {
 
   /** Those that a table's chunk has any shard of. */
   public static Groups of(Manifest.Chunk chunk) {
-    return chunk.from() == chunk.to() ? NONE : range(Shards.groupOf((int) chunk.from()), Shards.groupOf((int) chunk.to() - 1) + 1);
+    return chunk.from() == chunk.to()
+        ? NONE
+        : range(Shards.groupOf((int) chunk.from()), Shards.groupOf((int) chunk.to() - 1) + 1);
   }
 
   public Groups and(Groups other) {

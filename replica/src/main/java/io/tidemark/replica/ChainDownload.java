@@ -1,12 +1,11 @@
 package io.tidemark.replica;
 
-import io.tidemark.store.ImageNames;
-
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
+import io.tidemark.store.ImageNames;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -65,7 +64,8 @@ final class ChainDownload {
 
   /** The names of a link that is an image, which only this node's disk has. */
   CompletableFuture<byte[]> namesOf(int number) {
-    Download names = bulk.fetch(links.get(number).manifest(), Chunks.Fetch.LOCAL, ImageNames::areIn);
+    Download names =
+        bulk.fetch(links.get(number).manifest(), Chunks.Fetch.LOCAL, ImageNames::areIn);
     return names
         .next()
         .thenApply(piece -> piece.orElseThrow().bytes())

@@ -22,8 +22,8 @@ final class CheckpointFile {
   private static final int FORMAT = 3;
 
   /**
-   * What it says. A replica that takes over a shared table never loads the manifest, and learns here
-   * which state that has.
+   * What it says. A replica that takes over a shared table never loads the manifest, and learns
+   * here which state that has.
    *
    * @param logId null if an earlier release wrote the file
    */

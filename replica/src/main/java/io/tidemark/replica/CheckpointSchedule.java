@@ -128,8 +128,10 @@ final class CheckpointSchedule {
     }
     Served served = parts.served();
     double factor = isBeingReplaced() ? MAX_STAGGER : stagger;
-    long changes = (long) (served.ownChanges(placed.position(), table.position()) / (0.8 + 0.2 * factor));
-    return served.appliedBytes() - placed.appliedBytes() > (served.foreign() ? 0 : worthwhileBytes() * factor)
+    long changes =
+        (long) (served.ownChanges(placed.position(), table.position()) / (0.8 + 0.2 * factor));
+    return served.appliedBytes() - placed.appliedBytes()
+            > (served.foreign() ? 0 : worthwhileBytes() * factor)
         || served.costs().isWorthACheckpoint(changes, table.rowBytes(), table.memoryBytes())
         || (need == Need.IMAGE
             && now() - lastNanos > DOWNLOAD_STAYS.toNanos() * (MAX_STAGGER - 1 + factor)
@@ -157,7 +159,8 @@ final class CheckpointSchedule {
     return switch (need) {
       case URGENT -> 1;
       case OUTDATED -> CORES;
-      case LOG, IMAGE -> Math.clamp(writeNanos() / Math.max(1.0, (double) (now() - lastNanos)), CORES, 1);
+      case LOG, IMAGE ->
+          Math.clamp(writeNanos() / Math.max(1.0, (double) (now() - lastNanos)), CORES, 1);
     };
   }
 

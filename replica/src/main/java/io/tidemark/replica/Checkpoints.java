@@ -1,7 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.function.BooleanSupplier;
-
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -28,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -74,13 +73,20 @@ final class Checkpoints implements Keeper {
   private @Nullable FormerCheckpoint former;
   private Optional<Saved> found = Optional.empty();
 
-  /** What an earlier process left with chunks outside this one's slice. None is kept without need. */
+  /**
+   * What an earlier process left with chunks outside this one's slice. None is kept without need.
+   */
   private Set<ChunkId> strays = Set.of();
 
-  private Fetch lastFetch = new Fetch(() -> false, () -> false, CompletableFuture.completedFuture(null), List.of());
+  private Fetch lastFetch =
+      new Fetch(() -> false, () -> false, CompletableFuture.completedFuture(null), List.of());
 
   /** A step's download, and the steps since the checkpoint before that one was noted. */
-  private record Fetch(BooleanSupplier isImage, BooleanSupplier isPartial, CompletableFuture<Void> stored, List<Step> stepsBefore) {}
+  private record Fetch(
+      BooleanSupplier isImage,
+      BooleanSupplier isPartial,
+      CompletableFuture<Void> stored,
+      List<Step> stepsBefore) {}
 
   private long seenLogAfter;
 
@@ -141,7 +147,8 @@ final class Checkpoints implements Keeper {
           && new CheckpointFile(disk)
               .load()
               .filter(saved -> saved.isOf(note.logId(), note.history()))
-              .filter(saved -> saved.version() > left.version() || saved.position() > left.position())
+              .filter(
+                  saved -> saved.version() > left.version() || saved.position() > left.position())
               .isPresent();
     } catch (IOException | MalformedException _) {
       return false;
@@ -186,7 +193,9 @@ final class Checkpoints implements Keeper {
   @Override
   public @Nullable VersionChain checkpointOfTable() {
     VersionChain kept = checkpointOf(table.version());
-    return kept != null && idle() && parts.feed().heldThrough(checkpoint.position()) >= table.position()
+    return kept != null
+            && idle()
+            && parts.feed().heldThrough(checkpoint.position()) >= table.position()
         ? kept
         : null;
   }
@@ -224,7 +233,9 @@ final class Checkpoints implements Keeper {
 
   @Override
   public void fetching(ChainDownload download) {
-    lastFetch = new Fetch(() -> download.isImage(0), download::isPartial, download.stored(), lastServed.steps());
+    lastFetch =
+        new Fetch(
+            () -> download.isImage(0), download::isPartial, download.stored(), lastServed.steps());
     retain();
   }
 
@@ -256,7 +267,9 @@ final class Checkpoints implements Keeper {
     if (step.kind() == Step.Kind.SNAPSHOT && !partial && idle() && holdsLogWithin(step.asChain())) {
       former = asFormer(fetch.stepsBefore);
       CompletableFuture<Void> durable =
-          step.deltas().isEmpty() ? fetch.stored : CompletableFuture.allOf(fetch.stored, syncLog.get());
+          step.deltas().isEmpty()
+              ? fetch.stored
+              : CompletableFuture.allOf(fetch.stored, syncLog.get());
       schedule.kept(!fetch.isImage.getAsBoolean());
       keep(durable.thenApply(_ -> step.manifests()), end.loadedAt(), bytesAt, () -> {});
     } else if (step.kind() == Step.Kind.ROLLBACK
@@ -274,7 +287,8 @@ final class Checkpoints implements Keeper {
     }
     var replaced =
         new FormerCheckpoint(
-            placed, stepsBefore.stream().filter(step -> step.version() > placed.version()).toList());
+            placed,
+            stepsBefore.stream().filter(step -> step.version() > placed.version()).toList());
     return isWorthKeeping(replaced) && replaced.isUnbroken() ? replaced : null;
   }
 
@@ -287,13 +301,20 @@ final class Checkpoints implements Keeper {
         && replaced.mayStay(catalog, table.version())
         && parts.feed().heldThrough(replaced.logAfter()) >= checkpoint.position()
         && !gap.exists()
-        && parts.served().appliedBytes() - replaced.checkpoint().appliedBytes() <= schedule.mostLogBytes();
+        && parts.served().appliedBytes() - replaced.checkpoint().appliedBytes()
+            <= schedule.mostLogBytes();
   }
 
   private void reinstate(FormerCheckpoint replaced) {
     lastServed.restore(replaced.steps());
     Placed placed = replaced.checkpoint();
-    Saved saved = saved(placed.manifests(), placed.step().commit(), parts.served().logId(), placed.version(), placed.position());
+    Saved saved =
+        saved(
+            placed.manifests(),
+            placed.step().commit(),
+            parts.served().logId(),
+            placed.version(),
+            placed.position());
     schedule.kept(false);
     keep(CompletableFuture.completedFuture(saved), placed.appliedBytes(), () -> {});
     schedule.outdatedAtLeisure();
@@ -435,7 +456,8 @@ final class Checkpoints implements Keeper {
     boolean foreign = parts.served().foreign();
     // It may be the last copy of its history, or the last from which a backup can be made.
     if (foreign
-        && (checkpoint instanceof Foreign || (checkpoint instanceof Placed && !parts.served().hasLevelCursors()))) {
+        && (checkpoint instanceof Foreign
+            || (checkpoint instanceof Placed && !parts.served().hasLevelCursors()))) {
       return false;
     }
     return gap.exists()
@@ -477,8 +499,10 @@ final class Checkpoints implements Keeper {
     keep(durable.thenApply(links -> saved(links, commit, logId, version, at)), bytesAt, finished);
   }
 
-  private Saved saved(List<ChunkId> links, EpochHistory commit, @Nullable UUID logId, long version, long position) {
-    return new Saved(Step.checkpoint(links, table.groups()).committedIn(commit), logId, version, position);
+  private Saved saved(
+      List<ChunkId> links, EpochHistory commit, @Nullable UUID logId, long version, long position) {
+    return new Saved(
+        Step.checkpoint(links, table.groups()).committedIn(commit), logId, version, position);
   }
 
   private void keep(CompletableFuture<Saved> durable, long bytesAt, Runnable finished) {

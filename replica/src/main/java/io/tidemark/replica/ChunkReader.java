@@ -20,9 +20,7 @@ interface ChunkReader {
     Groups groups = download.groups();
     if (!download.isImage(link)) {
       return CompletableFuture.completedFuture(
-          (chunk, entries, rows) ->
-              table.prepare(
-                  PackedChunk.open(chunk, entries), rows, groups));
+          (chunk, entries, rows) -> table.prepare(PackedChunk.open(chunk, entries), rows, groups));
     }
     return download
         .namesOf(link)

@@ -1,19 +1,15 @@
 package io.tidemark.replica;
 
-import java.util.function.Supplier;
-
-import java.util.concurrent.CompletableFuture;
-
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Encoder;
-import io.tidemark.core.Groups;
-import io.tidemark.core.PackedChunk;
 import io.tidemark.core.io.Turn;
 import io.tidemark.store.Prepared;
 import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +80,10 @@ final class ChunkUnpacker {
       reader = reader == null ? opener.get() : reader;
       download
           .next()
-          .thenCombineAsync(reader, (piece, with) -> piece.map(it -> unpack(it, with, spare)), parts.budget()::work)
+          .thenCombineAsync(
+              reader,
+              (piece, with) -> piece.map(it -> unpack(it, with, spare)),
+              parts.budget()::work)
           .whenCompleteAsync(this::arrived, parts.env().loop());
     }
     if (ended && inUse() == 0) {

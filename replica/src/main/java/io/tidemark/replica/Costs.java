@@ -54,7 +54,9 @@ final class Costs {
     storedShare = rowBytes < LEAST_LOAD_BYTES ? 1 : (double) storedBytes / (double) rowBytes;
   }
 
-  /** The loop has applied so many of its own groups' changes of a backlog in this processor time. */
+  /**
+   * The loop has applied so many of its own groups' changes of a backlog in this processor time.
+   */
   void replayed(long changes, long nanos) {
     double kept = Math.min(1, 10 * GUESS_CHANGES / replayedChanges);
     replayNanos = replayNanos * kept + (double) nanos;

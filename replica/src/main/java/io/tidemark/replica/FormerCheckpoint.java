@@ -9,8 +9,7 @@ import java.util.List;
  *
  * @param steps lead from its version to the kept one
  */
-record FormerCheckpoint(
-Checkpoint.Placed checkpoint, List<Step> steps) {
+record FormerCheckpoint(Checkpoint.Placed checkpoint, List<Step> steps) {
   long leadsTo() {
     return steps.isEmpty() ? checkpoint.version() : steps.getLast().version();
   }

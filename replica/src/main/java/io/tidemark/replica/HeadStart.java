@@ -36,7 +36,11 @@ final class HeadStart {
    * @param staging what is under way, which is not given up for a head start
    */
   Needs.@Nullable Need insteadOf(
-      Step present, Catalog catalog, Target target, RoutePlanner routes, @Nullable Staging staging) {
+      Step present,
+      Catalog catalog,
+      Target target,
+      RoutePlanner routes,
+      @Nullable Staging staging) {
     Catalog.Rollout rollout = catalog.rollout();
     if (rollout == null
         || rollout.paused()
@@ -82,7 +86,8 @@ final class HeadStart {
     if (staging == null || !staging.awaitsItsTurn()) {
       workedUntilNanos = now;
     }
-    double loadNanos = Math.max(workedUntilNanos - begunNanos, Costs.downloadNanos(bytesOf(present)));
+    double loadNanos =
+        Math.max(workedUntilNanos - begunNanos, Costs.downloadNanos(bytesOf(present)));
     abandoned = now - workedUntilNanos > loadNanos ? coming : abandoned;
     return abandoned == coming;
   }

@@ -6,14 +6,15 @@ import io.tidemark.stream.Feed;
 
 /**
  * Says how far a table that nobody can read yet may be replayed while it is still a stage, which is
- * several times quicker. {@link Served} takes over wherever the log has more to tell than rows: near
- * the head, where ticks and digests are checked, and wherever histories may part.
+ * several times quicker. {@link Served} takes over wherever the log has more to tell than rows:
+ * near the head, where ticks and digests are checked, and wherever histories may part.
  */
 final class Headway {
   private Headway() {}
 
   /** The position to which the stage of this step may go from where it stands. */
-  static long from(long position, ReplicaParts parts, LastServed lastServed, Step step, Manifest.Table to) {
+  static long from(
+      long position, ReplicaParts parts, LastServed lastServed, Step step, Manifest.Table to) {
     Feed feed = parts.feed();
     Catalog catalog = feed.catalog();
     boolean unread =
@@ -31,7 +32,8 @@ final class Headway {
         || lastServed.steps().stream().anyMatch(noted -> noted.isLostIn(catalog))) {
       return position;
     }
-    boolean ownLogOnly = step.kind() == Step.Kind.CHECKPOINT && !logIsTheOnlyWay(parts, catalog, to);
+    boolean ownLogOnly =
+        step.kind() == Step.Kind.CHECKPOINT && !logIsTheOnlyWay(parts, catalog, to);
     long end = ownLogOnly ? feed.heldThrough(position) : feed.head();
     // See Planner.followThrough.
     long link =

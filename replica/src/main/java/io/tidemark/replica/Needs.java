@@ -261,7 +261,8 @@ final class Needs {
   private long reloadMargin(long snapshotAt) {
     Costs costs = parts.served().costs();
     double savedNanos =
-        costs.replayNanos(parts.served().ownChanges(table.position(), snapshotAt)) - costs.loadNanos(table.rowBytes());
+        costs.replayNanos(parts.served().ownChanges(table.position(), snapshotAt))
+            - costs.loadNanos(table.rowBytes());
     return parts.settings().reloadSavesBytes() - Costs.bytesDownloadedIn(Math.max(0, savedNanos));
   }
 }

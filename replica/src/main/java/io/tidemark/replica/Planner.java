@@ -114,8 +114,8 @@ final class Planner {
   /**
    * How far the table may follow the log. One that is not served yet stops where a link of its
    * chain can be checked, and until the route is chosen, where any link could be. It stands still
-   * while a later snapshot is loaded. Any table that is
-   * on its way to a lost version stops where the histories part.
+   * while a later snapshot is loaded. Any table that is on its way to a lost version stops where
+   * the histories part.
    */
   long followThrough() {
     Catalog catalog = parts.feed().catalog();
@@ -233,7 +233,9 @@ final class Planner {
       return false;
     }
     // A host is not let in before it has its wave's version, which owes nothing to this one.
-    if (!table.loaded() && next.version() > step.version() && HeadStart.isRewrite(catalog, next.version())) {
+    if (!table.loaded()
+        && next.version() > step.version()
+        && HeadStart.isRewrite(catalog, next.version())) {
       return false;
     }
     boolean leadsThere =
@@ -375,7 +377,9 @@ final class Planner {
     if (staging == null || drain.isWaiting() || (!staging.released() && table.loaded())) {
       return "";
     }
-    return "loading " + staging.step().describe() + (staging.released() ? "" : ", to serve it once its wave starts");
+    return "loading "
+        + staging.step().describe()
+        + (staging.released() ? "" : ", to serve it once its wave starts");
   }
 
   /** The newest version whose chunks have all arrived. */

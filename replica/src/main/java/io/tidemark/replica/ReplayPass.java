@@ -1,10 +1,9 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Decoder;
-
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchIndex;
 import io.tidemark.core.CursorMove;
+import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.store.Replay;
 import io.tidemark.store.SortedLog;
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one {@link Replay}: reads the log for it, and gives its tasks to workers. It takes as much
- * log as it has memory for, and stops short of any that cannot be had or does not continue the rest.
+ * log as it has memory for, and stops short of any that cannot be had or does not continue the
+ * rest.
  */
 final class ReplayPass {
   private static final int MOST_TASKS =
@@ -113,7 +113,9 @@ final class ReplayPass {
   }
 
   private boolean read(long goal) {
-    if (phase == Phase.SORTING || !mayStartTask(!sorting.isEmpty()) || sorting.size() >= mostTasks()) {
+    if (phase == Phase.SORTING
+        || !mayStartTask(!sorting.isEmpty())
+        || sorting.size() >= mostTasks()) {
       return false;
     }
     long roomBytes =
@@ -154,7 +156,8 @@ final class ReplayPass {
     try {
       for (Batch batch : batches) {
         BatchIndex index = BatchIndex.of(batch);
-        Decoder.require(index.selection().groups().hasAll(parts.table().groups()), "it lacks groups");
+        Decoder.require(
+            index.selection().groups().hasAll(parts.table().groups()), "it lacks groups");
         CursorMove move = index.move();
         if (!witness.admits(move)) {
           break;

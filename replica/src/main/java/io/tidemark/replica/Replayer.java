@@ -12,8 +12,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replays the log on a stage. A backlog goes in {@linkplain ReplayPass passes}, on workers. The loop
- * itself takes the last few changes, and all of them if the memory cap leaves no room for a pass.
+ * Replays the log on a stage. A backlog goes in {@linkplain ReplayPass passes}, on workers. The
+ * loop itself takes the last few changes, and all of them if the memory cap leaves no room for a
+ * pass.
  */
 final class Replayer implements ReplayPass.Witness {
   /** A step on the loop has about so many changes that concern the stage. */

@@ -22,7 +22,8 @@ public record ReplicaSettings(
     long scrubBytesPerSecond,
     long checkpointAfterBytes,
     long reloadSavesBytes,
-    Duration drainNotice, long passFromChanges) {
+    Duration drainNotice,
+    long passFromChanges) {
   public ReplicaSettings {
     if (!behindAfter.isPositive() || !(stagingCores > 0)) {
       throw new IllegalArgumentException(
@@ -41,7 +42,8 @@ public record ReplicaSettings(
         scrubBytesPerSecond,
         checkpointAfterBytes,
         reloadSavesBytes,
-drainNotice, passFromChanges);
+        drainNotice,
+        passFromChanges);
   }
 
   public ReplicaSettings withStagingCores(double cores) {
@@ -52,7 +54,8 @@ drainNotice, passFromChanges);
         scrubBytesPerSecond,
         checkpointAfterBytes,
         reloadSavesBytes,
-drainNotice, passFromChanges);
+        drainNotice,
+        passFromChanges);
   }
 
   public ReplicaSettings withScrubBytesPerSecond(long bytes) {
@@ -66,7 +69,8 @@ drainNotice, passFromChanges);
         bytes,
         checkpointAfterBytes,
         reloadSavesBytes,
-drainNotice, passFromChanges);
+        drainNotice,
+        passFromChanges);
   }
 
   public ReplicaSettings withDrainNotice(Duration notice) {
@@ -77,11 +81,20 @@ drainNotice, passFromChanges);
         scrubBytesPerSecond,
         checkpointAfterBytes,
         reloadSavesBytes,
-notice, passFromChanges);
+        notice,
+        passFromChanges);
   }
 
   ReplicaSettings withPassFromChanges(long changes) {
-    return new ReplicaSettings(behindAfter, readyWithoutSourceAfter, stagingCores, scrubBytesPerSecond, checkpointAfterBytes, reloadSavesBytes, drainNotice, changes);
+    return new ReplicaSettings(
+        behindAfter,
+        readyWithoutSourceAfter,
+        stagingCores,
+        scrubBytesPerSecond,
+        checkpointAfterBytes,
+        reloadSavesBytes,
+        drainNotice,
+        changes);
   }
 
   public static ReplicaSettings defaults() {
@@ -93,6 +106,7 @@ notice, passFromChanges);
         4L << 20,
         32L << 20,
         256L << 20,
-        Duration.ofSeconds(10), 1000);
+        Duration.ofSeconds(10),
+        1000);
   }
 }

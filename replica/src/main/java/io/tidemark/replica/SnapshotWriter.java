@@ -1,16 +1,14 @@
 package io.tidemark.replica;
 
-import io.tidemark.store.ImageWriter;
-
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Digest;
 import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
-import io.tidemark.core.RowChunk;
 import io.tidemark.core.UnpackedChunk;
 import io.tidemark.core.io.Env;
+import io.tidemark.store.ImageWriter;
 import io.tidemark.store.Scan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -74,7 +72,8 @@ public final class SnapshotWriter {
   static CompletableFuture<Catalog.Transfer> checkpoint(
       Env env, ExactState state, Groups held, Chunks.Writer writer, double cores) {
     var image = new ImageWriter(state.scan());
-    return new SnapshotWriter(state, held, image, writer, new Pacer(env, cores).paced(env), _ -> true)
+    return new SnapshotWriter(
+            state, held, image, writer, new Pacer(env, cores).paced(env), _ -> true)
         .start();
   }
 

@@ -1,16 +1,14 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.MalformedException;
-
-import io.tidemark.store.Prepared;
-
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Footprint;
 import io.tidemark.core.Groups;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.store.Prepared;
 import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;
 import java.util.List;
@@ -67,11 +65,7 @@ final class StageBuilder {
 
   private ChunkUnpacker unpacker() {
     return new ChunkUnpacker(
-        parts,
-        download,
-        link,
-        owner::wake,
-        error -> owner.end(Staging.Failed.by(error)));
+        parts, download, link, owner::wake, error -> owner.end(Staging.Failed.by(error)));
   }
 
   /** The link at whose position the stage starts. */
@@ -213,7 +207,8 @@ final class StageBuilder {
   private void finishLink(Stage staged, Manifest.Table to) {
     if (link == 0 && step.whole()) {
       if (!download.isImage(0)) {
-      parts.served().costs().loaded(to.rowBytes(), intake.workNanos());}
+        parts.served().costs().loaded(to.rowBytes(), intake.workNanos());
+      }
       List<Manifest.Chunk> chunks = download.manifests().resultNow().getFirst().chunks();
       parts
           .served()

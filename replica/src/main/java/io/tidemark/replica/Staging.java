@@ -287,7 +287,8 @@ final class Staging implements StageBuilder.Owner {
         end(new Cramped("it would not fit beside the table under the memory cap", true));
         return false;
       }
-      return builder.load(staged, Math.max(sameHistory ? table.position() : 0, headway(staged, to)));
+      return builder.load(
+          staged, Math.max(sameHistory ? table.position() : 0, headway(staged, to)));
     }
     if (sameHistory && staged.position() < table.position()) {
       return catchUp(staged);
@@ -392,7 +393,9 @@ final class Staging implements StageBuilder.Owner {
     boolean level = sameHistory && staged.position() == table.position();
     long chain = level ? parts.served().chain() : builder.chain();
     parts.integrity().switching(staged);
-    parts.served().switching(chain, new Resumption(to.logId(), step.commit(), builder.cursors().cursors()));
+    parts
+        .served()
+        .switching(chain, new Resumption(to.logId(), step.commit(), builder.cursors().cursors()));
     if (level && to.version() > table.version() && !parts.state().diverged()) {
       parts.previous().switchTo(staged);
     } else {
@@ -642,7 +645,11 @@ final class Staging implements StageBuilder.Owner {
 
   /** The stage, while it holds one whole state at the table's position. */
   @Nullable Stage level() {
-    return merged && !builder.hasPass() && stage != null && !stage.ended() && stage.position() == table.position()
+    return merged
+            && !builder.hasPass()
+            && stage != null
+            && !stage.ended()
+            && stage.position() == table.position()
         ? stage
         : null;
   }

@@ -123,7 +123,9 @@ class ColdStartTest {
     for (int round = 0; round < 30; round++) {
       versions.write();
       versions.save(
-          IntStream.range(0, 400).mapToObj(i -> Change.increment("k" + i % 9, "n", 1)).toArray(Change[]::new));
+          IntStream.range(0, 400)
+              .mapToObj(i -> Change.increment("k" + i % 9, "n", 1))
+              .toArray(Change[]::new));
     }
 
     host.launch();

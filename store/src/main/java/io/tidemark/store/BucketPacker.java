@@ -1,10 +1,9 @@
 package io.tidemark.store;
 
-import io.tidemark.core.RowLayout;
-
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Footprint;
+import io.tidemark.core.RowLayout;
 import java.util.Arrays;
 
 /** Collects a shard's small rows, and writes them as {@link Buckets}. Belongs to the writer. */
@@ -105,7 +104,9 @@ final class BucketPacker {
     return buckets;
   }
 
-  /** Appends the sorted rows as an {@link ImageChunk} holds them: the sizes, and then the buckets. */
+  /**
+   * Appends the sorted rows as an {@link ImageChunk} holds them: the sizes, and then the buckets.
+   */
   void writeTo(Encoder out, int shard) {
     out.varint(sizes.length);
     Arrays.stream(sizes).forEach(out::varint);
@@ -124,7 +125,8 @@ final class BucketPacker {
     for (int end = 0, at = offset; end < sizes.length; ) {
       long start = Buckets.address(buckets, Buckets.entry(buckets, end));
       int bytes = 0;
-      while (end < sizes.length && Buckets.address(buckets, Buckets.entry(buckets, end)) == start + bytes) {
+      while (end < sizes.length
+          && Buckets.address(buckets, Buckets.entry(buckets, end)) == start + bytes) {
         bytes += sizes[end++];
       }
       Block.write(start, from, at, bytes);

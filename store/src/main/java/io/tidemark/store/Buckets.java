@@ -92,7 +92,8 @@ final class Buckets {
     MEMORY.set(
         JAVA_LONG_UNALIGNED,
         start,
-        checksum(count(buckets), shard, number, Seal.sum(start + Long.BYTES, start + bytes(entry))));
+        checksum(
+            count(buckets), shard, number, Seal.sum(start + Long.BYTES, start + bytes(entry))));
   }
 
   /** Returns where a bucket's rows start, or throws {@link DivergedException}. */

@@ -14,8 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Some shards as they lay in memory, under the ids of the table that wrote them. Loading them hashes
- * only keys, and renames nothing. docs/internals/images.md has the layout, which is a stored format.
+ * Some shards as they lay in memory, under the ids of the table that wrote them. Loading them
+ * hashes only keys, and renames nothing. docs/internals/images.md has the layout, which is a stored
+ * format.
  *
  * <p>Its methods throw {@link io.tidemark.core.MalformedException} if the layout is broken. They do
  * not look into rows, whose checksums come along and are tested by whoever reads them.

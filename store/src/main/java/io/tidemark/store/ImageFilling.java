@@ -24,7 +24,12 @@ final class ImageFilling implements Placing {
   private @Nullable Decoder rows;
 
   ImageFilling(
-      Engine engine, Shard[] served, Shard[] staged, BitSet replaced, ImageChunk chunk, IntPredicate wanted) {
+      Engine engine,
+      Shard[] served,
+      Shard[] staged,
+      BitSet replaced,
+      ImageChunk chunk,
+      IntPredicate wanted) {
     this.engine = engine;
     this.served = served;
     this.staged = staged;
@@ -71,7 +76,8 @@ final class ImageFilling implements Placing {
           engine::requireRoomToReplay,
           () ->
               shard.buckets(
-                  BucketPacker.copy(engine.shards, number, part.buckets(), chunk.bytes, part.bucketsAt())));
+                  BucketPacker.copy(
+                      engine.shards, number, part.buckets(), chunk.bytes, part.bucketsAt())));
     }
     if (part.indexed() > 0) {
       engine.requireRoomToStage(2L * Long.BYTES * part.indexed());
@@ -91,7 +97,8 @@ final class ImageFilling implements Placing {
     long keyHash = Shards.hash(bytes, key, tags - key);
     Decoder.require(Shards.of(keyHash) == number, "key outside its shard");
     engine.requireRoomToStage(length);
-    engine.shards.link(shard, 0, engine.shards.newImage(keyHash, 0, true, bytes, row, length, seal));
+    engine.shards.link(
+        shard, 0, engine.shards.newImage(keyHash, 0, true, bytes, row, length, seal));
     return length;
   }
 

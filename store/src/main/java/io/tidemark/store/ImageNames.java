@@ -8,7 +8,9 @@ import io.tidemark.core.Manifest;
 import io.tidemark.core.NameTable;
 import java.util.BitSet;
 
-/** The names that an image's rows hold by id. They are a chunk of their own, which covers no shard. */
+/**
+ * The names that an image's rows hold by id. They are a chunk of their own, which covers no shard.
+ */
 public final class ImageNames {
   private static final int FORMAT = 4;
 
@@ -45,7 +47,8 @@ public final class ImageNames {
   public static ImageNames open(byte[] chunk) {
     byte[] list =
         Decoder.whole(
-            chunk, in -> Compression.unpack(in.format("an image's names", FORMAT), Limits.CHUNK_BYTES));
+            chunk,
+            in -> Compression.unpack(in.format("an image's names", FORMAT), Limits.CHUNK_BYTES));
     var names = new NameTable(63, list.length);
     int last = 0;
     for (var in = new Decoder(list); in.hasMore(); ) {

@@ -6,7 +6,6 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.NameTable;
-import io.tidemark.core.RowChunk;
 import io.tidemark.core.UnpackedChunk;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,11 @@
 package io.tidemark.store;
 
-import io.tidemark.core.NameTable;
-
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldChunk;
 import io.tidemark.core.HeldRow;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.NameTable;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import java.lang.invoke.VarHandle;

@@ -68,7 +68,10 @@ public abstract class Scan implements AutoCloseable {
     int end;
     synchronized (this) {
       first = nextShard;
-      for (long bytes = 0; nextShard < endShard && bytes < RowChunk.TARGET_BYTES && !(travels && RowChunk.endsEarlyAt(nextShard, bytes)); ) {
+      for (long bytes = 0;
+          nextShard < endShard
+              && bytes < RowChunk.TARGET_BYTES
+              && !(travels && RowChunk.endsEarlyAt(nextShard, bytes)); ) {
         bytes += shardBytes(nextShard++);
       }
       end = nextShard;

@@ -11,9 +11,10 @@ import io.tidemark.core.Shards;
 import java.util.BitSet;
 
 /**
- * Writes shards as an {@link ImageChunk} holds them. It hashes the very bytes that it writes, so the
- * digest that a shard states is that of its rows. It leaves out all that no row needs: tombstones,
- * and rows in buckets that have been replaced, which may be erased ones. Belongs to one thread.
+ * Writes shards as an {@link ImageChunk} holds them. It hashes the very bytes that it writes, so
+ * the digest that a shard states is that of its rows. It leaves out all that no row needs:
+ * tombstones, and rows in buckets that have been replaced, which may be erased ones. Belongs to one
+ * thread.
  */
 final class ShardImages {
   final Encoder out = new Encoder();
@@ -44,7 +45,8 @@ final class ShardImages {
       smallRows = 0;
       shard.forEach(this::note);
       // Keys can be made to collide, so that a bucket overflows.
-      boolean packed = BucketPacker.worthwhile(smallRows, slots.size()) && write(shard.shard(), true);
+      boolean packed =
+          BucketPacker.worthwhile(smallRows, slots.size()) && write(shard.shard(), true);
       return (packed || write(shard.shard(), false)) && totals.digest().equals(expected);
     } catch (DivergedException | MalformedException e) {
       return false;
@@ -80,7 +82,8 @@ final class ShardImages {
     totals.digest().encode(out);
     out.varint(totals.rows()).varint(totals.rowBytes());
     packer.writeTo(out, shard);
-    out.varint(slots.size() - (withBuckets ? smallRows : 0)).bytes(indexed.array(), 0, indexed.length());
+    out.varint(slots.size() - (withBuckets ? smallRows : 0))
+        .bytes(indexed.array(), 0, indexed.length());
     return true;
   }
 
@@ -100,9 +103,12 @@ final class ShardImages {
       copyPages(Pages.list(tags), end, Block.appendTo(row.length(0), Block.body(image), tags));
       totals = totals.plus(reader.totals(image, names));
     } else {
-      byte[] bytes = Block.appendTo(row.length(0), Block.body(image), end).reserve(RowLayout.SLACK_BYTES);
+      byte[] bytes =
+          Block.appendTo(row.length(0), Block.body(image), end).reserve(RowLayout.SLACK_BYTES);
       Digest sum = hasher.ofTags(bytes, key + keyLength, row.length(), names);
-      totals = totals.plus(new Totals(sum.asRow(bytes, key, keyLength), 1, ImageReader.canonicalBytes(image)));
+      totals =
+          totals.plus(
+              new Totals(sum.asRow(bytes, key, keyLength), 1, ImageReader.canonicalBytes(image)));
       finder.markIds(tags, end, usedIds);
     }
     compactBytes += row.length() + 1 + RowLayout.prefixBytes(row.length());
@@ -114,7 +120,10 @@ final class ShardImages {
     to.u8(RowLayout.PAGED).varint(Pages.canonicalBytes(list));
     for (int number = 0; number < Pages.count(list, end); number++) {
       long page = Pages.page(list, number);
-      Block.appendTo(to.varint(Block.end(page) - Pages.firstName(page)), Pages.firstName(page), Block.end(page));
+      Block.appendTo(
+          to.varint(Block.end(page) - Pages.firstName(page)),
+          Pages.firstName(page),
+          Block.end(page));
       finder.markIds(Pages.tags(page), Block.end(page), usedIds);
     }
   }

@@ -71,7 +71,8 @@ public final class SortedLog {
     }
     MemorySegment memory = arena.allocate(OFFSETS_BYTES + picked.length(), Integer.BYTES);
     MemorySegment.copy(starts, 0, memory, JAVA_INT, 0, starts.length);
-    MemorySegment.copy(distribute(buffers, starts), 0, memory, JAVA_BYTE, OFFSETS_BYTES, picked.length());
+    MemorySegment.copy(
+        distribute(buffers, starts), 0, memory, JAVA_BYTE, OFFSETS_BYTES, picked.length());
     var run = new Run(memory, buffers.ends.size(), sweeps);
     spare.add(buffers);
     return run;

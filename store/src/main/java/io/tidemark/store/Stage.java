@@ -1,20 +1,13 @@
 package io.tidemark.store;
 
-import java.util.function.LongPredicate;
-
-import java.util.Objects;
-
-import io.tidemark.core.Groups;
-
-import io.tidemark.core.Decoder;
-
-import io.tidemark.core.BatchIndex;
-
 import static io.tidemark.store.Table.require;
 
+import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
+import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.GroupDigests;
+import io.tidemark.core.Groups;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import java.util.ArrayList;
@@ -22,9 +15,11 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,8 +114,8 @@ public final class Stage {
   }
 
   /**
-   * The same for some of the chunk's shards. The others need no room. An image's chunk needs a table
-   * that {@linkplain Table#adopt has taken its names}.
+   * The same for some of the chunk's shards. The others need no room. An image's chunk needs a
+   * table that {@linkplain Table#adopt has taken its names}.
    */
   public void startReplacing(Prepared chunk, IntPredicate wanted) {
     switch (chunk) {
@@ -132,7 +127,8 @@ public final class Stage {
       case ImageChunk image -> {
         requireBetweenChunks();
         Groups held = table.groups();
-        filling = new ImageFilling(engine, served, shards, replaced, image, wanted.and(held::hasShard));
+        filling =
+            new ImageFilling(engine, served, shards, replaced, image, wanted.and(held::hasShard));
         long tableBytes = image.bytesFor(held.shareOf(Shards.COUNT));
         engine.allocator.expect(tableBytes);
         engine.dictionary.allowFor(tableBytes);
@@ -441,7 +437,8 @@ public final class Stage {
     totals();
     GroupDigests sums = groupSums.digests();
     Digest loaded =
-        Objects.requireNonNull((replay == null ? sums : sums.minus(replayedSums.digests())).of(groups));
+        Objects.requireNonNull(
+            (replay == null ? sums : sums.minus(replayedSums.digests())).of(groups));
     return loaded.equals(stated) || (groups.isAll() && loaded.plus(formerExcess).equals(stated));
   }
 
@@ -646,7 +643,11 @@ public final class Stage {
   }
 
   boolean followsTable() {
-    return phase == Phase.SEALED && replay == null && !awaitsDeltas && table.loaded() && position == table.position();
+    return phase == Phase.SEALED
+        && replay == null
+        && !awaitsDeltas
+        && table.loaded()
+        && position == table.position();
   }
 
   /**

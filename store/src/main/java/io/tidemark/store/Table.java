@@ -114,8 +114,9 @@ public final class Table implements AutoCloseable {
   }
 
   /**
-   * Gives the table an image's names under their ids, so that its stage can take that image's chunks
-   * as they are. Returns false if it has rows or names of its own, and must have them spelled out.
+   * Gives the table an image's names under their ids, so that its stage can take that image's
+   * chunks as they are. Returns false if it has rows or names of its own, and must have them
+   * spelled out.
    */
   public boolean adopt(ImageNames names) {
     return !loaded && engine.dictionary.adopt(names.table);

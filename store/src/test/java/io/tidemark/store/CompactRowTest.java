@@ -1,7 +1,5 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Groups;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +11,7 @@ import io.tidemark.core.Compression;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Groups;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.PackedChunk;
 import io.tidemark.core.RowChunk;

@@ -1,7 +1,5 @@
 package io.tidemark.store;
 
-import io.tidemark.core.RowChunk;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +9,10 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.NameTable;
+import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -136,7 +137,10 @@ class ImageTest {
     assertThat(ImageNames.open(image.names()).table.find(name, 0, name.length, hash)).isZero();
     for (byte[] chunk : image.chunks()) {
       assertThat(new String(new ImageChunk(chunk, new Encoder(0)).bytes, ISO_8859_1))
-          .doesNotContain("secret", (char) erased.get(0).length() + erased.get(0), (char) erased.get(1).length() + erased.get(1));
+          .doesNotContain(
+              "secret",
+              (char) erased.get(0).length() + erased.get(0),
+              (char) erased.get(1).length() + erased.get(1));
     }
   }
 
@@ -148,6 +152,29 @@ class ImageTest {
     assertThatThrownBy(() -> Image.of(table, () -> {})).isInstanceOf(DivergedException.class);
   }
 
+  /** Later releases must open these very bytes. */
+  @Test
+  void oneThatRelease050WroteOpens() throws IOException {
+    for (int row = 0; row < KEYS.size(); row++) {
+      var tags = new HashMap<String, String>();
+      for (int tag = row == 0 ? 1500 : row % 10 == 0 ? 40 : row % 3; tag > 0; tag--) {
+        tags.put("name." + tag, tag % 7 == 0 ? "text " + row : "" + 1001 * row * tag);
+      }
+      model.rows.put(KEYS.get(row), tags);
+    }
+    Table loaded = newTable();
+
+    assertThat(new Image(stored("names"), List.of(stored("rows"))).loadInto(loaded)).isTrue();
+
+    assertShows(loaded, model);
+  }
+
+  private static byte[] stored(String name) throws IOException {
+    try (InputStream in = ImageTest.class.getResourceAsStream("/image-0.5.0/" + name)) {
+      return in.readAllBytes();
+    }
+  }
+
   /** The disk's checksums come first. This is about what would get past them. */
   @ParameterizedTest(name = "rows of {0} tags")
   @ValueSource(ints = {2, 40})
@@ -155,8 +182,12 @@ class ImageTest {
     load(tags);
     Image sound = Image.of(table, () -> {});
     for (int round = 0; round < Integer.getInteger("rounds", 150); round++) {
-      var image = new Image(sound.names().clone(), sound.chunks().stream().map(byte[]::clone).toList());
-      byte[] bytes = round % 8 == 0 ? image.names() : image.chunks().get(random.nextInt(image.chunks().size()));
+      var image =
+          new Image(sound.names().clone(), sound.chunks().stream().map(byte[]::clone).toList());
+      byte[] bytes =
+          round % 8 == 0
+              ? image.names()
+              : image.chunks().get(random.nextInt(image.chunks().size()));
       bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
       try (var loaded = new Table(Fixtures.SETTINGS, new Fixtures.ManualClock())) {
         image.loadInto(loaded);

@@ -1,12 +1,11 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Groups;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Limits;
 import io.tidemark.core.PackedChunk;
 import io.tidemark.core.RowChunk;
@@ -114,7 +113,8 @@ class TableModelTest {
 
     private void refreshBySnapshot(long at, Model target) {
       Stage stage = table.stage(table.version() + 1, at);
-      Pass pass = at < table.position() && random.nextBoolean() ? passTo(table.position(), stage) : null;
+      Pass pass =
+          at < table.position() && random.nextBoolean() ? passTo(table.position(), stage) : null;
       for (int[] range : ranges()) {
         stage.startReplacing(prepare(target.snapshot(range[0], range[1])));
         for (int steps = pass == null ? 0 : random.nextInt(8); steps > 0; steps--) {

@@ -35,8 +35,8 @@ public final class SnapshotCutter {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCutter.class);
 
   /**
-   * The log and the deltas may grow to this share of the snapshot's size. A newcomer downloads them,
-   * and replays them while it waits for the snapshot. So cuts write at most 16 times as much.
+   * The log and the deltas may grow to this share of the snapshot's size. A newcomer downloads
+   * them, and replays them while it waits for the snapshot. So cuts write at most 16 times as much.
    */
   private static final double SHARE = 1.0 / 16;
 

@@ -35,7 +35,8 @@ final class SimSubscriber extends Member {
           16L << 20,
           CHECKPOINT_AFTER_BYTES,
           256L << 20,
-          Duration.ofSeconds(2), 8);
+          Duration.ofSeconds(2),
+          8);
 
   /** What its next process starts with. */
   TableSettings table = new TableSettings(1L << 30, Duration.ofSeconds(10));

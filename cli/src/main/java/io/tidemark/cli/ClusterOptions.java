@@ -169,9 +169,27 @@ public final class ClusterOptions {
     }
   }
 
-  /** Calls one subscriber, and no origin. */
-  public Origins connectToSubscriber(String url, TableName table) throws IOException {
+  /** Calls one subscriber. The origins are asked only for the address of one that is named. */
+  public Origins connectToSubscriber(String nameOrUrl, TableName table) throws IOException {
+    String url = nameOrUrl.contains(":") ? nameOrUrl : urlOf(nameOrUrl, table);
     return new Origins(List.of(url), credentials(), Set.of(Grant.SUBSCRIBER)).table(table);
+  }
+
+  private String urlOf(String name, TableName table) throws IOException {
+    try (Origins origins = connect(table)) {
+      for (JsonNode host : Replies.tree(origins.call(Call.get("/v1/fleet"))).path("subscribers")) {
+        if (host.path("name").asString().equals(name)) {
+          String url = host.path("http").asString("");
+          if (url.isEmpty()) {
+            throw new IOException("the subscriber " + name + " has no HTTP port");
+          }
+          return url;
+        }
+      }
+    }
+    throw new IOException(
+        "no subscriber of the table %s is called %s: see `tidemark status`, or give a URL"
+            .formatted(table.value(), name));
   }
 
   /** The cluster's tables, as far as these credentials reach. */

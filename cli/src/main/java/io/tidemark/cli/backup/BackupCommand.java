@@ -63,8 +63,8 @@ public final class BackupCommand extends TablesAction {
 
   @Option(
       names = "--subscriber",
-      paramLabel = "URL",
-      description = "Take this subscriber's table, which needs no origin.")
+      paramLabel = "NAME|URL",
+      description = "Take this subscriber's table. By its URL, that needs no origin.")
   @Nullable String subscriber;
 
   @Option(

@@ -54,7 +54,7 @@ public final class GetCommand extends Action {
 
   @Option(
       names = "--subscriber",
-      paramLabel = "URL",
+      paramLabel = "NAME|URL",
       description = "Ask this subscriber, not an origin.")
   @Nullable String subscriber;
 

@@ -43,7 +43,7 @@ public final class WatchCommand extends Action {
 
   @Option(
       names = "--subscriber",
-      paramLabel = "URL",
+      paramLabel = "NAME|URL",
       description = "The subscriber to watch. Default: a live one that holds the whole table.")
   @Nullable String subscriber;
 

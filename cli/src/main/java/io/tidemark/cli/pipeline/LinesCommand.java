@@ -12,6 +12,7 @@ import io.tidemark.client.http.Reply;
 import io.tidemark.core.Failures;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.table.TableFile;
+import io.tidemark.formats.table.TableFile.Format;
 import io.tidemark.net.OwnerOnly;
 import io.tidemark.transfer.DurableFiles;
 import io.tidemark.transfer.Failure;
@@ -90,6 +91,11 @@ abstract class LinesCommand extends Action {
   final int print(Call plain) throws IOException {
     if (output != null && Files.isDirectory(output)) {
       throw usage(output + " is a folder: give --output a file's name");
+    } else if (output != null && Format.byName(output).orElse(Format.JSONL) != Format.JSONL) {
+      throw usage(
+          "this writes JSON Lines, but the name "
+              + output
+              + " promises another format: end it in .jsonl");
     }
     Call call = WholeLines.counted(plain).query("log_id", logId).patience(PATIENCE);
     for (var tie : ties.entrySet()) {

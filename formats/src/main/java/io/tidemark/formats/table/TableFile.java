@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -35,7 +36,18 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
   public enum Format {
     JSONL,
     CSV,
-    PARQUET
+    PARQUET;
+
+    /** The one that a file's name promises, before any ending for its packing. */
+    public static Optional<Format> byName(Path path) {
+      var endings =
+          new ArrayList<>(
+              List.of(path.getFileName().toString().toLowerCase(Locale.ROOT).split("\\.", -1)));
+      if (Packing.byName(path) != Packing.PLAIN && endings.size() > 1) {
+        endings.removeLast();
+      }
+      return Optional.ofNullable(FORMATS.get(endings.getLast()));
+    }
   }
 
   /** How the whole file is compressed. */
@@ -133,20 +145,13 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
       throw new FormatException(
           path + " is not a regular file, so a retry could not read it again");
     }
-    var endings =
-        new ArrayList<>(
-            List.of(path.getFileName().toString().toLowerCase(Locale.ROOT).split("\\.", -1)));
-    Packing packing = Packing.byName(path);
-    if (packing != Packing.PLAIN && endings.size() > 1) {
-      endings.removeLast();
-    }
-    Format format = FORMATS.getOrDefault(endings.getLast(), otherwise);
+    Format format = Format.byName(path).orElse(otherwise);
     if (format == null) {
       throw new FormatException(
           path
               + " does not end in .jsonl, .csv or .parquet (then perhaps .gz or .zst): rename or move it, or give --format");
     }
-    return new TableFile(path, format, packing(path, packing), Files.size(path));
+    return new TableFile(path, format, packing(path, Packing.byName(path)), Files.size(path));
   }
 
   /**

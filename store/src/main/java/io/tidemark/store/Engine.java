@@ -332,7 +332,10 @@ final class Engine {
       if (!more) {
         return false;
       }
-      if (sharing != null) {
+      if (sharing != null && emptied) {
+        // No other process can read a row, so what a replay has replaced need not wait for any.
+        sharing.floor.raiseTo(Long.MAX_VALUE);
+      } else if (sharing != null) {
         sharing.floor.press();
       }
       more = reclaimer.reclaim(1000, viewLifetimeNanos) <= 0 || allocator.trim();

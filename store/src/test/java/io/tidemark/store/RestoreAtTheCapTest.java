@@ -5,6 +5,9 @@ import static io.tidemark.store.Fixtures.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import io.tidemark.core.Manifest;
 import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
@@ -46,6 +49,28 @@ class RestoreAtTheCapTest {
       Fixtures.settle(table);
       load(table.stage(table.version(), table.position()), rows);
       assertThat(table.digest()).isEqualTo(digest);
+    }
+  }
+
+  @Test
+  void anAgentsReplayInTheirPlaceIsNotRefusedForItsOwnGarbage(@TempDir Path folder)
+      throws IOException {
+    var nothing = new RowChunk(0, Shards.COUNT, new byte[0]);
+    try (Table table = SharedTables.open(folder.resolve("table"), -1, SETTINGS, clock, _ -> {})) {
+      load(table.stage(1, 0), nothing);
+      table.showToReaders();
+      table.reserveRoomFor(new Manifest(null, List.of()));
+      var all = new BitSet();
+      all.set(0, Shards.COUNT);
+      table.distrust(all);
+
+      Stage next = table.stage(2, 0);
+      next.replace(nothing);
+      for (int position = 1; position <= 5000; position++) {
+        next.replay(List.of(put("hot", 9000)), position);
+      }
+      next.switchOver();
+      assertThat(table.rows()).isOne();
     }
   }
 

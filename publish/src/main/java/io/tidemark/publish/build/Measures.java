@@ -29,6 +29,11 @@ public record Measures(
       @Nullable String notice) {
     long staged =
         Math.round((double) difference.stagedBytes() * compactBytes / Math.max(1, totals.bytes()));
+    long wholeBytes = Footprint.memoryBytes(totals.rows(), compactBytes);
+    // A delta's small rows lie in no buckets, so many of them take more than a snapshot does.
+    long byDeltaBytes =
+        Footprint.memoryBytes(
+            base.rows(), baseCompactBytes, difference.added() + difference.changed(), staged);
     return new PublishResult(
         version,
         position,
@@ -41,9 +46,8 @@ public record Measures(
         difference.changed(),
         storedBytes,
         deltaBytes,
-        Footprint.memoryBytes(totals.rows(), compactBytes),
-        Footprint.memoryBytes(
-            base.rows(), baseCompactBytes, difference.added() + difference.changed(), staged),
+        wholeBytes,
+        Math.min(byDeltaBytes, Footprint.memoryBytes(base.rows(), baseCompactBytes) + wholeBytes),
         uploadedBytes,
         notice);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.client.http.KnownOrigins;
@@ -349,7 +350,7 @@ public final class SubscriberBuilder {
                     transfers,
                     streams
                         .getOrDefault(each, stream)
-                        .sharingHeap(tables.size(), Runtime.getRuntime().maxMemory()),
+                        .sharingHeap(tables.size(), HeapShare.heapBytes()),
                     replica,
                     staging,
                     share == null

@@ -1,5 +1,6 @@
 package io.tidemark.net;
 
+import io.tidemark.core.HeapShare;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.UnixChannel;
 import io.tidemark.core.Limits;
@@ -37,7 +38,7 @@ public final class Transport implements AutoCloseable {
    * For what callers are sending, and what they have yet to read. The largest write always fits.
    */
   private static final long CALLERS_BYTES =
-      Math.max(Runtime.getRuntime().maxMemory() / 8, 2L * Limits.BATCH_BYTES);
+      Math.max(HeapShare.bufferBytes(), 2L * Limits.BATCH_BYTES);
 
   private final @Nullable Credentials credentials;
   private final Urgency bulk;

@@ -2,6 +2,7 @@ package io.tidemark.sidecar;
 
 import static io.tidemark.node.Figures.known;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.watch.Watch;
 import io.tidemark.client.watch.WatchEvent;
@@ -31,11 +32,10 @@ import tools.jackson.core.JsonGenerator;
 
 /** {@code GET /v1/watch}: a {@link Watch}'s events as JSON Lines. */
 final class HttpWatch {
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long WATCH_BYTES = Math.min(HEAP_BYTES / 32, 128 << 20);
+  private static final long WATCH_BYTES = Math.min(HeapShare.WATCHES.bytes() / 8, 128 << 20);
 
-  /** The watches of all a sidecar's tables have a quarter of its heap. */
-  static final int LIMIT = (int) Math.min(HEAP_BYTES / 4 / WATCH_BYTES, 64);
+  /** The watches of all a sidecar's tables have one share of its heap. */
+  static final int LIMIT = (int) Math.min(HeapShare.WATCHES.bytes() / WATCH_BYTES, 64);
 
   private static final Duration LOOK = Duration.ofMillis(250);
 

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.HeapShare;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +38,13 @@ public record TableSettings(
 
   /** For a table in a host, whose heap may grow to its limit. */
   public static TableSettings defaults() {
-    long cap = capBesideHeap(Space.machineBytes(), Runtime.getRuntime().maxMemory());
+    long cap = capBesideHeap(Space.machineBytes(), HeapShare.heapBytes());
     return new TableSettings(cap, Duration.ofSeconds(10));
   }
 
   /** The cap for a process that holds nothing but the table, so that its heap stays small. */
   public static long sidecarCapBytes() {
-    return sidecarCap(Space.machineBytes(), Runtime.getRuntime().maxMemory());
+    return sidecarCap(Space.machineBytes(), HeapShare.heapBytes());
   }
 
   static long capBesideHeap(long containerBytes, long heapBytes) {

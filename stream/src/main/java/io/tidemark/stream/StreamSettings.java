@@ -1,5 +1,6 @@
 package io.tidemark.stream;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Clock;
@@ -49,7 +50,6 @@ public record StreamSettings(
     Supplier<Pace> largeAnswers,
     Supplier<Pace> catchUp,
     Supplier<Audience> audience) {
-  private static final int HEAP_PARTS = 8;
 
   public StreamSettings(
       long windowBytes,
@@ -78,7 +78,7 @@ public record StreamSettings(
         Audience::new);
   }
 
-  /** The same for the tables of one node, which share an eighth of the heap and one link. */
+  /** The same for the tables of one node, which share the heap and one link. */
   public StreamSettings sharedBy(IntSupplier tables, long heapBytes) {
     Pace shared = newAskBudget();
     Pace history = catchUp.get();
@@ -86,7 +86,7 @@ public record StreamSettings(
     return sharing(tables, heapBytes, () -> shared, () -> history, () -> all);
   }
 
-  /** The same for one of a subscriber's tables, which share an eighth of the heap. */
+  /** The same for one of a subscriber's tables, which share the heap. */
   public StreamSettings sharingHeap(int tables, long heapBytes) {
     return sharing(() -> tables, heapBytes, largeAnswers, catchUp, audience);
   }
@@ -110,7 +110,7 @@ public record StreamSettings(
         askedInterval,
         () -> {
           int count = tables.getAsInt();
-          return count > 1 ? heapBytes / HEAP_PARTS / count : Long.MAX_VALUE;
+          return count > 1 ? HeapShare.LOG_WINDOWS.of(heapBytes) / count : Long.MAX_VALUE;
         },
         answers,
         history,

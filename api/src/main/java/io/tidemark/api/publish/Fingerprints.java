@@ -1,5 +1,6 @@
 package io.tidemark.api.publish;
 
+import io.tidemark.core.HeapShare;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidemark.core.Decoder;
@@ -36,9 +37,9 @@ public final class Fingerprints {
 
   private final AtomicLong roomBytes;
 
-  /** Keeps prints in up to half of the heap. */
+  /** Keeps prints in their share of the heap. */
   public Fingerprints() {
-    this(Runtime.getRuntime().maxMemory() / 2);
+    this(HeapShare.FINGERPRINTS.bytes());
   }
 
   /** Prints only save time, so a partition whose prints do not fit has its rows sent whole. */

@@ -1,5 +1,6 @@
 package io.tidemark.client.watch;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Utf8;
 
@@ -24,7 +25,7 @@ public final class WatchOptions {
    */
   public static WatchOptions prefix(byte[] prefix) {
     Limits.check("a prefix", prefix.length, Limits.KEY_BYTES);
-    long memoryBytes = Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
+    long memoryBytes = Math.min(HeapShare.WATCHES.bytes() / 4, 128 << 20);
     return new WatchOptions(prefix.clone(), true, memoryBytes);
   }
 

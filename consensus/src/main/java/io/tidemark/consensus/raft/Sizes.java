@@ -1,5 +1,7 @@
 package io.tidemark.consensus.raft;
 
+import io.tidemark.core.HeapShare;
+
 /**
  * The bounds, which tests make small. Each lets one larger entry pass. Except on disk, an entry
  * counts for {@link #ENTRY_OVERHEAD_BYTES} more than its bytes.
@@ -24,7 +26,7 @@ public record Sizes(
 
   /** The backlog is held in memory, so a member that can take no snapshot must stop in time. */
   public Sizes fittedToHeap(long heapBytes) {
-    long backlog = Math.min(backlogBytes, heapBytes / 8);
+    long backlog = Math.min(backlogBytes, HeapShare.RAFT_BACKLOG.of(heapBytes));
     return new Sizes(
         messageBytes, windowBytes, segmentBytes, Math.min(snapshotBytes, backlog / 4), backlog);
   }

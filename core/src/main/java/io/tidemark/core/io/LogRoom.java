@@ -1,5 +1,6 @@
 package io.tidemark.core.io;
 
+import io.tidemark.core.HeapShare;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,7 +28,7 @@ public final class LogRoom {
   private final SequencedMap<Share, Long> askedNanos = new LinkedHashMap<>();
 
   LogRoom(long heapBytes) {
-    limitBytes = heapBytes / 6;
+    limitBytes = HeapShare.LARGE_BATCHES.of(heapBytes);
   }
 
   static Share unshared() {

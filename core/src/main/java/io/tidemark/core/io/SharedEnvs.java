@@ -1,5 +1,6 @@
 package io.tidemark.core.io;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.TableName;
 import java.util.EnumMap;
 import java.util.Map;
@@ -29,7 +30,7 @@ public final class SharedEnvs {
    * @param newLoop makes a table's own loop, as urgent as that of the given world
    */
   public SharedEnvs(Env urgent, Env bulk, Function<Env, Loop> newLoop) {
-    this(urgent, bulk, newLoop, Runtime.getRuntime().maxMemory());
+    this(urgent, bulk, newLoop, HeapShare.heapBytes());
   }
 
   private SharedEnvs(Env urgent, Env bulk, Function<Env, Loop> newLoop, long heapBytes) {

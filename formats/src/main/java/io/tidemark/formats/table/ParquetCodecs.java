@@ -2,6 +2,7 @@ package io.tidemark.formats.table;
 
 import static io.tidemark.formats.table.ParquetColumn.require;
 
+import io.tidemark.core.HeapShare;
 import com.github.luben.zstd.Zstd;
 import dev.hardwood.metadata.CompressionCodec;
 import io.tidemark.formats.FormatException;
@@ -23,7 +24,7 @@ final class ParquetCodecs {
   static byte[] unpack(CompressionCodec codec, ByteBuffer page, int size) throws IOException {
     require(size >= 0, "a page has a negative size");
     require(
-        size <= Runtime.getRuntime().maxMemory() / 4,
+        size <= HeapShare.FILES.bytes() / 2,
         "a page is too large for this heap: write smaller row groups, or raise -Xmx in TIDEMARK_JAVA_OPTS");
     int count = page.remaining();
     // A range from object storage is on the heap already, and a huge one must not be there twice.

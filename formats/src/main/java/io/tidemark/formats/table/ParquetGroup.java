@@ -2,6 +2,7 @@ package io.tidemark.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.HeapShare;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
@@ -25,7 +26,7 @@ import java.util.function.LongConsumer;
  */
 final class ParquetGroup {
   /** Groups with thousands of columns, or with huge pages, take turns at half of the heap. */
-  private static final int HEAP_MEGABYTES = (int) (Runtime.getRuntime().maxMemory() >> 21);
+  private static final int HEAP_MEGABYTES = (int) (HeapShare.FILES.bytes() >> 20);
 
   private static final Semaphore HEAP = new Semaphore(HEAP_MEGABYTES, true);
 

@@ -1,5 +1,6 @@
 package io.tidemark.node.http;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
 import java.time.Duration;
 
@@ -19,6 +20,6 @@ public record HttpLimits(
         Duration.ofSeconds(60),
         Duration.ofSeconds(60),
         Duration.ofMinutes(2),
-        Math.clamp(Runtime.getRuntime().maxMemory() / 4, 2L * Limits.WRITE_BYTES, 1L << 30));
+        Math.clamp(HeapShare.HTTP_BODIES.bytes(), 2L * Limits.WRITE_BYTES, 1L << 30));
   }
 }

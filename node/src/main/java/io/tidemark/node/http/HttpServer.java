@@ -1,5 +1,6 @@
 package io.tidemark.node.http;
 
+import io.tidemark.core.HeapShare;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -42,7 +43,7 @@ public final class HttpServer implements AutoCloseable {
   private final MemoryBudget memory;
 
   /** For what callers have sent ahead of its turn. */
-  private final MemoryBudget unread = new MemoryBudget(Runtime.getRuntime().maxMemory() / 8);
+  private final MemoryBudget unread = new MemoryBudget(HeapShare.bufferBytes());
 
   private final BrowserGuard guard;
   private final EventLoopGroup loops;

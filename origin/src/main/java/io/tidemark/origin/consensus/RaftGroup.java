@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.FieldReader;
@@ -66,7 +67,7 @@ public final class RaftGroup {
   final LeaderClock clock;
   final Replication replication;
   final DiskRoom room;
-  final WriteMemory writeMemory = new WriteMemory(Runtime.getRuntime().maxMemory());
+  final WriteMemory writeMemory = new WriteMemory(HeapShare.heapBytes());
   final Membership membership;
 
   /** For ticks and the group's own requests. The clocks keep them open. */

@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.consensus.Machine;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.EntryId;
@@ -104,7 +105,7 @@ final class Replication implements Machine {
     directoryProposer = newProposer(TableDefinition.DIRECTORY);
     raft =
         new RaftDriver(
-            env, journal, options.raft().fittedToHeap(Runtime.getRuntime().maxMemory()), this);
+            env, journal, options.raft().fittedToHeap(HeapShare.heapBytes()), this);
     status = raft.status();
   }
 

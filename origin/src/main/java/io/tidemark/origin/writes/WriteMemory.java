@@ -1,15 +1,16 @@
 package io.tidemark.origin.writes;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.net.MemoryBudget;
 
 /** The heap that the writes of all an origin's tables share. Safe on any thread. */
 public final class WriteMemory {
   /**
-   * A table's writes may take this part of the heap between their arrival and their outcome. Their
+   * All tables' queues may take this many times one's, so a flood leaves another all its room. Their
    * checks, entries and tables take several times as much again, and a collector that falls behind
    * stops every thread.
    */
-  private static final int HEAP_DIVISOR = 12;
+  private static final double TABLES = 2.25;
 
   /** Room for the largest write. */
   private static final long MIN_TABLE_BYTES = 84L << 20;
@@ -23,11 +24,10 @@ public final class WriteMemory {
   private final MemoryBudget recent;
 
   public WriteMemory(long heapBytes) {
-    tableBytes = Math.clamp(heapBytes / HEAP_DIVISOR, MIN_TABLE_BYTES, MAX_TABLE_BYTES);
-    // One table's flood leaves another all of its room.
-    queued = new MemoryBudget(tableBytes * 9 / 4);
-    // A lone table can take four fifths of this, which is an eighth of the heap.
-    recent = new MemoryBudget(heapBytes / 32 * 5);
+    tableBytes = Math.clamp((long) (HeapShare.QUEUED_WRITES.of(heapBytes) / TABLES), MIN_TABLE_BYTES, MAX_TABLE_BYTES);
+    queued = new MemoryBudget((long) (tableBytes * TABLES));
+    // A lone table can take four fifths of this.
+    recent = new MemoryBudget(HeapShare.RECENT_WRITES.of(heapBytes));
   }
 
   /** One table's part, for its {@link WriterQueues} and its {@link RecentWrites}. */

@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Limits;
@@ -243,7 +244,7 @@ public final class WriterQueues {
         tables,
         applied,
         proposer,
-        new WriteMemory(Runtime.getRuntime().maxMemory()));
+        new WriteMemory(HeapShare.heapBytes()));
   }
 
   /** The same for one of several tables. */

@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Batch;
 import io.tidemark.net.Urgency;
 import java.util.ArrayDeque;
@@ -120,7 +121,7 @@ public final class Workers implements AutoCloseable {
   private static boolean isHeapFilling() {
     Runtime jvm = Runtime.getRuntime();
     return jvm.totalMemory() - jvm.freeMemory()
-        > Math.max(HeapDemand.BUSY_BYTES, jvm.maxMemory() / 5 * 3);
+        > Math.max(HeapDemand.BUSY_BYTES, HeapShare.heapBytes() / 5 * 3);
   }
 
   private static <T> void takeFirst(Job job, Deque<Running<T>> running, Consumer<T> results) {
@@ -194,7 +195,7 @@ public final class Workers implements AutoCloseable {
 
   /** What the tasks of all jobs may hold. */
   private static long budgetBytes() {
-    return Runtime.getRuntime().maxMemory() / 4;
+    return HeapShare.BUILDS.bytes();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.api.write.OriginUrls;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.consensus.journal.OtherMembersException;
@@ -116,7 +117,7 @@ public final class OriginNode implements RunningNode {
             consensusOptions,
             options.control(),
             options.bulk().sharing(),
-            StreamSettings.defaults().sharedBy(tableCount::get, Runtime.getRuntime().maxMemory()));
+            StreamSettings.defaults().sharedBy(tableCount::get, HeapShare.heapBytes()));
     origin = new Origin(loops, host.disk(), settings, opened);
     opened.push(() -> {
       origin.chores().close();

@@ -1,5 +1,6 @@
 package io.tidemark.server.relay;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
@@ -78,7 +79,7 @@ public final class RelayNode implements RunningNode {
             (named.isEmpty() || named.contains(table))
                 && (credentials == null || credentials.mayUse(table, Set.of(Grant.RELAY)));
     host = new NodeHost(Role.RELAY, options);
-    StreamSettings shared = stream.sharedBy(tables::size, Runtime.getRuntime().maxMemory());
+    StreamSettings shared = stream.sharedBy(tables::size, HeapShare.heapBytes());
     opener = table -> new RelayedTable(host, table, directories.apply(table), bulk, shared);
     take(TableName.DEFAULT);
     resume();

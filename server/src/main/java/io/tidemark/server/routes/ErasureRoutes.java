@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.core.MalformedException;
@@ -116,7 +117,7 @@ public final class ErasureRoutes {
   private static ErasureList read(Request request) throws IOException {
     try {
       // No list may be so large that reading it would take the origin's heap.
-      return ErasureList.read(request.stream(Runtime.getRuntime().maxMemory() / 4));
+      return ErasureList.read(request.stream(HeapShare.BUILDS.bytes()));
     } catch (MalformedException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }

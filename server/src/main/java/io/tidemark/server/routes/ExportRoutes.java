@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.formats.CountedLines;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
@@ -27,13 +28,13 @@ public final class ExportRoutes {
   private static final int OPEN_EXPORTS = 4;
 
   /** An export has at least one task under way, which takes a part of this. */
-  private static final long HEAP_BYTES_AN_EXPORT = 128 << 20;
+  private static final long HEAP_BYTES_AN_EXPORT = 32 << 20;
 
   /** For all tables together. One table's exports leave another all of its room. */
   private static final Semaphore ROOM_ON_THE_HEAP =
       new Semaphore(
           Math.clamp(
-              Runtime.getRuntime().maxMemory() / HEAP_BYTES_AN_EXPORT,
+              HeapShare.BUILDS.bytes() / HEAP_BYTES_AN_EXPORT,
               2 * OPEN_EXPORTS,
               Integer.MAX_VALUE));
 

@@ -1,5 +1,6 @@
 package io.tidemark.sidecar.redis;
 
+import io.tidemark.core.HeapShare;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -34,8 +35,7 @@ public final class RedisServer implements AutoCloseable {
   private final Subscriber subscriber;
   private volatile Consumer<Peer> onClient = _ -> {};
 
-  /** Buffers are direct memory, of which the JVM allows as much as it does heap. */
-  private final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 4);
+  private final MemoryBudget memory = new MemoryBudget(2 * HeapShare.bufferBytes());
 
   private final EventLoopGroup loops =
       Sockets.loops("redis", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));

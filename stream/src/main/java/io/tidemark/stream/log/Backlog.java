@@ -1,5 +1,6 @@
 package io.tidemark.stream.log;
 
+import io.tidemark.core.HeapShare;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -7,10 +8,10 @@ import java.util.function.LongSupplier;
 
 /**
  * What one log has queued for the disk, on a heap that all the logs of a process share. Each may
- * queue its own share, and more while all together take under an eighth of the heap.
+ * queue its own share, and more while all together keep to their share of the heap.
  */
 final class Backlog {
-  private static final long COMMON_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long COMMON_BYTES = HeapShare.LOG_BACKLOG.bytes();
 
   /** Weak, so that a log counts for as long as it takes heap, however its table ends. */
   private static final Set<Backlog> ALL = Collections.newSetFromMap(new WeakHashMap<>());

@@ -1,5 +1,6 @@
 package io.tidemark.stream.log;
 
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -25,7 +26,7 @@ record SegmentBlock(List<Batch> batches, long end) {
   private static final int FORMAT = 1;
   private static final int HEADER_BYTES = 2 * Long.BYTES;
   private static final int READ_AT_ONCE_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 1, Integer.MAX_VALUE);
+      Math.clamp(HeapShare.LOG_OPENING.bytes(), 1, Integer.MAX_VALUE);
 
   /**
    * Bytes of the process's heap. All its logs are opened at once, and each reads its last block.

@@ -48,20 +48,28 @@ def resident(process, field):
     return int(Path(f"/proc/{process.pid}/status").read_text().split(field)[1].split()[0]) // 1000
 
 
+def start_host(i, *flags):
+    return node("subscriber", f"s{i}", PORTS[i], *flags, *["--share", SHM / str(i)] * (i % 2))
+
+
+def memory_with_no_cap(i):
+    probe = start_host(i)
+    must("a host with no cap", lambda: build_at(PORTS[i]), 300)
+    memory = call(PORTS[i], "/v1/status")[1]["memory_bytes"]
+    probe.terminate()
+    probe.wait()
+    shutil.rmtree(SHM / str(i), ignore_errors=True)
+    return memory
+
+
 def main():
     rolloutlib.ENV["TIDEMARK_JAVA_OPTS"] = os.environ.get("JVM", rolloutlib.JVM)
     node("origin", "o1", BASE, "--wave-interval", "200ms", "--max-unready", 25)
     must("the origin", lambda: call(BASE, "/readyz")[0] == 200)
     publish("old")
-    probe = node("subscriber", "s0", PORTS[0])
-    must("a host with no cap", lambda: build_at(PORTS[0]), 300)
-    table = call(PORTS[0], "/v1/status")[1]["memory_bytes"]
-    probe.terminate()
-    probe.wait()
-    flags = ["--memory-cap", int(1.2 * table), "--drain-notice", f"{NOTICE}s"]
-    hosts = [
-        node("subscriber", f"s{i}", port, *flags, *["--share", SHM / str(i)] * (i % 2)) for i, port in enumerate(PORTS)
-    ]
+    tables = [memory_with_no_cap(i) for i in range(2)]
+    flags = lambda i: ["--memory-cap", int(1.2 * tables[i % 2]), "--drain-notice", f"{NOTICE}s"]
+    hosts = [start_host(i, *flags(i)) for i in range(HOSTS)]
     must("the hosts", lambda: all(call(port, "/readyz")[0] == 200 for port in PORTS), 300)
     seen = {port: [] for port in PORTS}
     threads = [threading.Thread(target=watch, args=(port, seen[port]), daemon=True) for port in PORTS]
@@ -89,13 +97,13 @@ def main():
         print(
             f"s{i}: unready {unready[-1][1] - unready[0][0]:.1f} s,",
             f"refused reads {refused[-1][1] - refused[0][0] if refused else 0:.1f} s,",
-            f"peak {max(look[4] for look in looks) / table:.3f} tables,",
+            f"peak {max(look[4] for look in looks) / tables[i % 2]:.3f} tables,",
             f"process {before[i]} MB and at most {resident(hosts[i], 'VmHWM:')}",
         )
     most = max(sum(a <= at <= b for a, b in spans) for at, _ in spans)
     return (
         right and most <= PLACES,
-        f"{HOSTS} hosts took a rewrite of {table // 10**6} MB in {took:.0f} s, {most} at once of {PLACES} allowed",
+        f"{HOSTS} hosts took a rewrite of {tables[0] // 10**6} MB in {took:.0f} s, {most} at once of {PLACES} allowed",
     )
 
 

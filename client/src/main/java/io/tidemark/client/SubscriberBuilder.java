@@ -1,10 +1,10 @@
 package io.tidemark.client;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.client.http.KnownOrigins;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;

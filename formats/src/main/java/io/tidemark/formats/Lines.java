@@ -1,7 +1,7 @@
 package io.tidemark.formats;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,8 +21,7 @@ public final class Lines {
 
   /** A table's row may be overfull. Reading a line takes several times its size of the heap. */
   private static final int TABLE_LINE_BYTES =
-      Math.clamp(
-          HeapShare.FILES.bytes() / 8, LINE_BYTES, SPELLING * Limits.OVERFULL_ROW_BYTES);
+      Math.clamp(HeapShare.FILES.bytes() / 8, LINE_BYTES, SPELLING * Limits.OVERFULL_ROW_BYTES);
 
   private static final byte[] MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 

@@ -1,8 +1,8 @@
 package io.tidemark.net;
 
-import io.tidemark.core.HeapShare;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.UnixChannel;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
 import io.tidemark.core.TableName;
 import io.tidemark.core.Validity;

@@ -38,6 +38,21 @@ class WayBackTest {
   }
 
   @Test
+  void aSnapshotThatShouldHaveFittedGetsAnotherTryAfterEverLongerPauses() {
+    afterARollbackThatOverflows(
+        null,
+        host -> {
+          for (int minutes : new int[] {2, 4}) {
+            sim.runUntil(() -> !host.replica.ready(), ofSeconds(90));
+            sim.runUntil(host.replica::ready, ofSeconds(60));
+            assertThat(sim.tryUntil(() -> !host.replica.ready(), ofSeconds(60 * minutes - 10)))
+                .isFalse();
+          }
+          sim.runUntil(() -> !host.replica.ready(), ofSeconds(90));
+        });
+  }
+
+  @Test
   @ExpectedToFail(
       value = "only the replay shows that it does not fit",
       withExceptions = AssertionError.class)

@@ -2,12 +2,12 @@ package io.tidemark.sidecar;
 
 import static io.tidemark.node.Figures.known;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.watch.Watch;
 import io.tidemark.client.watch.WatchEvent;
 import io.tidemark.client.watch.WatchOptions;
 import io.tidemark.core.Failures;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Slice;
 import io.tidemark.core.Tags;
 import io.tidemark.formats.BytesJson;

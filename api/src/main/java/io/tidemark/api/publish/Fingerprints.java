@@ -1,11 +1,11 @@
 package io.tidemark.api.publish;
 
-import io.tidemark.core.HeapShare;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.HeapShare;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

@@ -2,9 +2,9 @@ package io.tidemark.formats.table;
 
 import static io.tidemark.formats.table.ParquetColumn.require;
 
-import io.tidemark.core.HeapShare;
 import com.github.luben.zstd.Zstd;
 import dev.hardwood.metadata.CompressionCodec;
+import io.tidemark.core.HeapShare;
 import io.tidemark.formats.FormatException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package io.tidemark.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.HeapShare;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
+import io.tidemark.core.HeapShare;
 import io.tidemark.formats.FormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

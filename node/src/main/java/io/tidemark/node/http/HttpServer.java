@@ -1,6 +1,5 @@
 package io.tidemark.node.http;
 
-import io.tidemark.core.HeapShare;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -8,6 +7,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslHandler;
 import io.tidemark.api.write.LineMessage;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.TableName;
 import io.tidemark.net.Address;
 import io.tidemark.net.MemoryBudget;

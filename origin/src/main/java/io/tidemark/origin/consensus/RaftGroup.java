@@ -1,10 +1,10 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;

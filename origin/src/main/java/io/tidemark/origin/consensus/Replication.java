@@ -1,12 +1,12 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.consensus.Machine;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Features;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Rope;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -103,9 +103,7 @@ final class Replication implements Machine {
     window = new FlightWindow(env.clock(), this::farthestVoterNanos);
     slots.put(TableDefinition.DEFAULT, defaultSlot);
     directoryProposer = newProposer(TableDefinition.DIRECTORY);
-    raft =
-        new RaftDriver(
-            env, journal, options.raft().fittedToHeap(HeapShare.heapBytes()), this);
+    raft = new RaftDriver(env, journal, options.raft().fittedToHeap(HeapShare.heapBytes()), this);
     status = raft.status();
   }
 

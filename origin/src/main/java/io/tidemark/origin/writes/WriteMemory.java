@@ -6,9 +6,9 @@ import io.tidemark.net.MemoryBudget;
 /** The heap that the writes of all an origin's tables share. Safe on any thread. */
 public final class WriteMemory {
   /**
-   * All tables' queues may take this many times one's, so a flood leaves another all its room. Their
-   * checks, entries and tables take several times as much again, and a collector that falls behind
-   * stops every thread.
+   * All tables' queues may take this many times one's, so a flood leaves another all its room.
+   * Their checks, entries and tables take several times as much again, and a collector that falls
+   * behind stops every thread.
    */
   private static final double TABLES = 2.25;
 
@@ -24,7 +24,11 @@ public final class WriteMemory {
   private final MemoryBudget recent;
 
   public WriteMemory(long heapBytes) {
-    tableBytes = Math.clamp((long) (HeapShare.QUEUED_WRITES.of(heapBytes) / TABLES), MIN_TABLE_BYTES, MAX_TABLE_BYTES);
+    tableBytes =
+        Math.clamp(
+            (long) (HeapShare.QUEUED_WRITES.of(heapBytes) / TABLES),
+            MIN_TABLE_BYTES,
+            MAX_TABLE_BYTES);
     queued = new MemoryBudget((long) (tableBytes * TABLES));
     // A lone table can take four fifths of this.
     recent = new MemoryBudget(HeapShare.RECENT_WRITES.of(heapBytes));

@@ -1,8 +1,8 @@
 package io.tidemark.origin.writes;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Batch;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
@@ -237,14 +237,7 @@ public final class WriterQueues {
       TableChecks tables,
       Applied applied,
       Function<Proposal, CompletableFuture<Outcome>> proposer) {
-    this(
-        clock,
-        loop,
-        workers,
-        tables,
-        applied,
-        proposer,
-        new WriteMemory(HeapShare.heapBytes()));
+    this(clock, loop, workers, tables, applied, proposer, new WriteMemory(HeapShare.heapBytes()));
   }
 
   /** The same for one of several tables. */

@@ -1,7 +1,7 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.core.Batch;
+import io.tidemark.core.HeapShare;
 import io.tidemark.net.Urgency;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

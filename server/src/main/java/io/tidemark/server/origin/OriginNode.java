@@ -1,12 +1,12 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.api.write.OriginUrls;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.consensus.journal.OtherMembersException;
 import io.tidemark.consensus.raft.AbandonedHistoryException;
 import io.tidemark.consensus.raft.RemovedException;
 import io.tidemark.core.Failures;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;

@@ -1,12 +1,12 @@
 package io.tidemark.server.relay;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.client.http.KnownOrigins;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Failures;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;

@@ -1,8 +1,8 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.MalformedException;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;

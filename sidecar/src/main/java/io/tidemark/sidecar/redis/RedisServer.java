@@ -1,6 +1,5 @@
 package io.tidemark.sidecar.redis;
 
-import io.tidemark.core.HeapShare;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,6 +9,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.tidemark.client.Subscriber;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.TableName;
 import io.tidemark.net.Address;
 import io.tidemark.net.MemoryBudget;

@@ -1,9 +1,9 @@
 package io.tidemark.stream.log;
 
-import io.tidemark.core.HeapShare;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;

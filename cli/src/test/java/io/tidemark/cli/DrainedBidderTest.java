@@ -1,0 +1,82 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.Listener;
+import io.tidemark.client.Subscriber;
+import io.tidemark.client.View;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DrainedBidderTest {
+  private static final Duration LIMIT = Duration.ofSeconds(90);
+
+  @TempDir Path dir;
+
+  @Test
+  void itIsToldWhileItsViewsStillWorkAndAgainOnceItHasTheNewVersion() throws Exception {
+    var host = new AtomicReference<Subscriber>();
+    List<String> heard = new CopyOnWriteArrayList<>();
+    var listener =
+        new Listener() {
+          @Override
+          public void onDrain(Duration notice) {
+            hear("drain in " + notice.toSeconds() + " s");
+          }
+
+          @Override
+          public void onDrainEnded() {
+            hear("ended");
+          }
+
+          private void hear(String event) {
+            Subscriber table = host.get();
+            try (View view = table.view()) {
+              heard.add(
+                  "%s: ready %s and %s, version %d"
+                      .formatted(event, table.isReady(), table.status().ready(), view.version()));
+            }
+          }
+        };
+    try (var origin = new OneOrigin(dir)) {
+      publish(origin, "a");
+      try (Subscriber bidder =
+          Subscriber.builder()
+              .origins(origin.url())
+              .directory(dir.resolve("bidder"))
+              .memoryCapBytes(20 << 20)
+              .drainNotice(Duration.ofSeconds(4))
+              .listener(listener)
+              .start()) {
+        host.set(bidder);
+        bidder.awaitReady(LIMIT);
+        publish(origin, "b");
+        await().atMost(LIMIT).until(() -> heard.size() >= 2);
+      }
+    }
+    assertThat(heard)
+        .containsExactly(
+            "drain in 4 s: ready false and false, version 1",
+            "ended: ready true and true, version 2");
+  }
+
+  private void publish(OneOrigin origin, String letter) throws IOException {
+    String row = "{\"key\":\"k%d\",\"tags\":{\"v\":\"%s\"}}";
+    Path file =
+        Files.write(
+            dir.resolve(letter + ".jsonl"),
+            IntStream.range(0, 12_000)
+                .mapToObj(i -> row.formatted(i, letter.repeat(1000)))
+                .toList());
+    assertThat(origin.run("publish", file, "--at", 0, "--force").code()).isZero();
+  }
+}

@@ -58,7 +58,7 @@ final class LoopPool implements AutoCloseable {
   private void watchIfNeeded() {
     if (!watching && !ready.isEmpty()) {
       watching = true;
-      keeper.schedule(WATCH, this::watch);
+      timers.schedule(WATCH, Runnable::run, this::watch);
     }
   }
 
@@ -156,7 +156,8 @@ final class LoopPool implements AutoCloseable {
           line(this);
           if (working == 0) {
             addThread();
-          } else if (working == inTasks) {
+          } else {
+            // Even if a thread is on its way, as that would have to wake the keeper for this.
             watchIfNeeded();
           }
         }

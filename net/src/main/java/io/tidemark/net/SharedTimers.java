@@ -3,83 +3,140 @@ package io.tidemark.net;
 import io.tidemark.core.io.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The timers of pooled loops. Long ones are put off to a common beat, by at most a quarter, so that
- * those of many tables cost one wake-up. Safe on any thread.
+ * The timers of pooled loops. The keeper has one alarm for them all, so a timer that is set or
+ * cancelled wakes it only if no earlier one will. Long ones are put off to a common beat, by at
+ * most a quarter, so that those of many tables cost one wake-up. Safe on any thread.
  */
 final class SharedTimers {
   private static final long FINEST_NANOS = Duration.ofMillis(25).toNanos();
   private static final long COARSEST_NANOS = 8 * FINEST_NANOS;
 
-  /** In place of a time, for those that wait only for input to be read. */
-  private static final long AFTER_INPUT = Long.MIN_VALUE;
+  /** No timer waits longer, which keeps sums of times in range. */
+  private static final Duration LONGEST = Duration.ofDays(365 * 50);
 
-  /** A cancelled timer keeps a little memory until its beat, so the longest join none. */
-  private static final Duration LONGEST = Duration.ofSeconds(10);
+  private static final long UNSET = Long.MAX_VALUE;
 
-  private final Loop keeper;
-  private final Map<Long, List<Entry>> beats = new HashMap<>();
+  private final NettyLoop keeper;
+  private final Runnable setAlarm = this::setAlarm;
+  private final Runnable ring = this::ring;
 
-  SharedTimers(Loop keeper) {
+  // Under the lock.
+  private final NavigableSet<Entry> entries =
+      new TreeSet<>(
+          Comparator.comparingLong((Entry entry) -> entry.dueNanos)
+              .thenComparingLong(entry -> entry.number));
+  private List<Entry> awaitingInput = new ArrayList<>();
+  private long added;
+  private long alarmNanos = UNSET;
+
+  /** For the keeper alone. */
+  private Loop.@Nullable Timer alarm;
+
+  SharedTimers(NettyLoop keeper) {
     this.keeper = keeper;
   }
 
   Loop.Timer schedule(Duration delay, Executor loop, Runnable task) {
-    var entry = new Entry(loop, task);
-    if (delay.compareTo(LONGEST) > 0 || delay.toNanos() < 4 * FINEST_NANOS) {
-      Loop.Timer own = keeper.schedule(delay, entry::fire);
-      return () -> {
-        entry.cancel();
-        own.cancel();
-      };
+    long nanos = (delay.compareTo(LONGEST) > 0 ? LONGEST : delay).toNanos();
+    long due = System.nanoTime() + nanos;
+    if (nanos >= 4 * FINEST_NANOS) {
+      long steps = Math.max(1, Long.highestOneBit(nanos / (8 * FINEST_NANOS)));
+      long grid = Math.min(COARSEST_NANOS, steps * FINEST_NANOS);
+      due = Math.ceilDiv(due, grid) * grid;
     }
-    long steps = Math.max(1, Long.highestOneBit(delay.toNanos() / (8 * FINEST_NANOS)));
-    long grid = Math.min(COARSEST_NANOS, steps * FINEST_NANOS);
-    long now = System.nanoTime();
-    long due = Math.ceilDiv(now + delay.toNanos(), grid) * grid;
-    if (isFirstAt(due, entry)) {
-      keeper.schedule(Duration.ofNanos(due - now), () -> fire(due));
+    var entry = new Entry(due, loop, task);
+    if (isFirst(entry)) {
+      if (keeper.thread().inEventLoop()) {
+        setAlarm();
+      } else {
+        keeper.execute(setAlarm);
+      }
     }
     return entry;
   }
 
+  private synchronized boolean isFirst(Entry entry) {
+    entry.number = ++added;
+    entries.add(entry);
+    boolean first = entry.dueNanos < alarmNanos;
+    alarmNanos = Math.min(alarmNanos, entry.dueNanos);
+    return first;
+  }
+
+  private synchronized void remove(Entry entry) {
+    entries.remove(entry);
+  }
+
+  private void setAlarm() {
+    if (alarm != null) {
+      alarm.cancel();
+    }
+    long due = nextNanos();
+    alarm = due == UNSET ? null : keeper.schedule(Duration.ofNanos(due - System.nanoTime()), ring);
+  }
+
+  private synchronized long nextNanos() {
+    alarmNanos = entries.isEmpty() ? UNSET : entries.first().dueNanos;
+    return alarmNanos;
+  }
+
+  private void ring() {
+    alarm = null;
+    try {
+      long now = System.nanoTime();
+      for (Entry due; (due = takeDue(now)) != null; ) {
+        due.fire();
+      }
+    } finally {
+      setAlarm();
+    }
+  }
+
+  private synchronized @Nullable Entry takeDue(long now) {
+    return entries.isEmpty() || entries.first().dueNanos > now ? null : entries.pollFirst();
+  }
+
   Loop.Timer afterInput(Executor loop, Runnable task) {
-    var entry = new Entry(loop, task);
-    if (isFirstAt(AFTER_INPUT, entry)) {
+    var entry = new Entry(0, loop, task);
+    if (isFirstToAwaitInput(entry)) {
       keeper.execute(() -> {
-        List<Entry> waiting = take(AFTER_INPUT);
+        List<Entry> waiting = takeAwaitingInput();
         keeper.afterInput(() -> waiting.forEach(Entry::fire));
       });
     }
     return entry;
   }
 
-  private synchronized boolean isFirstAt(long due, Entry entry) {
-    List<Entry> beat = beats.computeIfAbsent(due, _ -> new ArrayList<>());
-    beat.add(entry);
-    return beat.size() == 1;
+  private synchronized boolean isFirstToAwaitInput(Entry entry) {
+    awaitingInput.add(entry);
+    return awaitingInput.size() == 1;
   }
 
-  private synchronized List<Entry> take(long due) {
-    return Objects.requireNonNull(beats.remove(due));
+  private synchronized List<Entry> takeAwaitingInput() {
+    List<Entry> waiting = awaitingInput;
+    awaitingInput = new ArrayList<>();
+    return waiting;
   }
 
-  private void fire(long due) {
-    take(due).forEach(Entry::fire);
-  }
+  private final class Entry implements Loop.Timer, Runnable {
+    final long dueNanos;
 
-  private static final class Entry implements Loop.Timer, Runnable {
+    /** Keeps timers of one time in the order of their setting. */
+    long number;
+
     private final Executor loop;
     private volatile @Nullable Runnable task;
 
-    Entry(Executor loop, Runnable task) {
+    Entry(long dueNanos, Executor loop, Runnable task) {
+      this.dueNanos = dueNanos;
       this.loop = loop;
       this.task = task;
     }
@@ -101,6 +158,7 @@ final class SharedTimers {
     @Override
     public void cancel() {
       task = null;
+      remove(this);
     }
   }
 }

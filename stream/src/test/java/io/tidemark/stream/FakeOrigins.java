@@ -79,18 +79,22 @@ final class FakeOrigins implements Directory {
   }
 
   OriginFeed start(Node node) {
+    return start(node, sim.host(node.name()).env(), "log");
+  }
+
+  OriginFeed start(Node node, Env world, String folder) {
     SimHost host = sim.host(node.name());
     try {
       Env env =
           TappedLink.around(
-              host.env(),
+              world,
               (plane, _) -> plane == Plane.STREAM,
               (message, link) -> {
                 messagesSent++;
                 link.send(message);
               });
       var feed =
-          new OriginFeed(env, host.disk().folder("log"), node, Tree.bulk(host, node), settings);
+          new OriginFeed(env, host.disk().folder(folder), node, Tree.bulk(host, node), settings);
       feed.onReports(this::onReports);
       feed.onShardDigests(version -> {
         shardDigestCalls++;

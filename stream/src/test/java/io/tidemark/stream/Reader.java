@@ -34,6 +34,10 @@ final class Reader {
   private boolean reading;
 
   Reader(Simulation sim, Env env, FakeOrigins origins, Node node, StreamSettings settings) {
+    this(sim, env, origins, node, settings, "log");
+  }
+
+  Reader(Simulation sim, Env env, FakeOrigins origins, Node node, StreamSettings settings, String folder) {
     this.sim = sim;
     this.origins = origins;
     host = sim.host(node.name());
@@ -41,7 +45,7 @@ final class Reader {
     groups = node.slice().groups();
     feed =
         new Follower(
-            env, host.disk().folder("log"), node, origins, Tree.bulk(host, node), settings);
+            env, host.disk().folder(folder), node, origins, Tree.bulk(host, node), settings);
     feed.listen(this::pull);
     feed.report(() ->
         new Health(

@@ -1,5 +1,7 @@
 package io.tidemark.core.io;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
@@ -39,6 +41,14 @@ public interface Link {
    */
   default long sendDelayNanos() {
     return 0;
+  }
+
+  /**
+   * Runs the task on the owner's loop once nothing has come for so long, for this link or any other
+   * on its connection. Does nothing, and returns null, if the link has a connection of its own.
+   */
+  default Loop.@Nullable Timer afterSharedSilence(Duration silence, Runnable task) {
+    return null;
   }
 
   /** Whether the peer's credentials let it act in this role. Always true without TLS. */

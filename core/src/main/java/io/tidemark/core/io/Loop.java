@@ -46,6 +46,11 @@ public interface Loop extends Executor {
     return LogRoom.unshared();
   }
 
+  /** Null for the default table, which has connections of its own. */
+  default @Nullable SlotClock slotClock() {
+    return null;
+  }
+
   /** Where this loop's table queues for a {@link Turn}; null for the default, which never waits. */
   default @Nullable Turns turns(Turn.Work work) {
     return null;

@@ -44,6 +44,8 @@ final class SharedConnection implements Link.Receiver {
   private static final int CREDIT = 7;
   private static final int CLOSE = 8;
 
+  final SilenceWatch silence;
+
   private final Env env;
   private final Plane plane;
   private final Map<TableName, TableScope> tables;
@@ -76,6 +78,7 @@ final class SharedConnection implements Link.Receiver {
     this.plane = plane.carried();
     this.tables = tables;
     this.onEnd = onEnd;
+    this.silence = new SilenceWatch(env);
     this.socket = socket.apply(this);
   }
 
@@ -101,6 +104,10 @@ final class SharedConnection implements Link.Receiver {
     }
     say(id, out -> out.string(OPEN, link.table().value()).uuid(LOG_ID, link.logId()));
     env.loop().schedule(OPEN_WITHIN, link::giveUpUnlessOpen);
+  }
+
+  Plane plane() {
+    return plane;
   }
 
   Link socket() {
@@ -200,6 +207,7 @@ final class SharedConnection implements Link.Receiver {
   @Override
   public void onFrame(byte[] frame) {
     unansweredSinceNanos = null;
+    silence.onHeard();
     FieldReader.of(frame).forEach(1, message -> onMessage(frame, message));
     socket.holding(heldBytes.get());
   }

@@ -10,6 +10,8 @@ import java.util.random.RandomGenerator;
 
 /** The connections of one shared plane. Safe on any thread. */
 final class SharedPlane {
+  final SlotClock slotClock = new SlotClock();
+
   private final Env env;
   private final Plane plane;
   private final Map<TableName, TableScope> tables;

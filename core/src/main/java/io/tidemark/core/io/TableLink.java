@@ -1,5 +1,6 @@
 package io.tidemark.core.io;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
@@ -51,6 +52,7 @@ final class TableLink implements Link {
   private long queuedBytes;
   private long credit = WINDOW_BYTES;
   private boolean enqueued;
+  private boolean seenQueued;
   private boolean closed;
   private boolean ended;
 
@@ -153,7 +155,9 @@ final class TableLink implements Link {
       frames.remove();
       count(-OVERHEAD_BYTES);
     }
-    if (frames.isEmpty()) {
+    // Of the stream's thousands of links, only one whose owner has seen a queue waits for its end.
+    if (frames.isEmpty() && (seenQueued || connection().plane() != Plane.STREAM)) {
+      seenQueued = false;
       owner.execute(this::tellDrained);
     }
     askForTurn();
@@ -287,7 +291,27 @@ final class TableLink implements Link {
 
   @Override
   public synchronized long queuedBytes() {
+    seenQueued |= queuedBytes > 0;
     return queuedBytes;
+  }
+
+  @Override
+  public Loop.@Nullable Timer afterSharedSilence(Duration silence, Runnable task) {
+    if (!open) {
+      return null;
+    }
+    var cancelled = new AtomicBoolean();
+    Runnable unlessCancelled =
+        () -> {
+          if (!cancelled.get()) {
+            task.run();
+          }
+        };
+    Loop.Timer watch = connection().silence.add(silence, () -> owner.execute(unlessCancelled));
+    return () -> {
+      cancelled.set(true);
+      watch.cancel();
+    };
   }
 
   /** The connection's, as it was when this was last asked. */

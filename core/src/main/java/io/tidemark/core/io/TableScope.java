@@ -269,6 +269,11 @@ public final class TableScope {
     }
 
     @Override
+    public @Nullable SlotClock slotClock() {
+      return name.isDefault() ? null : plane(Plane.STREAM).slotClock;
+    }
+
+    @Override
     public LogRoom.Share logRoom() {
       return logRoom;
     }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * See journal/failover.md for the ways that need no timer at all.
  *
  * <p>No batch of a quiet table is ever due. One standby is asked as soon as it would be for a busy
- * table, and the other after the usual gap.
+ * table, and the other after the usual gap. On a shared connection that time starts anew with each
+ * frame of any table, since those show that the primary lives.
  */
 final class Hedge {
   private static final long SLACK_NANOS = Duration.ofMillis(8).toNanos();
@@ -48,6 +49,9 @@ final class Hedge {
   private boolean quiet;
   private long lastSentNanos;
   private Loop.@Nullable Timer timer;
+
+  /** The parent whose connection the timer watches; null for a plain one. */
+  private @Nullable Parent watched;
 
   /** {@code standbys} gives those that may be asked. */
   Hedge(
@@ -84,7 +88,7 @@ final class Hedge {
     if (timer == null && (frame.head() > headBefore || parent.isNew())) {
       timer =
           parent.isFollowed() || live.head() == headBefore
-              ? after(waitNanos(), onDue)
+              ? awaitNext()
               : after(earlyNanos(), this::afterAnswer);
     }
   }
@@ -100,9 +104,23 @@ final class Hedge {
 
   /** The standbys have changed, and a question that stands is put to the new ones too. */
   void onMove() {
+    if (timer != null && watched != null && !watched.equals(primary.get())) {
+      timer.cancel();
+      timer = null;
+    }
     if (timer == null) {
       timer = after(waitNanos(), onDue);
     }
+  }
+
+  private Loop.Timer awaitNext() {
+    Parent current = quiet ? primary.get() : null;
+    Loop.Timer shared = current == null ? null : current.afterSharedSilence(waitNanos(), onDue);
+    if (shared == null) {
+      return after(waitNanos(), onDue);
+    }
+    watched = current;
+    return shared;
   }
 
   /**
@@ -119,6 +137,7 @@ final class Hedge {
   }
 
   private Loop.Timer after(long nanos, Runnable task) {
+    watched = null;
     return env.loop().schedule(Duration.ofNanos(nanos), task);
   }
 

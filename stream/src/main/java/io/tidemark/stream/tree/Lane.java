@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.io.SlotClock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A slot that had no frame is saved, and lets a later batch go at once. So nothing waits on a
  * quiet log, or after a stall. See journal/batching.md.
+ *
+ * <p>Tables that share connections also share their slots: see {@link SlotClock}.
  */
 final class Lane {
   /**
@@ -91,6 +94,7 @@ final class Lane {
 
   private Loop.@Nullable Timer straggler;
   private long stragglerNanos;
+  private boolean awaitsSlot;
   private boolean sending;
   private boolean beating;
 
@@ -172,7 +176,14 @@ final class Lane {
     if (waitNanos <= 0) {
       sending = true;
       env.loop().execute(this::serveAll);
-    } else if (straggler == null || dueNanos < stragglerNanos) {
+      return;
+    }
+    SlotClock shared = env.loop().slotClock();
+    if (shared != null && !awaitsSlot && live.head() != servedHead) {
+      awaitsSlot = true;
+      shared.await(nextSlotMillis, () -> env.loop().execute(this::onSharedSlot));
+    }
+    if (straggler == null || dueNanos < stragglerNanos) {
       cancelStraggler();
       stragglerNanos = dueNanos;
       straggler = env.loop().schedule(Duration.ofNanos(waitNanos), this::serveLate);
@@ -181,7 +192,25 @@ final class Lane {
 
   private boolean opensSlot() {
     Batch newest = live.window().newest();
-    return newest == null || newest.savedAtMillis() >= nextSlotMillis;
+    return newest == null || slotMillis(newest) >= nextSlotMillis;
+  }
+
+  /** How far the log's clock has come, with this as the newest batch. */
+  private long slotMillis(Batch newest) {
+    SlotClock shared = env.loop().slotClock();
+    return shared == null ? newest.savedAtMillis() : shared.orLater(newest.savedAtMillis());
+  }
+
+  /** It sends in this task, to be in time for the packets of the table that has called. */
+  private void onSharedSlot() {
+    awaitsSlot = false;
+    if (!sending && !members.isEmpty() && live.head() != servedHead) {
+      if (opensSlot()) {
+        serveAll();
+      } else {
+        wake();
+      }
+    }
   }
 
   private boolean isOverdue() {
@@ -213,7 +242,13 @@ final class Lane {
     Batch newest = live.window().newest();
     int interval = intervalMillis();
     if (newest != null && live.head() != servedHead && interval > 0) {
-      useSlot(newest.savedAtMillis(), interval);
+      long millis = slotMillis(newest);
+      useSlot(millis, interval);
+      SlotClock shared = env.loop().slotClock();
+      // A table with slots to spare is quiet, and would only make the busy ones' batches miss theirs.
+      if (shared != null && nextSlotMillis > millis) {
+        shared.advance(millis);
+      }
     }
     servedHead = live.head();
     serve.accept(members);

@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.io.Loop;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -292,6 +293,11 @@ final class Parent implements Link.Receiver {
 
   void send(Up message) {
     link.send(message.toBytes());
+  }
+
+  /** See {@link Link#afterSharedSilence}. */
+  Loop.@Nullable Timer afterSharedSilence(long nanos, Runnable task) {
+    return link.afterSharedSilence(Duration.ofNanos(nanos), task);
   }
 
   long queuedBytes() {

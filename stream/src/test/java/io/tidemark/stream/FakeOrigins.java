@@ -59,6 +59,7 @@ final class FakeOrigins implements Directory {
   int changesPerStep = 20;
   int lookups;
   int messagesSent;
+  int linksAccepted;
 
   /** Stamps the batches. */
   LongUnaryOperator logMillis = nanos -> nanos / 1_000_000;
@@ -88,7 +89,10 @@ final class FakeOrigins implements Directory {
       Env env =
           TappedLink.around(
               world,
-              (plane, _) -> plane == Plane.STREAM,
+              (plane, _) -> {
+                linksAccepted += plane == Plane.STREAM ? 1 : 0;
+                return plane == Plane.STREAM;
+              },
               (message, link) -> {
                 messagesSent++;
                 link.send(message);

@@ -28,6 +28,10 @@ record Candidates(List<List<Node>> tiers) {
   private static final int ONE_LEVEL_RELAYS = 24;
 
   private static final int ZONE_FEEDERS = 2;
+
+  /** Each of them takes three copies, so a feeder sends about 48. */
+  private static final int RELAYS_A_FEEDER = 16;
+
   private static final Comparator<Node> FIXED_ORDER =
       Comparator.comparingDouble((Node relay) -> Rendezvous.draw("level", relay.name()))
           .thenComparing(Node::name);
@@ -142,7 +146,7 @@ record Candidates(List<List<Node>> tiers) {
    */
   private static List<Node> feeders(Node self, List<Node> origins, List<Node> relays) {
     if (!isHome(self, origins)) {
-      return relays.stream().limit(PARENTS).toList();
+      return relays.stream().limit(Math.max(PARENTS, relays.size() / RELAYS_A_FEEDER)).toList();
     }
     if (relays.size() <= ONE_LEVEL_RELAYS) {
       return List.of();
@@ -152,7 +156,7 @@ record Candidates(List<List<Node>> tiers) {
         relay -> byZone.computeIfAbsent(relay.zone(), _ -> new ArrayList<>()).add(relay));
     return byZone.values().stream()
         .filter(zone -> zone.size() >= 3 * ZONE_FEEDERS)
-        .flatMap(zone -> zone.stream().limit(ZONE_FEEDERS))
+        .flatMap(zone -> zone.stream().limit(Math.max(ZONE_FEEDERS, zone.size() / RELAYS_A_FEEDER)))
         .toList();
   }
 

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class Children {
   private static final int MAX_CONNECTIONS = 10_000;
 
+  /** With as many on the shared plane, they leave a node's port room for all that it serves. */
+  private static final int MAX_LIFELINES = 4_000;
+
   /** For frames that are made for one child alone: in all queues together, and in each. */
   private static final long ROOM_BYTES = 48 << 20;
 
@@ -50,8 +53,10 @@ public final class Children {
   private final Asks asks;
   private final Backlog backlog;
   private final AdmissionQueue admission;
+  private final FullLink link;
   private final AtomicInteger following = new AtomicInteger();
   private Supplier<@Nullable Catalog> offered;
+  private int greeted;
   private boolean draining;
   private long sentBytes;
 
@@ -72,6 +77,7 @@ public final class Children {
     this.rooted = rooted;
     this.reports = reports;
     admission = new AdmissionQueue(env, new Feeder());
+    link = new FullLink(env.clock());
     lanes = new Lanes(env, self.role(), live, settings, this::serveRound);
     offered = live::catalog;
     frames =
@@ -85,7 +91,7 @@ public final class Children {
             rooted,
             () -> draining,
             this::isFullFor,
-            lanes::usualMillis);
+            this::millisForStandbys);
     asks = new Asks(env, live.window(), frames, settings);
     backlog = new Backlog(env.loop(), frames);
   }
@@ -95,9 +101,12 @@ public final class Children {
     env.network()
         .listen(
             Plane.STREAM,
-            link -> {
-              var child = new Child(env.clock(), link, this);
+            accepted -> {
+              var child = new Child(env.clock(), accepted, this);
               all.add(child);
+              if (all.size() - greeted > MAX_LIFELINES) {
+                env.loop().schedule(RETRY_LATER, () -> dropUnlessGreeted(child));
+              }
               return child;
             });
     env.every(SILENT_LIMIT, this::dropSilent);
@@ -154,9 +163,10 @@ public final class Children {
       child.refuse("it has not caught up yet", RETRY_SOON);
     } else if (!Candidates.mayFeed(self, node) && rooted.getAsBoolean()) {
       child.refuse("it does not rank above this node", RETRY_LATER);
-    } else if (node.role() == Role.SUBSCRIBER && all.size() > MAX_CONNECTIONS) {
+    } else if (node.role() == Role.SUBSCRIBER && greeted >= MAX_CONNECTIONS) {
       child.refuse("it has as many subscribers as it admits", RETRY_LATER);
     } else {
+      greeted++;
       child.node = node;
       child.outOfOrder = !Candidates.mayFeed(self, node);
       frames.sendCatalog(child);
@@ -196,7 +206,7 @@ public final class Children {
   }
 
   void onAsk(Child child) {
-    if (child.lane == null && !isFullFor(child) && !admission.isDelayed() && !isAtCapacity()) {
+    if (child.lane == null && !isFullFor(child) && !admission.isDelayed() && !isAtCapacity() && !link.isFull()) {
       asks.add(child);
     }
   }
@@ -231,7 +241,7 @@ public final class Children {
   }
 
   void remove(Child child) {
-    all.remove(child);
+    greeted -= all.remove(child) && child.node != null ? 1 : 0;
     standBy(child);
   }
 
@@ -263,7 +273,15 @@ public final class Children {
     return child.lane == null && child.needsAdmission() && admission.waiting() > 0;
   }
 
+  /** More than the longest interval says that this node is overloaded, so no child moves to it. */
+  private int millisForStandbys() {
+    return Math.max(lanes.usualMillis(), link.isFull() ? Lane.LONGEST_MILLIS + 1 : 0);
+  }
+
   private void serveRound(Collection<Child> children) {
+    if (self.role() == Role.RELAY) {
+      link.beforeRound(children);
+    }
     serve(children, /* coded= */ true);
   }
 
@@ -289,6 +307,12 @@ public final class Children {
       }
     }
     frames.endRound();
+  }
+
+  private static void dropUnlessGreeted(Child child) {
+    if (child.node == null) {
+      child.onClose("it holds as many idle links as it admits");
+    }
   }
 
   private void dropSilent() {

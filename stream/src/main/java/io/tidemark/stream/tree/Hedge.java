@@ -50,8 +50,8 @@ final class Hedge {
   private long lastSentNanos;
   private Loop.@Nullable Timer timer;
 
-  /** The parent whose connection the timer watches; null for a plain one. */
-  private @Nullable Parent watched;
+  /** Whether the timer awaits the silence of the primary's connection. */
+  private boolean watchesConnection;
 
   /** {@code standbys} gives those that may be asked. */
   Hedge(
@@ -104,11 +104,15 @@ final class Hedge {
 
   /** The standbys have changed, and a question that stands is put to the new ones too. */
   void onMove() {
-    if (timer != null && watched != null && !watched.equals(primary.get())) {
-      timer.cancel();
-      timer = null;
-    }
     if (timer == null) {
+      timer = after(waitNanos(), onDue);
+    }
+  }
+
+  /** Its connection may go on for other tables, and says nothing of the new primary. */
+  void forgetPrimary() {
+    if (timer != null && watchesConnection) {
+      timer.cancel();
       timer = after(waitNanos(), onDue);
     }
   }
@@ -119,7 +123,7 @@ final class Hedge {
     if (shared == null) {
       return after(waitNanos(), onDue);
     }
-    watched = current;
+    watchesConnection = true;
     return shared;
   }
 
@@ -137,7 +141,7 @@ final class Hedge {
   }
 
   private Loop.Timer after(long nanos, Runnable task) {
-    watched = null;
+    watchesConnection = false;
     return env.loop().schedule(Duration.ofNanos(nanos), task);
   }
 
@@ -157,6 +161,7 @@ final class Hedge {
 
   /** If it was this node that stood still, the batches are waiting, and cancel the timer. */
   private void onDue() {
+    watchesConnection = false;
     timer = env.loop().afterInput(this::onLate);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import java.util.function.Function;
 import io.tidemark.core.io.Loop;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
@@ -99,14 +100,14 @@ final class Parent implements Link.Receiver {
   private boolean heardSinceAsk = true;
   private boolean closed;
 
-  Parent(Env env, Up.Hello hello, Node node, Priority priority, Owner owner, double luck) {
+  Parent(Env env, Up.Hello hello, Node node, Function<Link.Receiver, Link> dial, Owner owner, double luck) {
     this.luck = luck;
     this.env = env;
     this.node = node;
     this.owner = owner;
     this.selection = hello.selection();
     this.fragments = new FragmentIntake(env, selection, owner::onUnfinished);
-    this.link = env.network().connect(node.address(), Plane.STREAM, priority, this);
+    this.link = dial.apply(this);
     openedNanos = env.clock().nanos();
     owingSinceNanos = openedNanos;
     // The ping goes first, so that every frame comes after a pong and its tick can be converted.

@@ -1,5 +1,8 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.io.Plane;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.Features;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Majority;
 import io.tidemark.core.Node;
@@ -49,6 +52,11 @@ final class ParentSet {
   /** By the parent's role, so that a dial to a dead relay does not cost an origin's its turn. */
   private final Map<Role, Long> urgedNanos = new EnumMap<>(Role.class);
 
+  private final Lifeline lifeline;
+
+  /** The origin that a subscriber would turn to first; null if it is to hold no link to one. */
+  private @Nullable Node firstFallback;
+
   private int majority;
   private long firstNewsNanos;
   private Trials trials;
@@ -60,6 +68,7 @@ final class ParentSet {
     this.hello = hello;
     this.live = live;
     this.owner = owner;
+    this.lifeline = new Lifeline(env);
     this.trials = Trials.none(luck());
   }
 
@@ -80,12 +89,23 @@ final class ParentSet {
       }
     }
     majority = Majority.of(catalog.nodes(Role.ORIGIN).size());
+    // An origin of an earlier release would take any number, and then refuse its relays.
+    boolean holds =
+        hello.node().role() == Role.SUBSCRIBER && catalog.features().contains(Features.RELEASE_5);
+    firstFallback =
+        candidates.values().stream()
+            .filter(it -> holds && it.isFallback())
+            .map(Candidate::node)
+            .findFirst()
+            .orElse(null);
   }
 
   /** Closes every connection, and has no candidates until it is given a tree again. */
   void disconnect() {
     connected.forEach(this::close);
     candidates.clear();
+    firstFallback = null;
+    lifeline.close();
   }
 
   List<Parent> all() {
@@ -198,8 +218,24 @@ final class ParentSet {
 
   void dial(Node node) {
     var more = new ArrayList<>(connected);
-    more.add(new Parent(env, hello, node, priority(node), owner, luck()));
+    more.add(new Parent(env, hello, node, receiver -> connect(node, receiver), owner, luck()));
     connected = List.copyOf(more);
+  }
+
+  private Link connect(Node node, Link.Receiver receiver) {
+    Link ready = lifeline.take(node, receiver);
+    return ready != null
+        ? ready
+        : env.network().connect(node.address(), Plane.STREAM, priority(node), receiver);
+  }
+
+  /** Keeps the {@link Lifeline}, unless that origin is among the parents anyway. */
+  void reviewLifeline(long now) {
+    Node origin = firstFallback;
+    for (Parent parent : connected) {
+      origin = parent.node.equals(origin) ? null : origin;
+    }
+    lifeline.review(origin, now);
   }
 
   /** In a crowd every subscriber is to get one parent before any gets a second. */

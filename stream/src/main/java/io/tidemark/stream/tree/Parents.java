@@ -122,6 +122,7 @@ final class Parents implements Parent.Owner {
       }
     }
     standIns.review();
+    roster.reviewLifeline(now);
     if (!isSettled(now) || now - chosenNanos >= (idle ? IDLE_GAP_NANOS : SETTLED_GAP_NANOS)) {
       roster.forgive(now);
       choose();
@@ -324,6 +325,7 @@ final class Parents implements Parent.Owner {
       demote(former, why.overtook(), now);
     }
     roster.all().forEach(Parent::onMove);
+    hedge.forgetPrimary();
     if (former != null && !habits.takesEveryCopy()) {
       hedge.onMove();
     }

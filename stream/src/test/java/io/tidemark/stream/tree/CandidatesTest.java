@@ -53,6 +53,20 @@ class CandidatesTest {
     assertThat(children.values()).hasSize(12).allMatch(count -> count > 420 && count < 580);
   }
 
+  @Test
+  void feedersGrowWithTheRelaysSoThatNoneSendsManyMoreCopies() {
+    List<Node> relays = relays(600);
+    Catalog catalog = catalog(relays);
+    var copies = new HashMap<Node, Integer>();
+    for (Node relay : relays) {
+      List<List<Node>> tiers = Candidates.of(relay, catalog).tiers();
+      if (!tiers.isEmpty()) {
+        Candidates.firstAndStandbys(tiers.getFirst()).forEach(it -> copies.merge(it, 1, Integer::sum));
+      }
+    }
+    assertThat(copies.values()).as("six feeders would send 300 each").allMatch(count -> count < 130);
+  }
+
   private static List<Node> relays(int count) {
     return IntStream.range(0, count)
         .mapToObj(i -> new Node("relay-" + i, Role.RELAY, "z" + i % 3, "host" + i + ":1", ""))

@@ -46,8 +46,12 @@ final class FrameQueue {
 
   ByteBuf takeSlice(ByteBufAllocator allocator) {
     int size = (int) Math.min(bytes, SLICE_BYTES);
-    ByteBuf slice = allocator.directBuffer(size, size);
-    while (slice.writableBytes() >= (taken < 0 ? FrameReader.HEADER_BYTES : 1)) {
+    return takeInto(allocator.directBuffer(size, size));
+  }
+
+  /** Fills an empty buffer, as far as the frames last. */
+  ByteBuf takeInto(ByteBuf slice) {
+    while (!frames.isEmpty() && slice.writableBytes() >= (taken < 0 ? FrameReader.HEADER_BYTES : 1)) {
       byte[] frame = frames.element();
       if (taken < 0) {
         slice.writeLong(FrameReader.header(plane, frame));

@@ -32,6 +32,7 @@ final class NettyLoop implements Loop, AutoCloseable {
   private final Runnable turn = this::takeFirstTurn;
   private final Runnable giveWay = this::giveWay;
   private final Runnable nextTurn = this::takeNextTurn;
+  private @Nullable DirectSend directSend;
   private long gaveWayNanos;
   private volatile boolean closed;
   private volatile boolean ended;
@@ -56,6 +57,14 @@ final class NettyLoop implements Loop, AutoCloseable {
         ended = true;
       }
     };
+  }
+
+  /** For the loop's own thread. */
+  DirectSend directSend() {
+    if (directSend == null) {
+      directSend = new DirectSend();
+    }
+    return directSend;
   }
 
   EventLoop thread() {

@@ -1,5 +1,7 @@
 package io.tidemark.net;
 
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -40,6 +42,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private final Runnable flush = this::flush;
   private @Nullable Receiver receiver;
   private @Nullable Channel channel;
+  private @Nullable ChannelHandlerContext tlsContext;
   private @Nullable Peer peer;
   private @Nullable Runnable releaseTripwire;
   private volatile Set<Grant> grants = Set.of();
@@ -49,6 +52,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private boolean open;
   private boolean closed;
   private boolean flushDue;
+  private boolean hasWritten;
   private int writingBytes;
   private long ownersBytes;
 
@@ -209,16 +213,33 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
       return;
     }
     for (int slices = 0; slices < SLICES_A_TURN && queue.bytes() > 0; slices++) {
-      ByteBuf slice = queue.takeSlice(socket.alloc());
-      writingBytes = slice.readableBytes();
-      ChannelFuture write = socket.writeAndFlush(slice);
-      if (!write.isSuccess()) {
+      ChannelFuture write;
+      try {
+        write = write(socket);
+      } catch (IOException e) {
+        fail(SocketFailures.describe(e));
+        return;
+      }
+      if (write != null && !write.isSuccess()) {
         write.addListener(_ -> loop.guard(() -> afterWaiting(write)));
         return;
       }
       writingBytes = 0;
     }
     afterWriting();
+  }
+
+  /** Null if it is all written. The first write is Netty's, which may have a handshake to end. */
+  private @Nullable ChannelFuture write(Channel socket) throws IOException {
+    if (hasWritten && DirectSend.suits(queue, socket)) {
+      writingBytes = (int) queue.bytes();
+      return loop.directSend().send(queue, socket, tlsContext);
+    }
+    tlsContext = socket.pipeline().context(SslHandler.class);
+    hasWritten = !tls || tlsContext != null;
+    ByteBuf slice = queue.takeSlice(socket.alloc());
+    writingBytes = slice.readableBytes();
+    return socket.writeAndFlush(slice);
   }
 
   private void afterWaiting(ChannelFuture write) {

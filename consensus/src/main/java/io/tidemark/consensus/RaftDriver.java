@@ -191,13 +191,18 @@ public final class RaftDriver {
    * half a second, with whether this member now does not lead. Safe on any thread.
    */
   public CompletableFuture<Boolean> handOver(Predicate<String> heirs) {
+    return handOver(heirs, "it was asked to");
+  }
+
+  /** The same, with a reason for the log. */
+  public CompletableFuture<Boolean> handOver(Predicate<String> heirs, String why) {
     var done = new CompletableFuture<Boolean>();
     env.loop()
         .execute(() -> {
           if (running == null) {
             done.complete(true);
           } else {
-            running.handOver(heirs, done);
+            running.handOver(heirs, why, done);
           }
         });
     return done;

@@ -210,14 +210,18 @@ final class Running implements Output, Links.Inbox {
     return links.addressOf(peer);
   }
 
-  void handOver(Predicate<String> heirs, CompletableFuture<Boolean> done) {
+  void handOver(Predicate<String> heirs, String why, CompletableFuture<Boolean> done) {
     if (stopped != null) {
       done.complete(true);
       return;
     }
     handOvers.add(done);
     guard(() -> {
+      boolean begun = raft.isHandingOver();
       raft.handOver(heirs);
+      if (!begun && raft.isHandingOver()) {
+        LOG.info("In term {} this origin hands the lead over, as {}", raft.term(), why);
+      }
       settle();
     });
   }

@@ -293,7 +293,12 @@ public final class Consensus {
     Predicate<String> heirs =
         succession.heirs(isLeader(), caughtUp(), queues.lacksTable(), room.isLow());
     if (heirs != null) {
-      handOver(heirs);
+      String waiting = waitingFor();
+      handOver(
+          heirs,
+          waiting != null
+              ? "it is waiting for " + waiting
+              : room.isLow() ? "its disk is nearly full" : "writes wait for its table");
     }
   }
 
@@ -569,8 +574,8 @@ public final class Consensus {
   }
 
   /** If this member leads, passes that to one of these. Completes within about half a second. */
-  public CompletableFuture<Boolean> handOver(Predicate<String> heirs) {
-    return replication.raft().handOver(heirs);
+  public CompletableFuture<Boolean> handOver(Predicate<String> heirs, String why) {
+    return replication.raft().handOver(heirs, why);
   }
 
   /**

@@ -136,7 +136,7 @@ public final class Membership {
     if (next.voters().contains(self)) {
       return raft.change(next);
     }
-    raft.handOver(isReady);
+    raft.handOver(isReady, "it is to be no voter");
     return false;
   }
 

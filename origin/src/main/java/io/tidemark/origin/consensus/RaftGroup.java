@@ -257,7 +257,7 @@ public final class RaftGroup {
       }
       case PeerRequest.HandOver asked -> {
         if (!options.preferredLeader()) {
-          replication.raft().handOver(isReady.and(asked.heir()::equals));
+          replication.raft().handOver(isReady.and(asked.heir()::equals), "a preferred leader is back");
         }
         yield CompletableFuture.completedFuture(_ -> {});
       }
@@ -334,7 +334,7 @@ public final class RaftGroup {
     undatedTicks = replication.awaitsClocks() ? undatedTicks + 1 : 0;
     if (undatedTicks > UNDATED_TICKS) {
       undatedTicks = 0;
-      replication.raft().handOver(_ -> true);
+      replication.raft().handOver(_ -> true, "it hears too few clocks");
     } else if (undatedTicks > 0) {
       wallClocks.ask();
     }
@@ -394,9 +394,9 @@ public final class RaftGroup {
   CompletableFuture<Void> close() {
     closed = true;
     RaftDriver raft = replication.raft();
-    return raft.handOver(isReady)
+    return raft.handOver(isReady, "it is stopping")
         .thenCompose(
-            done -> done ? CompletableFuture.completedFuture(true) : raft.handOver(_ -> true))
+            done -> done ? CompletableFuture.completedFuture(true) : raft.handOver(_ -> true, "it is stopping"))
         .thenCompose(_ -> stop());
   }
 

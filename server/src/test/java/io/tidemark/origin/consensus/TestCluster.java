@@ -167,7 +167,7 @@ public final class TestCluster implements AutoCloseable {
     soon()
         .until(() -> {
           if (!leader().equals(name)) {
-            member(leader()).consensus.handOver(name::equals).join();
+            member(leader()).consensus.handOver(name::equals, "a test asks").join();
           }
           return member(name).consensus.isLeader();
         });

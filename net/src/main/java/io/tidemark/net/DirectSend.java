@@ -48,8 +48,8 @@ final class DirectSend {
    * @param tls the place of the channel's {@link SslHandler}, if it has one
    * @return null if the socket took all; or else Netty's write of the rest
    */
-  @Nullable ChannelFuture send(FrameQueue frames, Channel channel, @Nullable ChannelHandlerContext tls)
-      throws IOException {
+  @Nullable ChannelFuture send(
+      FrameQueue frames, Channel channel, @Nullable ChannelHandlerContext tls) throws IOException {
     plain.clear();
     frames.takeInto(filling.clear());
     ByteBuffer wire = plain.limit(filling.writerIndex());

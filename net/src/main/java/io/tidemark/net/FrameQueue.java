@@ -51,7 +51,8 @@ final class FrameQueue {
 
   /** Fills an empty buffer, as far as the frames last. */
   ByteBuf takeInto(ByteBuf slice) {
-    while (!frames.isEmpty() && slice.writableBytes() >= (taken < 0 ? FrameReader.HEADER_BYTES : 1)) {
+    while (!frames.isEmpty()
+        && slice.writableBytes() >= (taken < 0 ? FrameReader.HEADER_BYTES : 1)) {
       byte[] frame = frames.element();
       if (taken < 0) {
         slice.writeLong(FrameReader.header(plane, frame));

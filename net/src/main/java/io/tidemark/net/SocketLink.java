@@ -1,13 +1,12 @@
 package io.tidemark.net;
 
-import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
@@ -16,6 +15,7 @@ import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import io.tidemark.net.tls.Grant;
 import io.tidemark.net.tls.Peer;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;

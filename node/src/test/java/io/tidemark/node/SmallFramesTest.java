@@ -56,7 +56,9 @@ class SmallFramesTest implements Link.Receiver {
       reader.streamEnv().network().listen(Plane.STREAM, _ -> this);
       Loop loop = sender.streamEnv().loop();
       Link link =
-          on(loop, () -> sender.streamEnv().network().connect(reader.address(), Plane.STREAM, this));
+          on(
+              loop,
+              () -> sender.streamEnv().network().connect(reader.address(), Plane.STREAM, this));
       loop.execute(() -> link.send(new byte[0]));
       assertThat(arrived.poll(20, SECONDS)).isEmpty();
       var random = new SplittableRandom(1);

@@ -36,7 +36,8 @@ class LifelineTest {
     int ofRelays = tree.origins.linksAccepted;
     enableAndRunFor(100);
     assertThat(tree.origins.linksAccepted).isEqualTo(ofRelays + SUBSCRIBERS);
-    assertThat(tree.origins.feeds.values().stream().mapToInt(OriginFeed::children).sum()).isEqualTo(3);
+    assertThat(tree.origins.feeds.values().stream().mapToInt(OriginFeed::children).sum())
+        .isEqualTo(3);
 
     assertAllFollowOriginsOnceTheRelaysAreKilled();
 

@@ -37,7 +37,13 @@ final class Reader {
     this(sim, env, origins, node, settings, "log");
   }
 
-  Reader(Simulation sim, Env env, FakeOrigins origins, Node node, StreamSettings settings, String folder) {
+  Reader(
+      Simulation sim,
+      Env env,
+      FakeOrigins origins,
+      Node node,
+      StreamSettings settings,
+      String folder) {
     this.sim = sim;
     this.origins = origins;
     host = sim.host(node.name());

@@ -42,10 +42,16 @@ class SharedFramesTest {
         Node node = node(relay, Role.RELAY);
         var _ =
             new Relay(
-                env(relay), Tree.bulk(host, node), host.disk().folder(name), node, origins, Tree.SMALL);
+                env(relay),
+                Tree.bulk(host, node),
+                host.disk().folder(name),
+                node,
+                origins,
+                Tree.SMALL);
       }
       sim.runUntil(() -> origins.reports.size() == 3, seconds(5));
-      reader = new Reader(sim, env("host"), origins, node("host", Role.SUBSCRIBER), Tree.SMALL, name);
+      reader =
+          new Reader(sim, env("host"), origins, node("host", Role.SUBSCRIBER), Tree.SMALL, name);
     }
 
     private Env env(String host) {
@@ -77,7 +83,8 @@ class SharedFramesTest {
         env,
         (plane, end) ->
             plane == Plane.SHARED_STREAM
-                && (host.equals("host") || (!host.equals("origin") && end == TappedLink.End.ACCEPTED)),
+                && (host.equals("host")
+                    || (!host.equals("origin") && end == TappedLink.End.ACCEPTED)),
         (packet, link) -> {
           packetsUp += host.equals("host") ? 1 : 0;
           packetsDown += host.equals("host") ? 0 : 1;

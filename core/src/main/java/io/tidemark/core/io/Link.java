@@ -1,10 +1,10 @@
 package io.tidemark.core.io;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection: whole, checksummed frames, in order, until it closes. A frozen or cut-off peer

@@ -1,6 +1,5 @@
 package io.tidemark.core.io;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
@@ -10,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 

@@ -257,7 +257,9 @@ public final class RaftGroup {
       }
       case PeerRequest.HandOver asked -> {
         if (!options.preferredLeader()) {
-          replication.raft().handOver(isReady.and(asked.heir()::equals), "a preferred leader is back");
+          replication
+              .raft()
+              .handOver(isReady.and(asked.heir()::equals), "a preferred leader is back");
         }
         yield CompletableFuture.completedFuture(_ -> {});
       }
@@ -395,8 +397,10 @@ public final class RaftGroup {
     closed = true;
     RaftDriver raft = replication.raft();
     return raft.handOver(isReady, "it is stopping")
-        .thenCompose(
-            done -> done ? CompletableFuture.completedFuture(true) : raft.handOver(_ -> true, "it is stopping"))
+        .thenCompose(done ->
+            done
+                ? CompletableFuture.completedFuture(true)
+                : raft.handOver(_ -> true, "it is stopping"))
         .thenCompose(_ -> stop());
   }
 

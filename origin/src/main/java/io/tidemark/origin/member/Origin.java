@@ -173,7 +173,11 @@ public final class Origin {
     opened.push(chores);
 
     tableChores =
-        new TableChores(loops.control.clock(), self.name(), this::spareBytes, heirs -> consensus.handOver(heirs, "it has no room for a rollback"));
+        new TableChores(
+            loops.control.clock(),
+            self.name(),
+            this::spareBytes,
+            heirs -> consensus.handOver(heirs, "it has no room for a rollback"));
     sweeper = new Sweeper(tables, consensus, loops.control.clock().nanos());
     callers =
         new CallerWatch(
@@ -260,7 +264,9 @@ public final class Origin {
   private CompletableFuture<?> makeWay() {
     List<String> heirs =
         readyVoters().keySet().stream().filter(name -> tablesAhead(name) > 0).toList();
-    return heirs.isEmpty() ? NOTHING : consensus.handOver(heirs::contains, "another has opened more tables");
+    return heirs.isEmpty()
+        ? NOTHING
+        : consensus.handOver(heirs::contains, "another has opened more tables");
   }
 
   /** It hands the lead only to an origin that also passes this test. */

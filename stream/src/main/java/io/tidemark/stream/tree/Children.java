@@ -206,7 +206,11 @@ public final class Children {
   }
 
   void onAsk(Child child) {
-    if (child.lane == null && !isFullFor(child) && !admission.isDelayed() && !isAtCapacity() && !link.isFull()) {
+    if (child.lane == null
+        && !isFullFor(child)
+        && !admission.isDelayed()
+        && !isAtCapacity()
+        && !link.isFull()) {
       asks.add(child);
     }
   }

@@ -1,12 +1,12 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.io.SlotClock;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
+import io.tidemark.core.io.SlotClock;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.Collection;
@@ -245,7 +245,8 @@ final class Lane {
       long millis = slotMillis(newest);
       useSlot(millis, interval);
       SlotClock shared = env.loop().slotClock();
-      // A table with slots to spare is quiet, and would only make the busy ones' batches miss theirs.
+      // A table with slots to spare is quiet, and would only make the busy ones' batches miss
+      // theirs.
       if (shared != null && nextSlotMillis > millis) {
         shared.advance(millis);
       }

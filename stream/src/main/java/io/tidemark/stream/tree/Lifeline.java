@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A subscriber's idle link to the origin that it would turn to without relays. Handshakes would
- * otherwise keep a fleet waiting for seconds. It carries only pings until it is taken, so the origin
- * sends it no catalog and no frame. See journal/no-relay-left.md.
+ * otherwise keep a fleet waiting for seconds. It carries only pings until it is taken, so the
+ * origin sends it no catalog and no frame. See journal/no-relay-left.md.
  */
 final class Lifeline {
   /** Well within the silence after which a parent drops a child. */

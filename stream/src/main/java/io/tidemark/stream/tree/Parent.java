@@ -1,7 +1,5 @@
 package io.tidemark.stream.tree;
 
-import java.util.function.Function;
-import io.tidemark.core.io.Loop;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -14,8 +12,7 @@ import io.tidemark.core.Selection;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
-import io.tidemark.core.io.Plane;
-import io.tidemark.core.io.Priority;
+import io.tidemark.core.io.Loop;
 import io.tidemark.stream.log.Assembly;
 import io.tidemark.stream.log.Codebook;
 import io.tidemark.stream.log.Live;
@@ -26,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A child's connection to one parent, and what it has last heard there. */
@@ -100,7 +98,13 @@ final class Parent implements Link.Receiver {
   private boolean heardSinceAsk = true;
   private boolean closed;
 
-  Parent(Env env, Up.Hello hello, Node node, Function<Link.Receiver, Link> dial, Owner owner, double luck) {
+  Parent(
+      Env env,
+      Up.Hello hello,
+      Node node,
+      Function<Link.Receiver, Link> dial,
+      Owner owner,
+      double luck) {
     this.luck = luck;
     this.env = env;
     this.node = node;

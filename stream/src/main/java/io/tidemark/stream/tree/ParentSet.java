@@ -1,13 +1,13 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.io.Plane;
-import io.tidemark.core.io.Link;
-import io.tidemark.core.Features;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Features;
 import io.tidemark.core.Majority;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
 import io.tidemark.core.io.Priority;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.tree.Situation.Candidate;

@@ -61,10 +61,13 @@ class CandidatesTest {
     for (Node relay : relays) {
       List<List<Node>> tiers = Candidates.of(relay, catalog).tiers();
       if (!tiers.isEmpty()) {
-        Candidates.firstAndStandbys(tiers.getFirst()).forEach(it -> copies.merge(it, 1, Integer::sum));
+        Candidates.firstAndStandbys(tiers.getFirst())
+            .forEach(it -> copies.merge(it, 1, Integer::sum));
       }
     }
-    assertThat(copies.values()).as("six feeders would send 300 each").allMatch(count -> count < 130);
+    assertThat(copies.values())
+        .as("six feeders would send 300 each")
+        .allMatch(count -> count < 130);
   }
 
   private static List<Node> relays(int count) {

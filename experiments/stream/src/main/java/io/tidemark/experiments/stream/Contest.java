@@ -77,7 +77,8 @@ final class Contest {
     }
     for (Node node : relays) {
       SimHost host = sim.host(node.name());
-      plan.startRelay(host.env(), bulk(node), host.disk().folder("log"), node, directory);
+      plan.startRelay(
+          host.env(), bulk(node), host.disk().folder("log"), node, directory, plan.relaySettings());
     }
     sim.runFor(Duration.ofSeconds(1));
     nodes(Role.SUBSCRIBER, plan.children).forEach(node -> startChild(node, directory));

@@ -73,7 +73,7 @@ public final class Trial implements AutoCloseable {
     Process watched = started.getLast();
     Thread.sleep(Duration.ofSeconds(2));
     // A heap that grows, or is short of room, stalls all the children at once.
-    String heap = 1024 + 2 * plan.children / plan.crowds() + "m";
+    String heap = 1024 + 2 * plan.tables().size() * plan.children / plan.crowds() + "m";
     List<String> flags =
         List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xms" + heap, "-Xmx" + heap);
     for (int i = 0; i < plan.crowds(); i++) {
@@ -94,9 +94,10 @@ public final class Trial implements AutoCloseable {
         Commands.signal(started.getFirst().pid(), "STOP");
         started.get(1).destroyForcibly();
       }
+      case ALL -> started.subList(0, plan.relays).forEach(Process::destroyForcibly);
     }
     sleepUntil(plan.warmUpSeconds + plan.seconds);
-    Spent after = spent(watched);
+    Spent after = plan.fault == Plan.Fault.ALL ? before : spent(watched);
     sleepUntil(plan.warmUpSeconds + plan.seconds + 1);
 
     return "%s; a relay: %.2f cores, %d frames/s, %.0f Mbit/s; the children: %.1f cores"

@@ -133,6 +133,22 @@ class DropWatchTest {
   }
 
   @Test
+  void aDropEndsOnlyWhenAMajorityHasTheLogAgain() {
+    origin.offer(OLD);
+    origin.sayDropped(OLD, true);
+    DropWatch watch = watch();
+    watch.remember(watch.lookup(OLD).join());
+    assertThat(serveOld(watch)).isTrue();
+
+    assertThatThrownBy(watch().lookup()::join).as("it is cut off").hasMessageContaining("dropped");
+    origin.answers.put(
+        HttpDirectory.DROPS_PATH, "{\"logs\": [\"%s\"]}".formatted(OLD).getBytes(UTF_8));
+    assertThatThrownBy(watch().lookup()::join).hasMessageContaining("dropped");
+    origin.answers.put(HttpDirectory.DROPS_PATH, "{\"logs\": []}".getBytes(UTF_8));
+    assertThat(watch().lookup().join().logId()).isEqualTo(OLD);
+  }
+
+  @Test
   void originsThatOneTableHasLearnedOfGiveAnotherAndTellOfARestore() {
     origin.close();
     new HttpDirectory(known, List.of(), null, TableName.DEFAULT).remember(other.offer(OLD));

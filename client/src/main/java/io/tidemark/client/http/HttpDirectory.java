@@ -40,6 +40,9 @@ public final class HttpDirectory implements Directory {
   /** The same for a table's name. */
   public static final String DROPPED_NAME_PATH = "/v1/dropped-tables/";
 
+  /** Lists all the drops, once the origin is sure to be current. */
+  public static final String DROPS_PATH = "/v1/drops";
+
   /** What the origins said to a look-up, whatever a relay did: their catalog, or none. */
   public record Answer(@Nullable Catalog catalog) {}
 
@@ -244,16 +247,38 @@ public final class HttpDirectory implements Directory {
   }
 
   private CompletableFuture<Catalog> ask(List<String> anyOf) {
+    return catalogAt(anyOf).thenCompose(this::unlessDropped);
+  }
+
+  private CompletableFuture<Catalog> catalogAt(List<String> anyOf) {
     return send(anyOf, LOOKUP.query("table", table.isDefault() ? null : table))
-        .thenApply(Catalog::fromBytesOrTree)
-        .thenCompose(this::unlessDropped);
+        .thenApply(Catalog::fromBytesOrTree);
   }
 
   /** A relay or an origin that is cut off goes on offering a dropped table. */
   private CompletableFuture<Catalog> unlessDropped(Catalog found) {
-    return origins.droppedLogs().contains(found.logId())
-        ? failedFuture(new IOException("its table was dropped"))
-        : completedFuture(found);
+    UUID log = found.logId();
+    if (!origins.droppedLogs().contains(log)) {
+      return completedFuture(found);
+    }
+    return isBack(log)
+        .exceptionally(_ -> false)
+        .thenCompose(back -> {
+          if (!back) {
+            return failedFuture(new IOException("its table was dropped"));
+          }
+          origins.droppedLogs().remove(log);
+          return completedFuture(found);
+        });
+  }
+
+  /** Whether old disks have undone its drop. Only an origin with a majority lists the drops. */
+  private CompletableFuture<Boolean> isBack(UUID log) {
+    return get(DROPS_PATH)
+        .thenCompose(drops ->
+            new String(drops, UTF_8).contains(log.toString())
+                ? completedFuture(false)
+                : catalogAt(origins.given()).thenApply(own -> own.logId().equals(log)));
   }
 
   private CompletableFuture<byte[]> send(List<String> anyOf, Call call) {

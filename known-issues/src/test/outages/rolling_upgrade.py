@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """rolling_upgrade.py EARLIER_CHECKOUT. Moves a loaded cluster of that release to this one, a process at a time.
 
-It has three origins, a relay, an agent, two tables, a standby and its followers. The earlier release's attached reader
+It has three origins, a relay, an agent, a host of a slice, two tables, a standby and its followers. The earlier release's attached reader
 runs throughout. Each write adds 1 to two counters, so any read shows whether a write was torn, lost or doubled.
 """
 import itertools
@@ -22,8 +22,9 @@ import tidemark
 
 OLD, NEW = str(EARLIER / "bin/tidemark"), rig.TM
 TABLES, ORIGINS = ["default", "users"], ["o0", "o1", "o2"]
-PORTS = {name: BASE + 5 * i for i, name in enumerate([*ORIGINS, "standby", "relay", "agent"])}
+PORTS = {name: BASE + 5 * i for i, name in enumerate([*ORIGINS, "standby", "relay", "agent", "slice"])}
 FOLLOWERS = [f"follow-{table}" for table in TABLES]
+SLICE_OF_X = "3/4"
 SHARED = Path(tempfile.mkdtemp(dir="/dev/shm"))
 rig.cleanup.append(SHARED)
 running, saved, done = {}, dict.fromkeys(TABLES, 0), threading.Event()
@@ -44,6 +45,7 @@ def start(name, release):
         "standby": ["origin"],
         "relay": ["relay"],
         "agent": ["subscriber", "--table", "default", "--table", "users", "--share", SHARED],
+        "slice": ["subscriber", *(word for table in TABLES for word in ["--table", f"{table}:{SLICE_OF_X}"])],
     }.get(name, ["origin", "--peers", peers, "--wave-interval", "200ms"])
     running[name] = rig.node(role, name, PORTS[name], *flags, origin=urls(*ORIGINS))
 
@@ -82,6 +84,19 @@ def read(table):
     return last[1] // 2
 
 
+def read_slice(table):
+    """Returns how often x has been incremented there, or None if it does not answer."""
+    code, answer = call(PORTS["slice"], f"/v1/read?table={table}", {"keys": ["x"]})
+    if code == 200:
+        assert int(answer["rows"][0]["n"]) == answer["position"] / 2, f"the slice of {table} has {answer}"
+        return answer["position"] // 2
+
+
+def watch_slice(table):
+    while not done.wait(0.02):
+        read_slice(table)
+
+
 def is_level(name, table, keys):
     rows = call(PORTS[name], f"/v1/read?table={table}", {"keys": ["x", "y", *keys]})[1].get("rows")
     return rows == [{"n": str(saved[table])}] * 2 + [{"n": "0"}] * len(keys)
@@ -107,6 +122,11 @@ def roll():
         must(f"the features of {table} on {name}", lambda: set(enabled(name, table)) == {True}, 120)
     before = dict(saved)
     must("more writes", lambda: all(saved[table] > before[table] + 200 for table in TABLES), 120)
+    # Its log now has whole batches and then excerpts.
+    running["slice"].kill()
+    running["slice"].wait(60)
+    assert list((D / "slice").rglob("*_*.????????????????.log")), "the slice has stored no excerpts"
+    start("slice", NEW)
     return before
 
 
@@ -119,24 +139,27 @@ def main():
         command(OLD, "table", "create", "users", at=cluster)
     for table in TABLES:
         publish(OLD, table, ["x", "y", *map(str, range(1000))])
-    for name in ["relay", "agent", *FOLLOWERS]:
+    for name in ["relay", "agent", "slice", *FOLLOWERS]:
         start(name, OLD)
     must("the fleet", lambda: all(map(ready, PORTS.values())), 120)
 
-    with ThreadPoolExecutor(4) as pool:
+    with ThreadPoolExecutor(6) as pool:
         writers, readers = pool.map(write, TABLES), pool.map(read, TABLES)
+        watchers = pool.map(watch_slice, TABLES)
         try:
             time.sleep(2)
             upgraded = roll()
         finally:
             done.set()
-        list(writers)
+        list(writers), list(watchers)
         for table, seen in zip(TABLES, readers):
             assert seen > upgraded[table], f"the reader of {table} stopped at {seen}"
 
     for table, name in itertools.product(TABLES, [*ORIGINS, "agent", "standby"]):
         built = list(PORTS)[TABLES.index(table) :: 2]
         must(f"exactly the saved writes of {table} on {name}", lambda: is_level(name, table, built))
+    for table in TABLES:
+        must(f"the saved writes of {table} on the slice", lambda: read_slice(table) == saved[table])
     return True, f"every node has exactly the saved writes: {saved}"
 
 

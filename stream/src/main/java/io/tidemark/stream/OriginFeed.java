@@ -1,5 +1,6 @@
 package io.tidemark.stream;
 
+import io.tidemark.stream.history.OldLogCopy;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
@@ -45,6 +46,7 @@ public final class OriginFeed extends LocalFeed {
   private final BatchLog log;
   private final History history;
   private final Refill refill;
+  private final OldLogCopy oldLog;
   private final Children children;
   private final HistoryServer historyServer;
 
@@ -71,7 +73,8 @@ public final class OriginFeed extends LocalFeed {
     log.become("saved", true);
     log.lastBlocking();
     history = new History(env, Role.ORIGIN, live, log, bulk, this::otherOrigins, settings);
-    refill = new Refill(live, log, history);
+    refill = new Refill(env.clock(), live, log, history, settings);
+    oldLog = new OldLogCopy(log, history, refill, settings);
     children =
         new Children(
             env, self, live, () -> serving, fromBelow -> reports.accept(fromBelow), settings);
@@ -145,12 +148,18 @@ public final class OriginFeed extends LocalFeed {
    * to this chain at its end counts as lacking. Fails when it gets stuck.
    */
   public CompletableFuture<Void> fill(long after, long through, long chain, List<Node> from) {
+    return fill(after, after, through, chain, from);
+  }
+
+  /** The same, but what precedes {@code neededAfter} may follow once it serves. */
+  public CompletableFuture<Void> fill(
+      long after, long neededAfter, long through, long chain, List<Node> from) {
     return onLoop(
         env,
         () -> {
           peers = List.copyOf(from);
           return log.expect(through, chain)
-              .thenCompose(_ -> store(after, through))
+              .thenCompose(_ -> store(oldLog.defer(after, Math.min(neededAfter, through)), through))
               .thenCompose(_ ->
                   after >= through || through <= live.head()
                       ? CompletableFuture.completedFuture(null)
@@ -177,9 +186,14 @@ public final class OriginFeed extends LocalFeed {
         });
   }
 
-  /** The disk holds nothing at or before this position. */
+  /** It has no log at or before this position. What it has yet to copy, it reads from its peers. */
   public long after() {
-    return log.held().after();
+    return oldLog.through() > 0 ? Math.min(oldLog.after(), log.held().after()) : log.held().after();
+  }
+
+  /** Through where it has yet to copy the retained log; 0 if it has it all. */
+  public long copyingThrough() {
+    return oldLog.through();
   }
 
   /** The disk holds nothing past this position. */
@@ -300,7 +314,8 @@ public final class OriginFeed extends LocalFeed {
         MEND_EVERY,
         () -> {
           if (serving && !closed && live.catalog() != null) {
-            refill.mend(droppedThrough);
+            oldLog.resume(droppedThrough);
+            refill.mend(Math.max(droppedThrough, oldLog.through()));
           }
         });
     env.every(

@@ -140,7 +140,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     if (ticked) {
       // Only now, so that whoever finds this member caught up also finds the entry's summary.
       ticked = false;
-      catchUp.onOwnTick(control.logAfter(), ledger.head(), ledger.chain());
+      catchUp.onOwnTick(control, ledger.head(), ledger.chain());
     }
     return outcomes;
   }
@@ -304,7 +304,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   synchronized CompletableFuture<Rope> snapshot() {
     if (!catchUp.isLogWhole()) {
       // Raft stops taking entries far past a snapshot, so this cannot wait for a tick.
-      catchUp.fill(control.logAfter(), ledger.head(), ledger.chain());
+      catchUp.fill(control.logAfter(), control.replaysAfter(), ledger.head(), ledger.chain());
       if (feed.lost() == null) {
         return CompletableFuture.failedFuture(new IOException("the log has a gap"));
       }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.consensus;
 
+import io.tidemark.origin.ledger.ReplicatedState;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.stream.OriginFeed;
@@ -11,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this member may serve: it has applied a tick that it stamped itself, so it has seen
- * the head, and its log has no gap. A Raft snapshot holds no changes, so restoring one may leave a
+ * the head, and its log has no gap since its tables' snapshots. A Raft snapshot holds no changes, so restoring one may leave a
  * gap, which the peers fill. Safe on any thread.
  */
 final class CatchUp {
@@ -56,16 +57,16 @@ final class CatchUp {
   }
 
   /** Ticks come ten times a second, so they also pace the retries of a fill. */
-  synchronized void onOwnTick(long logAfter, long head, long chain) {
+  synchronized void onOwnTick(ReplicatedState state, long head, long chain) {
     if (isLogWhole()) {
       serve(head);
     } else {
-      fill(logAfter, head, chain);
+      fill(state.logAfter(), state.replaysAfter(), head, chain);
     }
   }
 
   /** Has the peers fill the gap, unless they are at it. */
-  synchronized void fill(long logAfter, long head, long chain) {
+  synchronized void fill(long logAfter, long neededAfter, long head, long chain) {
     // This makes room for the rest. It is safe in a replay, as the position never falls.
     if (logAfter > droppedThrough) {
       droppedThrough = logAfter;
@@ -74,7 +75,7 @@ final class CatchUp {
     if (!filling) {
       filling = true;
       long gapsBefore = gaps;
-      feed.fill(logAfter, head, chain, peers.get())
+      feed.fill(logAfter, neededAfter, head, chain, peers.get())
           .whenComplete((_, failure) -> onFill(gapsBefore, failure));
     }
   }

@@ -404,7 +404,7 @@ public final class Consensus {
     return name == null ? null : applier.member(name);
   }
 
-  /** Whether this member has seen the head since it started, and holds all of the retained log. */
+  /** Whether this member has seen the head since it started, and holds its tables' log. */
   public boolean caughtUp() {
     return catchUp.isCaughtUp();
   }

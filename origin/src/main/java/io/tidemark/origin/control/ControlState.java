@@ -316,4 +316,13 @@ public final class ControlState implements ReplicatedState {
   public long logAfter() {
     return control().logAfter();
   }
+
+  @Override
+  public long replaysAfter() {
+    return control().history().inService().stream()
+        .map(Published::snapshot)
+        .mapToLong(snapshot -> snapshot == null ? logAfter() : snapshot.position())
+        .min()
+        .orElse(logAfter());
+  }
 }

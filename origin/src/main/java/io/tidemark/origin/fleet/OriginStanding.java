@@ -25,6 +25,7 @@ import java.util.Set;
  * @param defect what keeps it from saving or checking this table's writes; otherwise empty
  * @param claimedBytes what its builds of all tables will take on each origin's disk
  * @param askedMillis the shortest time between frames that its children ask for; 0 if none does
+ * @param copying whether it has yet to copy the older part of the retained log
  */
 public record OriginStanding(
     NodeInfo nodeInfo,
@@ -42,7 +43,8 @@ public record OriginStanding(
     String defect,
     Callers callers,
     long claimedBytes,
-    int askedMillis) {
+    int askedMillis,
+    boolean copying) {
   /** Of an origin that has opened every table, and has no defect. */
   public OriginStanding(
       NodeInfo nodeInfo,
@@ -72,7 +74,8 @@ public record OriginStanding(
         "",
         Callers.NONE,
         0,
-        0);
+        0,
+        false);
   }
 
   void write(FieldWriter out) {
@@ -86,7 +89,7 @@ public record OriginStanding(
             to.value(1, each.getKey(), ChunkId::encode).value(2, each.getValue(), Lack::encode));
     out.uint(10, spareBytes).uint(11, cutBytes);
     out.map(20, unopened, (why, to) -> to.string(2, why)).string(21, defect);
-    out.message(25, callers::write).uint(30, claimedBytes).uint(41, askedMillis);
+    out.message(25, callers::write).uint(30, claimedBytes).uint(41, askedMillis).bool(42, copying);
   }
 
   static OriginStanding read(FieldReader in) {
@@ -110,6 +113,7 @@ public record OriginStanding(
         in.string(21),
         Objects.requireNonNullElse(in.optionalMessage(25, Callers::read), Callers.NONE),
         in.uint(30),
-        in.upTo(41, Integer.MAX_VALUE));
+        in.upTo(41, Integer.MAX_VALUE),
+ in.bool(42));
   }
 }

@@ -120,4 +120,9 @@ public interface ReplicatedState {
 
   /** The position after which every member must hold the log. */
   long logAfter();
+
+  /** The position after which the tables in service are replayed from their snapshots. */
+  default long replaysAfter() {
+    return logAfter();
+  }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.member;
 
+import java.util.function.BooleanSupplier;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.CallerWatch;
 import io.tidemark.core.Catalog;
@@ -62,6 +63,7 @@ public final class Member implements Peers.Local {
   private volatile long caughtUpMillis;
   private volatile boolean complete;
   private volatile LongSupplier claimedBytes = () -> 0;
+  private volatile BooleanSupplier majorityHasLog = () -> false;
   private volatile Runnable onStored = () -> {};
 
   Member(
@@ -175,13 +177,29 @@ public final class Member implements Peers.Local {
 
   public @Nullable String whyNotReady() {
     String waiting = consensus.waitingFor();
-    return waiting != null || complete
+    if (waiting == null && complete) {
+      // Operators replace the next disk once this one is ready.
+      return copying() == null || majorityHasLog.getAsBoolean()
+          ? null
+          : "a copy of the older log, which no majority of the origins has";
+    }
+    return waiting != null
         ? waiting
         : Optional.ofNullable(lost.problem(state.control()))
             .or(() -> Optional.ofNullable(consensus.problem()))
             .or(() ->
                 imminentFeature.get().map("waiting for the leader to enable the feature "::concat))
             .orElse("fetching, loading and replaying the published tables");
+  }
+
+  private @Nullable String copying() {
+    long through = feed.copyingThrough();
+    return through == 0 ? null : "it is still copying the log through position " + through;
+  }
+
+  /** Sets who knows whether a majority of the voters have all of the retained log. */
+  void askOfOldLog(BooleanSupplier isOnMajority) {
+    majorityHasLog = isOnMajority;
   }
 
   /** The first thing that is wrong with this origin; empty if nothing is. */
@@ -199,7 +217,8 @@ public final class Member implements Peers.Local {
                 .map(table ->
                     "the table %s waits for %s".formatted(table.getKey(), table.getValue()))
                 .orElse(null),
-            env.network().credentialsProblem())
+            env.network().credentialsProblem(),
+ copying())
         .filter(Objects::nonNull)
         .findFirst()
         .orElse("");
@@ -229,7 +248,8 @@ public final class Member implements Peers.Local {
         defect(),
         callers.callers(),
         claimedBytes.getAsLong(),
-        feed.askedMillis());
+        feed.askedMillis(),
+ feed.copyingThrough() > 0);
   }
 
   @Override

@@ -65,6 +65,9 @@ public record MemberChanges(
     if (!standing.ready()) {
       return "it is not ready: " + standing.problem();
     }
+    if (standing.copying()) {
+      return "it is copying the older log";
+    }
     return member.isAllThereIs(standing.stored()) ? null : FETCHING;
   }
 

@@ -202,6 +202,7 @@ public final class Origin {
             () -> state.control().roster().nodes(),
             () -> state.control().rollingVersion());
     peers = new Peers(loops.control, self.name(), consensus::members, watch, member);
+    member.askOfOldLog(() -> consensus.members().isMajority(this::isPeerWithWholeLog));
     memberChanges =
         new MemberChanges(
             self, consensus.membership(), peers, state, member, name -> otherTables.apply(name));
@@ -344,6 +345,10 @@ public final class Origin {
 
   boolean isReady(String origin) {
     return ifReady(origin).isPresent();
+  }
+
+  private boolean isPeerWithWholeLog(String origin) {
+    return !origin.equals(self.name()) && ifReady(origin).filter(it -> !it.copying()).isPresent();
   }
 
   private Optional<OriginStanding> ifReady(String origin) {

@@ -35,7 +35,7 @@ class CatchUpRoomTest {
     assertThat(feed.bytes()).isPositive();
     host.disk().full(true);
 
-    new CatchUp(feed, List::of).fill(head.position(), head.position() + 10, 0);
+    new CatchUp(feed, List::of).fill(head.position(), head.position(), head.position() + 10, 0);
     sim.runFor(Duration.ofSeconds(1));
 
     assertThat(feed.bytes()).isZero();

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connections {
   private static final Duration QUIET_LIMIT = Duration.ofSeconds(15);
+  private static final long SILENT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A question that is implied was never sent, as a flow answers it. */
   private record Open(
@@ -82,6 +83,14 @@ final class Connections {
   long heardNanos(Node node) {
     Connection connection = connections.get(node);
     return connection == null ? Long.MIN_VALUE : connection.heardNanos;
+  }
+
+  /** Whether a question to this node has waited a second, with nothing coming. */
+  boolean isSilent(Node node) {
+    Connection connection = connections.get(node);
+    return connection != null
+        && !connection.open.isEmpty()
+        && env.clock().nanos() - Math.max(connection.quietSinceNanos, connection.heardNanos) > SILENT_NANOS;
   }
 
   boolean isOpen(Node node) {

@@ -264,6 +264,18 @@ public final class History {
     return log.isStalled();
   }
 
+  /** Those that leave no question unanswered. */
+  List<Node> promptSources() {
+    return sources.get().stream().filter(node -> !connections.isSilent(node)).toList();
+  }
+
+  /** One answer, from this node unless it is slow or lacks that log. Nothing of it is kept. */
+  CompletableFuture<HistoryFetch.Reply> askFirst(Node node, long after, long through) {
+    return ask(
+        () -> Stream.concat(Stream.of(node), bestFirst().stream()).toList(),
+        _ -> new HistoryRequest.Log(after, through, false, 0, false));
+  }
+
   Role role() {
     return role;
   }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * budget that leaves the link to the live stream, and past it a child is told when to come back.
  * Small ones go at once: they close the gap that a failover left, so they are as urgent as live
  * frames. No answer is larger than a child's share of the memory: a batch that is goes in
- * fragments, each cut once the last has left.
+ * fragments, each cut once the last has left. Another origin paces itself: see {@link ReadAhead}.
  */
 public final class HistoryServer {
   private static final long SMALL_CHANGES = 4096;
@@ -166,13 +166,13 @@ public final class HistoryServer {
           new HistoryResponse.Unavailable("it is itself at position " + live.head()));
     }
     boolean resumed = asked.offset() > 0;
-    if ((resumed || isLarge(asked)) && isSpent()) {
+    if (!peer && (resumed || isLarge(asked)) && isSpent()) {
       return completedFuture(BUSY);
     }
     long through = peer ? asked.through() : Math.min(asked.through(), live.head());
     List<Batch> recent = history.readMemory(asked.after(), through);
     if (!recent.isEmpty()) {
-      return select(recent, wanted).thenApply(selected -> cut(selected, asked));
+      return select(recent, wanted).thenApply(selected -> cut(selected, asked, peer));
     }
     if (readsAtOnce >= MAX_READS_AT_ONCE
         || (resumed && (rereading || rereads.waitNanos(env.clock().nanos()) > 0))) {
@@ -194,7 +194,7 @@ public final class HistoryServer {
         })
         .thenCompose(batches -> select(batches, wanted))
         .whenComplete((_, _) -> readsAtOnce--)
-        .thenApply(batches -> batches.isEmpty() ? lack(asked.after(), peer) : cut(batches, asked));
+        .thenApply(batches -> batches.isEmpty() ? lack(asked.after(), peer) : cut(batches, asked, peer));
   }
 
   /** Exactly what is wanted of the first few. It fails if the first lacks some of that. */
@@ -223,8 +223,8 @@ public final class HistoryServer {
   }
 
   /** As much as one answer may hold. */
-  private HistoryResponse.Answer cut(List<Batch> batches, HistoryRequest.Log asked) {
-    int maxBytes = maxAnswerBytes();
+  private HistoryResponse.Answer cut(List<Batch> batches, HistoryRequest.Log asked, boolean peer) {
+    int maxBytes = peer ? Batches.READ_BYTES : maxAnswerBytes();
     Batch first = batches.getFirst();
     int length = first.packed().length;
     return length <= maxBytes
@@ -336,7 +336,7 @@ public final class HistoryServer {
             Runnable send = () -> send(request, bytes, next);
             env.loop()
                 .schedule(
-                    charge(bytes.length),
+                    request.role() == Role.ORIGIN ? Duration.ZERO : charge(bytes.length),
                     () ->
                         scarceFor(request.role())
                             // A short answer is the end of a gap, which someone waits for.

@@ -1,5 +1,8 @@
 package io.tidemark.stream.history;
 
+import io.tidemark.stream.StreamSettings;
+import io.tidemark.core.io.Clock;
+import io.tidemark.core.Role;
 import io.tidemark.core.Failures;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Live;
@@ -17,11 +20,13 @@ public final class Refill {
   private final Live live;
   private final BatchLog log;
   private final History history;
+  private final ReadAhead ahead;
   private boolean mending;
   private long previousHead;
   private volatile @Nullable LostLog lost;
 
-  public Refill(Live live, BatchLog log, History history) {
+  public Refill(Clock clock, Live live, BatchLog log, History history, StreamSettings settings) {
+    this.ahead = new ReadAhead(clock, history, settings.heapShareBytes());
     this.live = live;
     this.log = log;
     this.history = history;
@@ -33,7 +38,9 @@ public final class Refill {
    */
   public CompletableFuture<Void> fill(long after, long through) {
     var done = new CompletableFuture<Void>();
-    step(after, through, done);
+    ReadAhead.Reader reader = ahead.new Reader();
+    step(after, through, reader, done);
+    done.whenComplete((_, _) -> reader.stop());
     return done;
   }
 
@@ -73,15 +80,17 @@ public final class Refill {
     }
   }
 
-  private void step(long after, long through, CompletableFuture<Void> done) {
+  private void step(long after, long through, ReadAhead.Reader reader, CompletableFuture<Void> done) {
     Stretches.Stretch gap = log.held().firstGap(Math.max(after, history.logAfter()), through);
     if (gap == null) {
       done.complete(null);
       return;
     }
     int era = history.era();
-    history
-        .read(gap.after(), gap.through())
+    // A relay's reads are shared with its children's, and paced by its parents.
+    (history.role() == Role.ORIGIN
+            ? reader.read(gap.after(), gap.through())
+            : history.read(gap.after(), gap.through()))
         .thenCompose(batches -> {
           if (era == history.era()) {
             log.add(batches);
@@ -90,7 +99,7 @@ public final class Refill {
         })
         .whenComplete((_, failure) -> {
           if (failure != null && era == history.era() && history.logAfter() > gap.after()) {
-            step(after, through, done);
+            step(after, through, reader, done);
           } else if (failure != null) {
             noteIfLost(gap, Failures.cause(failure));
             done.completeExceptionally(failure);
@@ -100,7 +109,7 @@ public final class Refill {
           } else {
             // From the start, as what came may have shown the log before it to be of another
             // history.
-            step(after, through, done);
+            step(after, through, reader, done);
           }
         });
   }

@@ -8,6 +8,7 @@ rest in an old process. The crowd then joins one relay. It fails unless both hos
 """
 
 import argparse
+import contextlib
 import json
 import os
 import re
@@ -55,6 +56,14 @@ class Fleet:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(0, context))
         return json.load(opener.open(f"https://127.0.0.1:{PORTS[name] + 1}/v1/status?table={table}"))
 
+    def await_ready(self, name: str) -> None:
+        for _ in range(600):
+            with contextlib.suppress(OSError):
+                if self.status(name, "default")["ready"]:
+                    return
+            time.sleep(0.2)
+        raise TimeoutError(name)
+
     def usage(self, name: str) -> list[float]:
         """The time, processor seconds without the compilers, bytes received and bytes sent."""
         pid, ticks = self.processes[name].pid, 0
@@ -83,11 +92,17 @@ def line_of(process: "subprocess.Popen[str]") -> str:
 
 def measure(fleet: Fleet, flags: argparse.Namespace) -> None:
     roles = "origin relay subscriber driver=read+write+admin"
-    subprocess.run(f"bin/tidemark credentials --shared --out {fleet.work}/pki {roles}".split(), check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(
+        f"bin/tidemark credentials --shared --out {fleet.work}/pki {roles}".split(),
+        check=True,
+        stdout=subprocess.DEVNULL,
+    )
     peers = ",".join(f"{name}=127.0.0.1:{PORTS[name]}" for name in ORIGINS)
     for zone, name in enumerate(ORIGINS):
         fleet.start("origin", name, zone, f"--peers {peers}")
-    create = f"bin/tidemark table create --no-builds --origin {URLS} --credentials {fleet.driver} --timeout 2m"
+    for name in ORIGINS:
+        fleet.await_ready(name)
+    create = f"bin/tidemark table create --no-builds --origin {URLS} --credentials {fleet.driver}"
     for creating in [subprocess.Popen([*create.split(), table], stdout=subprocess.DEVNULL) for table in TABLES]:
         assert creating.wait() == 0
     for zone, name in enumerate(RELAYS):

@@ -51,9 +51,9 @@ class OldLogCopyTest {
   }
 
   @ParameterizedTest(name = "{0} ms away on {1} Mbit/s")
-  @CsvSource({"2, 200", "70, 200"})
+  @CsvSource({"2, 200", "70, 200", "70, 20"})
   void itFillsItsLinkAtAnyDistance(int roundTripMillis, int megabits) {
-    OriginFeed feed = emptyAfter(2500, 2000);
+    OriginFeed feed = emptyAfter(2500, 10 * megabits);
     tree.sim.network().delay(Duration.ofMillis(roundTripMillis / 2), Duration.ZERO);
     tree.sim.network().longPaths((_, _) -> roundTripMillis > 10, 0);
     host.linkRate(megabits * 1_000_000L);
@@ -99,9 +99,10 @@ class OldLogCopyTest {
     assertThat(feed.copyingThrough()).isEqualTo(snapshot);
     assertThat(feed.bytes()).isLessThan(Batches.weight(log) / 5);
     assertThat(feed.after()).as("it must not take that log for dropped").isZero();
+    tree.await(() -> feed.copyingThrough() < snapshot, seconds(30));
+    assertThat(feed.copyingThrough()).isEqualTo(snapshot - BLOCK_CHANGES);
     assertThat(tree.sim.await(feed.read(0), seconds(5)).getFirst().chain())
         .isEqualTo(log.getFirst().chain());
-    tree.await(() -> feed.copyingThrough() == snapshot - BLOCK_CHANGES, seconds(30));
     tree.await(() -> feed.copyingThrough() == 0, seconds(30));
     assertHoldsTheWholeLog(feed);
   }

@@ -189,6 +189,16 @@ public final class History {
     return readDisk(after).thenApply(found -> Batches.take(found, through, Batches.READ_BYTES));
   }
 
+  /** From the disk alone, for a reader that nobody follows: it reads no further, and caches only a lone batch, which may go in fragments. */
+  CompletableFuture<List<Batch>> readHeldOnce(long after, long through) {
+    if (!log.held().hasAfter(after)) {
+      return completedFuture(List.of());
+    }
+    var result = new CompletableFuture<List<Batch>>();
+    readDiskInto(result, after, through, era);
+    return result;
+  }
+
   /**
    * Tells whether a node of another history has the same log through a position after which this
    * one holds a batch. If so, it becomes the source of that part.
@@ -479,24 +489,24 @@ public final class History {
     }
     var result = new CompletableFuture<List<Batch>>();
     diskReads.put(after, result);
-    readDiskInto(result, after, era);
+    readDiskInto(result, after, Long.MAX_VALUE, era);
     return result;
   }
 
-  private void readDiskInto(CompletableFuture<List<Batch>> result, long after, int askedIn) {
+  private void readDiskInto(CompletableFuture<List<Batch>> result, long after, long through, int askedIn) {
     Loop.Timer deadline = env.loop().schedule(DISK_DEADLINE, () -> result.complete(List.of()));
-    log.readIfRoom(after)
+    log.readIfRoom(after, through)
         .whenComplete((batches, failure) -> {
           deadline.cancel();
           if (failure != null
               && Failures.cause(failure) instanceof NoRoomException
               && era == askedIn) {
-            env.loop().schedule(LogRoom.ASK_EVERY, () -> readDiskInto(result, after, askedIn));
+            env.loop().schedule(LogRoom.ASK_EVERY, () -> readDiskInto(result, after, through, askedIn));
             return;
           }
           diskReads.remove(after, result);
           boolean found = failure == null && era == askedIn && !batches.isEmpty();
-          if (found && role != Role.SUBSCRIBER) {
+          if (found && role != Role.SUBSCRIBER && (through == Long.MAX_VALUE || batches.size() == 1)) {
             cache.put(batches);
           }
           result.complete(found ? batches : List.of());

@@ -182,8 +182,9 @@ public final class HistoryServer {
     rereading |= resumed;
     // Origins ask each other, so an origin's question must go no further.
     // Nor may one to a stand-in, which is there to spare its origin.
-    boolean heldOnly = peer || history.role() == Role.SUBSCRIBER;
-    return (heldOnly
+    return (peer
+            ? history.readHeldOnce(asked.after(), through)
+            : history.role() == Role.SUBSCRIBER
             ? history.readHeld(asked.after(), through)
             : history.read(asked.after(), through))
         .whenComplete((batches, failure) -> {

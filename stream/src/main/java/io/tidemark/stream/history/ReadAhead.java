@@ -24,15 +24,18 @@ import java.util.function.LongSupplier;
  * the stream a short queue. Whatever is unusual, it leaves to {@link History#read}.
  */
 final class ReadAhead {
-  /** Neighbours both fetch the batch between them, which is little of so much. */
-  private static final long PIECE_BYTES = 2 * Batches.READ_BYTES * 9 / 10;
+  /** A piece is a burst that Raft may have to queue behind. */
+  private static final long PIECE_BYTES = 192 << 10;
+
+  /** Two pieces both bring the batch between them, so a piece is at least so many long. */
+  private static final int PIECE_BATCHES = 16;
+
+  private static final long LARGEST_PIECE_BYTES = 2L * Batches.READ_BYTES;
 
   /** Enough for a gigabit at 200 ms. */
-  private static final int MOST_PIECES = 32;
+  private static final long MOST_BYTES = 32 << 20;
 
-  /** A peer reads no more from its disk at once. */
-  private static final int MOST_FROM_ONE = 14;
-
+  private static final int MOST_FROM_ONE = 96;
   private static final long QUEUE_NANOS = Duration.ofMillis(25).toNanos();
 
   private record Piece(long after, long through, CompletableFuture<List<Batch>> batches) {}
@@ -45,8 +48,11 @@ final class ReadAhead {
     /** Each answer moves the window by a part of a piece, as it shows a queue only a trip later. */
     void answered(long nanos) {
       quickestNanos = Math.min(quickestNanos, nanos);
-      boolean queued = nanos > quickestNanos + QUEUE_NANOS;
-      window = Math.clamp(window + (queued ? -0.25 : 0.5), 1, MOST_FROM_ONE);
+      if (nanos > quickestNanos + QUEUE_NANOS) {
+        window = Math.max(1, window - 0.25);
+      } else if (asked + 1 > window) {
+        window = Math.min(MOST_FROM_ONE, window + 0.5);
+      }
     }
   }
 
@@ -55,8 +61,9 @@ final class ReadAhead {
   private final LongSupplier heapShareBytes;
   private final Map<Node, Peer> peers = new LinkedHashMap<>();
 
-  /** How many changes make a piece; 0 until some have been seen. */
-  private long pieceChanges;
+  // By the last batches that came; a guess before those.
+  private long pieceBytes = PIECE_BYTES;
+  private long pieceChanges = 4096;
 
   ReadAhead(Clock clock, History history, LongSupplier heapShareBytes) {
     this.clock = clock;
@@ -65,8 +72,10 @@ final class ReadAhead {
   }
 
   private List<Batch> measured(List<Batch> batches) {
+    long bytes = Batches.weight(batches);
     long changes = batches.getLast().through() - batches.getFirst().after();
-    pieceChanges = Math.max(1, changes * PIECE_BYTES / Batches.weight(batches));
+    pieceBytes = Math.clamp(PIECE_BATCHES * bytes / batches.size(), PIECE_BYTES, LARGEST_PIECE_BYTES);
+    pieceChanges = Math.max(1, changes * pieceBytes / bytes);
     return batches;
   }
 
@@ -79,89 +88,100 @@ final class ReadAhead {
     private long askedThrough;
     private long gapThrough;
 
-  /** As {@link History#read}, for a caller that goes on to read the rest of this gap. */
-  CompletableFuture<List<Batch>> read(long after, long through) {
-    while (!pieces.isEmpty() && pieces.getFirst().through <= after) {
-      pieces.removeFirst();
+    /** As {@link History#read}, for a caller that goes on to read the rest of this gap. */
+    CompletableFuture<List<Batch>> read(long after, long through) {
+      while (!pieces.isEmpty() && pieces.getFirst().through <= after) {
+        pieces.removeFirst();
+      }
+      if (through != gapThrough) {
+        // The first answer tells how large the changes are, and who is silent.
+        stop();
+        gapThrough = through;
+      } else if (pieces.isEmpty() || pieces.getFirst().after <= after) {
+        askedThrough = pieces.isEmpty() ? after : askedThrough;
+        askMore();
+      }
+      Piece next = pieces.peekFirst();
+      return (next == null || next.after > after ? completedFuture(null) : next.batches)
+          .thenCompose(_ -> {
+            List<Batch> ready = readyAfter(after);
+            return ready.isEmpty()
+                ? history.read(after, Math.min(through, after + pieceChanges)).thenApply(ReadAhead.this::measured)
+                : completedFuture(ready);
+          });
     }
-    if (through != gapThrough || (!pieces.isEmpty() && pieces.getFirst().after > after)) {
-      stop();
+
+    /** Lets go of what nobody is going to read. */
+    void stop() {
+      pieces.clear();
+      failed.clear();
+      gapThrough = 0;
     }
-    gapThrough = through;
-    askedThrough = pieces.isEmpty() ? after : askedThrough;
-    askMore();
-    Piece next = pieces.peekFirst();
-    return (next == null ? completedFuture(List.<Batch>of()) : next.batches)
-        .thenCompose(batches -> {
-          List<Batch> rest = Batches.after(batches, after);
-          return rest.isEmpty()
-              ? history.read(after, through).thenApply(ReadAhead.this::measured)
-              : completedFuture(rest);
-        });
-  }
 
-  /** Lets go of what nobody is going to read. */
-  void stop() {
-    pieces.clear();
-    failed.clear();
-    gapThrough = 0;
-  }
+    /** All that has come and follows the position without a gap. */
+    private List<Batch> readyAfter(long position) {
+      var ready = new ArrayList<Batch>();
+      for (Piece piece : pieces) {
+        long reached = ready.isEmpty() ? position : ready.getLast().through();
+        if (piece.after > reached || !piece.batches.isDone()) {
+          break;
+        }
+        ready.addAll(Batches.after(piece.batches.resultNow(), reached));
+      }
+      return ready;
+    }
 
-  private void askMore() {
-    long most = Math.clamp(heapShareBytes.getAsLong() / PIECE_BYTES, 1, MOST_PIECES);
-    // A short gap may well be in memory.
-    boolean more = pieceChanges > 0 && (!pieces.isEmpty() || gapThrough - askedThrough > pieceChanges);
-    while (more) {
-      more = false;
-      for (Node node : history.promptSources()) {
-        Peer peer = peers.computeIfAbsent(node, _ -> new Peer());
-        if (askedThrough < gapThrough
-            && pieces.size() < most
-            && (peer.asked + 1 <= peer.window || pieces.isEmpty())
-            && !failed.contains(node)) {
-          ask(node, peer);
-          more = true;
+    private void askMore() {
+      long most = Math.max(1, Math.min(MOST_BYTES, heapShareBytes.getAsLong()) / pieceBytes);
+      for (boolean more = true; more; ) {
+        more = false;
+        for (Node node : history.promptSources()) {
+          Peer peer = peers.computeIfAbsent(node, _ -> new Peer());
+          if (askedThrough < gapThrough
+              && pieces.size() < most
+              && peer.asked + 1 <= peer.window
+              && !failed.contains(node)) {
+            ask(node, peer);
+            more = true;
+          }
         }
       }
     }
-  }
 
-  private void ask(Node node, Peer peer) {
-    long after = askedThrough;
-    askedThrough = Math.min(gapThrough, after + pieceChanges);
-    peer.asked++;
-    CompletableFuture<List<Batch>> batches = fetch(node, peer, after, askedThrough, new ArrayList<>());
-    pieces.add(new Piece(after, askedThrough, batches));
-    batches.thenRun(() -> {
-      peer.asked--;
-      askMore();
-    });
-  }
+    private void ask(Node node, Peer peer) {
+      long after = askedThrough;
+      askedThrough = Math.min(gapThrough, after + pieceChanges);
+      peer.asked++;
+      var piece = new Piece(after, askedThrough, fetch(node, peer, after, askedThrough, new ArrayList<>()));
+      pieces.add(piece);
+      piece.batches.thenRun(() -> {
+        peer.asked--;
+        askMore();
+      });
+    }
 
-  /** Never fails, but may end early. */
-  private CompletableFuture<List<Batch>> fetch(
-      Node node, Peer peer, long after, long through, List<Batch> got) {
-    long askedNanos = clock.nanos();
-    return history
-        .askFirst(node, after, through)
-        .handle((reply, _) -> reply)
-        .thenCompose(reply -> {
-          if (reply == null || !reply.from().equals(node)) {
-            failed.add(node);
-          }
-          if (reply == null || !(reply.answer() instanceof HistoryResponse.Log(List<Batch> more))) {
-            peer.window = 1;
-            return completedFuture(got);
-          }
-          if (Batches.weight(more) > Batches.READ_BYTES / 2) {
+    /** Never fails, but may end early. */
+    private CompletableFuture<List<Batch>> fetch(
+        Node node, Peer peer, long after, long through, List<Batch> got) {
+      long askedNanos = clock.nanos();
+      return history
+          .askFirst(node, after, through)
+          .handle((reply, _) -> reply)
+          .thenCompose(reply -> {
+            if (reply == null || !reply.from().equals(node)) {
+              failed.add(node);
+            }
+            if (reply == null || !(reply.answer() instanceof HistoryResponse.Log(List<Batch> more))) {
+              peer.window = 1;
+              return completedFuture(got);
+            }
             peer.answered(clock.nanos() - askedNanos);
-          }
-          got.addAll(more);
-          long reached = more.getLast().through();
-          return reached >= through || Batches.weight(got) > 2 * PIECE_BYTES
-              ? completedFuture(measured(got))
-              : fetch(node, peer, reached, through, got);
-        });
+            got.addAll(more);
+            long reached = more.getLast().through();
+            return reached >= through || Batches.weight(got) >= LARGEST_PIECE_BYTES
+                ? completedFuture(measured(got))
+                : fetch(node, peer, reached, through, got);
+          });
+    }
   }
-}
 }

@@ -233,7 +233,7 @@ public final class BatchLog {
   }
 
   /** As {@link #read}, but may fail with a {@link NoRoomException}. */
-  public CompletableFuture<List<Batch>> readIfRoom(long after) {
+  public CompletableFuture<List<Batch>> readIfRoom(long after, long through) {
     LogRoom.Share share = env.loop().logRoom();
     // A read may have to pass one large block to reach the next, and must not queue for both.
     var admitted = new AtomicBoolean();
@@ -247,7 +247,7 @@ public final class BatchLog {
           admitted.set(taken && bytes > LogRoom.SMALL_BYTES);
           return taken;
         };
-    return offload(() -> onDisk(log -> log.read(after, Long.MAX_VALUE, Batches.READ_BYTES, room)));
+    return offload(() -> onDisk(log -> log.read(after, through, Batches.READ_BYTES, room)));
   }
 
   /** As {@link #read}, on the caller's thread, and including what is queued. */

@@ -74,10 +74,12 @@ public class Crowd {
     fromMillis = System.currentTimeMillis();
     untilMillis = fromMillis + 1000 * Long.parseLong(args[4]);
     Thread.sleep(untilMillis - fromMillis + 1000);
-    List<Long> toMost = WAITS_BY_POSITION.values().stream().map(waits -> toMost(waits, hosts)).sorted().toList();
+    List<Long> toMost =
+        WAITS_BY_POSITION.values().stream().map(waits -> toMost(waits, hosts)).sorted().toList();
     long onOneRelay = followers.stream().filter(it -> "relay-0".equals(it.upstream())).count();
     System.out.printf(
-        "%d %d %d%n", onOneRelay / catalogs.size(), toMost.get(toMost.size() / 2), toMost.getLast());
+        "%d %d %d%n",
+        onOneRelay / catalogs.size(), toMost.get(toMost.size() / 2), toMost.getLast());
     Runtime.getRuntime().halt(0);
   }
 
@@ -101,6 +103,10 @@ public class Crowd {
 
   /** The time to 99% of the hosts; a minute if it never came. */
   private static long toMost(Queue<Long> waits, int hosts) {
-    return waits.stream().sorted().skip(Math.ceilDiv(99 * hosts, 100) - 1).findFirst().orElse(60_000L);
+    return waits.stream()
+        .sorted()
+        .skip(Math.ceilDiv(99 * hosts, 100) - 1)
+        .findFirst()
+        .orElse(60_000L);
   }
 }

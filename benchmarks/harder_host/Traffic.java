@@ -11,7 +11,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Traffic URLS CREDENTIALS ROWS. Fills the tables of `rig harder`, and sends 20,000 changes a second. */
+/**
+ * Traffic URLS CREDENTIALS ROWS. Fills the tables of `rig harder`, and sends 20,000 changes a
+ * second.
+ */
 public class Traffic {
   record Table(String name, Workload workload, int rate) {}
 
@@ -30,7 +33,8 @@ public class Traffic {
       var builder = Writer.builder().origins(List.of(args[0].split(","))).table(table.name);
       writers.put(table, builder.credentials(Path.of(args[1])).connect());
     }
-    writers.entrySet().parallelStream().forEach(each -> fill(each.getKey().workload, each.getValue()));
+    writers.entrySet().parallelStream()
+        .forEach(each -> fill(each.getKey().workload, each.getValue()));
     System.out.println("filled");
     writers.forEach((table, writer) -> Thread.ofPlatform().start(() -> send(table, writer)));
   }
@@ -53,7 +57,9 @@ public class Traffic {
     for (long sent = 0; ; sent += each) {
       LockSupport.parkNanos(start + sent * 1_000_000_000 / table.rate - System.nanoTime());
       writer.write(
-          LongStream.range(sent, sent + each).mapToObj(n -> Changes.of(table.workload, n)).toList());
+          LongStream.range(sent, sent + each)
+              .mapToObj(n -> Changes.of(table.workload, n))
+              .toList());
     }
   }
 }

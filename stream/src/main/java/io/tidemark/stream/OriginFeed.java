@@ -1,6 +1,5 @@
 package io.tidemark.stream;
 
-import io.tidemark.stream.history.OldLogCopy;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
@@ -14,6 +13,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
 import io.tidemark.stream.history.HistoryServer;
 import io.tidemark.stream.history.LostLog;
+import io.tidemark.stream.history.OldLogCopy;
 import io.tidemark.stream.history.Refill;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.BlockingReader;

@@ -38,7 +38,8 @@ class OldLogCopyTest {
 
   private void fill(OriginFeed feed, long neededAfter) {
     tree.sim.await(
-        feed.fill(0, neededAfter, tree.origins.head(), tree.origins.chain(), tree.origins.members()),
+        feed.fill(
+            0, neededAfter, tree.origins.head(), tree.origins.chain(), tree.origins.members()),
         seconds(60));
   }
 

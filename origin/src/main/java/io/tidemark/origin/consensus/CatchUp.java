@@ -1,8 +1,8 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.origin.ledger.ReplicatedState;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
+import io.tidemark.origin.ledger.ReplicatedState;
 import io.tidemark.stream.OriginFeed;
 import java.util.List;
 import java.util.function.Supplier;
@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this member may serve: it has applied a tick that it stamped itself, so it has seen
- * the head, and its log has no gap since its tables' snapshots. A Raft snapshot holds no changes, so restoring one may leave a
- * gap, which the peers fill. Safe on any thread.
+ * the head, and its log has no gap since its tables' snapshots. A Raft snapshot holds no changes,
+ * so restoring one may leave a gap, which the peers fill. Safe on any thread.
  */
 final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);

@@ -114,6 +114,6 @@ public record OriginStanding(
         Objects.requireNonNullElse(in.optionalMessage(25, Callers::read), Callers.NONE),
         in.uint(30),
         in.upTo(41, Integer.MAX_VALUE),
- in.bool(42));
+        in.bool(42));
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.origin.member;
 
-import java.util.function.BooleanSupplier;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.CallerWatch;
 import io.tidemark.core.Catalog;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -218,7 +218,7 @@ public final class Member implements Peers.Local {
                     "the table %s waits for %s".formatted(table.getKey(), table.getValue()))
                 .orElse(null),
             env.network().credentialsProblem(),
- copying())
+            copying())
         .filter(Objects::nonNull)
         .findFirst()
         .orElse("");
@@ -249,7 +249,7 @@ public final class Member implements Peers.Local {
         callers.callers(),
         claimedBytes.getAsLong(),
         feed.askedMillis(),
- feed.copyingThrough() > 0);
+        feed.copyingThrough() > 0);
   }
 
   @Override

@@ -7,9 +7,9 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Health;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.simkit.Simulation;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Base64;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -50,7 +50,9 @@ class OldLogStoriesTest {
 
   private void awaitLevel() {
     sim.runUntil(
-        () -> host.health().state() == Health.State.LIVE && host.health().position() == fleet.truth().head(),
+        () ->
+            host.health().state() == Health.State.LIVE
+                && host.health().position() == fleet.truth().head(),
         ofSeconds(60));
   }
 
@@ -67,7 +69,8 @@ class OldLogStoriesTest {
     origin.wipe();
     origin.host.linkRate(100_000_000, 8_000_000);
     origin.start();
-    sim.runUntil(() -> origin.life() != null && running(origin).consensus().caughtUp(), ofSeconds(60));
+    sim.runUntil(
+        () -> origin.life() != null && running(origin).consensus().caughtUp(), ofSeconds(60));
   }
 
   @Test
@@ -94,7 +97,8 @@ class OldLogStoriesTest {
     awaitLevel();
     host.reader().requireExact();
     sim.runUntil(
-        () -> origins.stream().allMatch(origin -> running(origin).member().problem().isEmpty()), ofSeconds(60));
+        () -> origins.stream().allMatch(origin -> running(origin).member().problem().isEmpty()),
+        ofSeconds(60));
     assertThat(origins).allSatisfy(origin -> assertThat(running(origin).feed().after()).isZero());
   }
 }

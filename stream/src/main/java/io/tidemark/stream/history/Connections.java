@@ -90,7 +90,8 @@ final class Connections {
     Connection connection = connections.get(node);
     return connection != null
         && !connection.open.isEmpty()
-        && env.clock().nanos() - Math.max(connection.quietSinceNanos, connection.heardNanos) > SILENT_NANOS;
+        && env.clock().nanos() - Math.max(connection.quietSinceNanos, connection.heardNanos)
+            > SILENT_NANOS;
   }
 
   boolean isOpen(Node node) {

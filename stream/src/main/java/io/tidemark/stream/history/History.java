@@ -189,7 +189,10 @@ public final class History {
     return readDisk(after).thenApply(found -> Batches.take(found, through, Batches.READ_BYTES));
   }
 
-  /** From the disk alone, for a reader that nobody follows: it reads no further, and caches only a lone batch, which may go in fragments. */
+  /**
+   * From the disk alone, for a reader that nobody follows: it reads no further, and caches only a
+   * lone batch, which may go in fragments.
+   */
   CompletableFuture<List<Batch>> readHeldOnce(long after, long through) {
     if (!log.held().hasAfter(after)) {
       return completedFuture(List.of());
@@ -493,7 +496,8 @@ public final class History {
     return result;
   }
 
-  private void readDiskInto(CompletableFuture<List<Batch>> result, long after, long through, int askedIn) {
+  private void readDiskInto(
+      CompletableFuture<List<Batch>> result, long after, long through, int askedIn) {
     Loop.Timer deadline = env.loop().schedule(DISK_DEADLINE, () -> result.complete(List.of()));
     log.readIfRoom(after, through)
         .whenComplete((batches, failure) -> {
@@ -501,12 +505,15 @@ public final class History {
           if (failure != null
               && Failures.cause(failure) instanceof NoRoomException
               && era == askedIn) {
-            env.loop().schedule(LogRoom.ASK_EVERY, () -> readDiskInto(result, after, through, askedIn));
+            env.loop()
+                .schedule(LogRoom.ASK_EVERY, () -> readDiskInto(result, after, through, askedIn));
             return;
           }
           diskReads.remove(after, result);
           boolean found = failure == null && era == askedIn && !batches.isEmpty();
-          if (found && role != Role.SUBSCRIBER && (through == Long.MAX_VALUE || batches.size() == 1)) {
+          if (found
+              && role != Role.SUBSCRIBER
+              && (through == Long.MAX_VALUE || batches.size() == 1)) {
             cache.put(batches);
           }
           result.complete(found ? batches : List.of());

@@ -185,8 +185,8 @@ public final class HistoryServer {
     return (peer
             ? history.readHeldOnce(asked.after(), through)
             : history.role() == Role.SUBSCRIBER
-            ? history.readHeld(asked.after(), through)
-            : history.read(asked.after(), through))
+                ? history.readHeld(asked.after(), through)
+                : history.read(asked.after(), through))
         .whenComplete((batches, failure) -> {
           if (resumed) {
             rereading = false;
@@ -195,7 +195,8 @@ public final class HistoryServer {
         })
         .thenCompose(batches -> select(batches, wanted))
         .whenComplete((_, _) -> readsAtOnce--)
-        .thenApply(batches -> batches.isEmpty() ? lack(asked.after(), peer) : cut(batches, asked, peer));
+        .thenApply(
+            batches -> batches.isEmpty() ? lack(asked.after(), peer) : cut(batches, asked, peer));
   }
 
   /** Exactly what is wanted of the first few. It fails if the first lacks some of that. */

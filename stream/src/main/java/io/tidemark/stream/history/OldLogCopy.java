@@ -72,7 +72,10 @@ public final class OldLogCopy {
         .whenComplete((_, failure) -> {
           running = false;
           if (failure != null) {
-            LOG.debug("the log after position {} is not copied yet: {}", start, Failures.describe(failure));
+            LOG.debug(
+                "the log after position {} is not copied yet: {}",
+                start,
+                Failures.describe(failure));
           } else if (through == end && start <= after) {
             through = 0;
             LOG.info("this origin has copied all of the retained log");

@@ -74,7 +74,8 @@ final class ReadAhead {
   private List<Batch> measured(List<Batch> batches) {
     long bytes = Batches.weight(batches);
     long changes = batches.getLast().through() - batches.getFirst().after();
-    pieceBytes = Math.clamp(PIECE_BATCHES * bytes / batches.size(), PIECE_BYTES, LARGEST_PIECE_BYTES);
+    pieceBytes =
+        Math.clamp(PIECE_BATCHES * bytes / batches.size(), PIECE_BYTES, LARGEST_PIECE_BYTES);
     pieceChanges = Math.max(1, changes * pieceBytes / bytes);
     return batches;
   }
@@ -106,7 +107,9 @@ final class ReadAhead {
           .thenCompose(_ -> {
             List<Batch> ready = readyAfter(after);
             return ready.isEmpty()
-                ? history.read(after, Math.min(through, after + pieceChanges)).thenApply(ReadAhead.this::measured)
+                ? history
+                    .read(after, Math.min(through, after + pieceChanges))
+                    .thenApply(ReadAhead.this::measured)
                 : completedFuture(ready);
           });
     }
@@ -152,7 +155,8 @@ final class ReadAhead {
       long after = askedThrough;
       askedThrough = Math.min(gapThrough, after + pieceChanges);
       peer.asked++;
-      var piece = new Piece(after, askedThrough, fetch(node, peer, after, askedThrough, new ArrayList<>()));
+      var piece =
+          new Piece(after, askedThrough, fetch(node, peer, after, askedThrough, new ArrayList<>()));
       pieces.add(piece);
       piece.batches.thenRun(() -> {
         peer.asked--;
@@ -171,7 +175,8 @@ final class ReadAhead {
             if (reply == null || !reply.from().equals(node)) {
               failed.add(node);
             }
-            if (reply == null || !(reply.answer() instanceof HistoryResponse.Log(List<Batch> more))) {
+            if (reply == null
+                || !(reply.answer() instanceof HistoryResponse.Log(List<Batch> more))) {
               peer.window = 1;
               return completedFuture(got);
             }

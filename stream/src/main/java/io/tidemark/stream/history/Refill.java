@@ -1,9 +1,9 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.stream.StreamSettings;
-import io.tidemark.core.io.Clock;
-import io.tidemark.core.Role;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Role;
+import io.tidemark.core.io.Clock;
+import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Stretches;
@@ -80,7 +80,8 @@ public final class Refill {
     }
   }
 
-  private void step(long after, long through, ReadAhead.Reader reader, CompletableFuture<Void> done) {
+  private void step(
+      long after, long through, ReadAhead.Reader reader, CompletableFuture<Void> done) {
     Stretches.Stretch gap = log.held().firstGap(Math.max(after, history.logAfter()), through);
     if (gap == null) {
       done.complete(null);

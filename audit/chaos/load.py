@@ -109,6 +109,7 @@ def _start(fleet: Fleet) -> "subprocess.Popen[bytes]":
         port = FIRST_PORT + 200 + 2 * i
         words = ["--dir", folder / f"crowd/{i}", "--name", f"c{i}", "--origin", fleet.urls()]
         words += ["--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 1}"]
+        words += ["--table", ["default", "default:0/2", "default:1/2", "default:1/4"][i % 4]]
         env, nowhere = run.env | {"TIDEMARK_JAVA_OPTS": SMALL_JVM}, subprocess.DEVNULL
         run.spawn([run.tidemark(), "subscriber", *words], stdout=nowhere, stderr=nowhere, env=env)
         time.sleep(0.3)

@@ -41,6 +41,7 @@ class Options:
     feed: int = 1  # Whether the sources of `ids` are a continuous feed.
     bloat: int = 0  # MiB that one table grows by from time to time.
     bloated: str = "default"
+    huge: float = 0.0012  # The share of writes with thousands of changes. At 0.05, rollbacks come late.
     lazy: float = 1  # Multiplies the clients' pauses.
     quiet: int = 0  # Makes silences likelier.
 

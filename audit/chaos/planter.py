@@ -64,12 +64,14 @@ class Planter:
         e, key = next((e, key) for e, key in rows if key.startswith(letter) and other(e, key) != e["rows"][key])
         e["rows"][key] = other(e, key)
 
-    def unerased(self, e: Event, key: str) -> Any:
-        build = self.h.sources(e["version"]).get(key)
-        erasures = [c["position"] for c in self.h.by_key.get(key, []) if c["op"] == "erase"]
-        if build and e["rows"][key] is None and min(erasures, default=inf) <= build["at"]:
-            return build["rows"][key]
-        return e["rows"][key]
+    def bring_back_erased(self) -> None:
+        h, e = self.h, self.pick("read", via="attached-c", node="s3")
+        for key, build in h.sources(e["version"]).items():
+            erased = any(c["op"] == "erase" and c["position"] <= build["at"] for c in h.by_key.get(key, []))
+            if erased and build["rows"][key] not in h.shows(e["version"], e["position"], e["time"], key):
+                e["rows"][key] = build["rows"][key]
+                return
+        raise IndexError
 
     def in_log(self, key: str, spoil: Callable[[Change], object]) -> None:
         changes = [change for e in self.events["log"] for change in e["lines"] if change["key"] == key]

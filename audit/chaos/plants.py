@@ -49,7 +49,7 @@ PLANTS: dict[str, dict[str, Plant]] = {
         "a row of the version before": lambda p: p.in_row(
             "http", lambda e, key: p.h.shows(1, e["position"], e["time"], key)[0]
         ),
-        "an erased row that a build brought back": lambda p: p.in_row("attached-c", p.unerased, "e"),
+        "an erased row that a build brought back": Planter.bring_back_erased,
         "a kept change that a whole build dropped": lambda p: p.drop_kept(0),
         "the same for the newest, by a build that reports the base before it": lambda p: p.drop_kept(-1, True),
         "a kept deletion that left an empty row": Planter.empty_deleted,

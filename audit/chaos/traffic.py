@@ -72,7 +72,7 @@ class Traffic:
     def write(self, write_id: str, small: bool = False) -> list[Change]:
         dice = self.dice
         changes = [mark(write_id), {"op": "increment", "key": "total", "name": "n", "by": 1}]
-        huge = dice.random() < 0.0012 and not small
+        huge = dice.random() < self.run.options.huge and not small
         for _ in range(dice.choice([1500, 1500, 12000] if huge else [0, 1, 3, 8, 20])):
             key = self.key()
             changes.append(self._wide_change() if dice.random() < 0.002 else self._operation(key) | {"key": key})

@@ -121,7 +121,7 @@ public final class Replay {
   /**
    * Links about {@code budget} rows of a task that is done, and tells whether there was one.
    *
-   * @throws TableFullException if they do not fit. The stage must then be abandoned
+   * @throws TableFullException if they do not fit. It may be called again, as may {@link #finish}
    */
   public boolean work(int budget) {
     for (Share share : shares) {
@@ -174,11 +174,12 @@ public final class Replay {
       if (left <= 0) {
         return false;
       }
-      var next = horizons.pollFirstEntry();
+      var next = horizons.firstEntry();
       left -= 1 + shards[next.getKey()].rows;
       var sweep = Change.sweepShards(next.getKey(), next.getKey() + 1).at(next.getValue());
       stage.replayAhead(
           RowChanges.group(Sweep.expand(List.of(sweep), shards, shards), table.groups()));
+      horizons.remove(next.getKey());
     }
     close();
     stage.onReplayed(through);

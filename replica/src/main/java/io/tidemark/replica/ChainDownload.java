@@ -62,6 +62,11 @@ final class ChainDownload {
     return ImageNames.areIn(manifests.resultNow().get(number));
   }
 
+  /** Whether a link holds whole shards, and is no delta. The manifests must have come. */
+  boolean isSnapshot(int number) {
+    return Objects.requireNonNull(manifests.resultNow().get(number).table()).base() == 0;
+  }
+
   /** The names of a link that is an image, which only this node's disk has. */
   CompletableFuture<byte[]> namesOf(int number) {
     Download names =

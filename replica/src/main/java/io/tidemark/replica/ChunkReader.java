@@ -6,6 +6,7 @@ import io.tidemark.core.PackedChunk;
 import io.tidemark.store.ImageChunk;
 import io.tidemark.store.ImageNames;
 import io.tidemark.store.Prepared;
+import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Table;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,8 +20,11 @@ interface ChunkReader {
     Table table = parts.table();
     Groups groups = download.groups();
     if (!download.isImage(link)) {
-      return CompletableFuture.completedFuture(
-          (chunk, entries, rows) -> table.prepare(PackedChunk.open(chunk, entries), rows, groups));
+      boolean snapshot = download.isSnapshot(link);
+      return CompletableFuture.completedFuture((chunk, entries, rows) -> {
+        PreparedChunk prepared = table.prepare(PackedChunk.open(chunk, entries), rows, groups);
+        return snapshot ? table.plan(prepared) : prepared;
+      });
     }
     return download
         .namesOf(link)
@@ -33,7 +37,8 @@ interface ChunkReader {
     return table.adopt(names)
         ? (chunk, entries, _) -> new ImageChunk(chunk, entries)
         : (chunk, entries, rows) ->
-            table.prepare(
-                PackedChunk.of(new ImageChunk(chunk, entries).spell(names)), rows, groups);
+            table.plan(
+                table.prepare(
+                    PackedChunk.of(new ImageChunk(chunk, entries).spell(names)), rows, groups));
   }
 }

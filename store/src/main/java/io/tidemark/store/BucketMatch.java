@@ -22,25 +22,24 @@ record BucketMatch(BitSet equal, List<byte[]> lacking) {
   private static final int TELLING_ROWS = 64;
 
   /** Null if too many rows differ, or the buckets are damaged. */
-  static @Nullable BucketMatch of(Shard served, List<PreparedChunk.Entry> entries, byte[] rows) {
+  static @Nullable BucketMatch of(
+      Shard served, long buckets, List<PreparedChunk.Entry> entries, byte[] rows) {
     try {
-      return served.buckets() == Buckets.NONE || served.refusesReads()
+      return buckets == Buckets.NONE || served.refusesReads()
           ? null
-          : compare(served, entries, rows);
+          : compare(served.number, buckets, entries, rows);
     } catch (DivergedException e) {
       return null;
     }
   }
 
   private static @Nullable BucketMatch compare(
-      Shard served, List<PreparedChunk.Entry> entries, byte[] rows) {
+      int shard, long buckets, List<PreparedChunk.Entry> entries, byte[] rows) {
     var equal = new BitSet();
     var slots = new long[entries.size()];
     for (int i = 0; i < slots.length; i++) {
       PreparedChunk.Entry entry = entries.get(i);
-      slots[i] =
-          Buckets.find(
-              served.buckets(), entry.keyHash(), rows, entry.keyOffset(), entry.keyLength());
+      slots[i] = Buckets.find(buckets, entry.keyHash(), rows, entry.keyOffset(), entry.keyLength());
       equal.set(
           i, slots[i] != 0 && entry.small() && entry.hasBytesOf(Slot.address(slots[i]), rows));
       if (i == TELLING_ROWS && equal.isEmpty()) {
@@ -53,8 +52,8 @@ record BucketMatch(BitSet equal, List<byte[]> lacking) {
     }
     var lacking = new ArrayList<byte[]>();
     Buckets.forEach(
-        served.buckets(),
-        served.number,
+        buckets,
+        shard,
         slot -> {
           if (Arrays.binarySearch(slots, slot) < 0) {
             long row = Block.body(Slot.address(slot));

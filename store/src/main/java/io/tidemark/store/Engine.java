@@ -25,6 +25,8 @@ final class Engine {
    */
   private static final int SLACK_BYTES = 64 << 10;
 
+  private static final int UNCHECKED_BYTES = 16 << 10;
+
   private static final int GARBAGE_SHARE = 16;
   private static final int MIN_GARBAGE_BYTES = 4 << 20;
 
@@ -114,6 +116,7 @@ final class Engine {
 
   private Runnable unlock = () -> {};
   private long fileBytes;
+  private long uncheckedBytes;
 
   Engine(TableSettings settings, Clock clock) {
     this(settings, clock, null, new PrivateSlabs());
@@ -278,6 +281,12 @@ final class Engine {
 
   void requireRoomToStage(long bytes) {
     int block = Math.toIntExact(Block.HEADER_BYTES + bytes);
+    // A free cell that is resident takes nothing more, so the cap is asked only now and then.
+    uncheckedBytes += block;
+    if (uncheckedBytes < UNCHECKED_BYTES && allocator.growthFor(block) == 0) {
+      return;
+    }
+    uncheckedBytes = 0;
     // A row in pages opens no slab of its whole size, so rows that once fitted ask for none.
     requireRoomToStage(
         () -> stageRestores && sharing != null ? 0 : Math.max(bytes, allocator.growthFor(block)));

@@ -4,11 +4,11 @@ import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +32,9 @@ final class Filling implements Placing {
 
   /** The entries of the shard at hand that are in its buckets. */
   private final BitSet packed = new BitSet();
+
+  /** That of the shard at hand, if this is a snapshot's chunk. */
+  private @Nullable ShardPlan plan;
 
   Filling(
       Engine engine,
@@ -69,17 +72,16 @@ final class Filling implements Placing {
       if (next == 0 && !(delta && part.entries.isEmpty())) {
         packed.clear();
         fork(part);
-        left -= 1 + staged[number].slots / 256 + packed.cardinality() / 8;
+        left -= 1 + staged[number].slots / 256 + packed.cardinality() / 32;
       }
-      while (next < part.entries.size()) {
-        if (delta && next % Lookahead.SHARE == 0) {
+      while ((next = packed.nextClearBit(next)) < part.entries.size()) {
+        if (plan != null && next % Lookahead.SHARE == 0) {
+          plan.readAhead(next);
+        } else if (delta && next % Lookahead.SHARE == 0) {
           prefetch(
               part.entries.subList(next, Math.min(next + Lookahead.SHARE, part.entries.size())));
         }
         PreparedChunk.Entry entry = part.entries.get(next++);
-        if (packed.get(next - 1)) {
-          continue;
-        }
         if (delta) {
           overlay(entry);
         } else {
@@ -122,14 +124,17 @@ final class Filling implements Placing {
     } else {
       staged[number] = engine.shards.emptyTwin(served[number]);
       replaced.set(number);
-      BucketMatch match = BucketMatch.of(served[number], part.entries, bytes);
-      if (match == null) {
-        packSmallRows(part);
-      } else {
+      ShardPlan planned = planFor(part);
+      plan = planned;
+      packed.or(planned.inBuckets);
+      if (planned.match != null) {
         staged[number].buckets(served[number].buckets());
-        packed.or(match.equal());
+      } else if (planned.hasOwnBuckets()) {
+        engine.drafting.allOrNone(
+            engine::requireRoomToReplay,
+            () -> staged[number].buckets(planned.writeBuckets(engine.shards)));
       }
-      List<byte[]> lacking = match == null ? List.of() : match.lacking();
+      List<byte[]> lacking = planned.match == null ? List.of() : planned.match.lacking();
       int indexed = part.entries.size() - packed.cardinality() + lacking.size();
       // Rows that equal the served ones ask for no room, but their index takes some.
       if (indexed > 0) {
@@ -141,34 +146,19 @@ final class Filling implements Placing {
     staged[number].count(part.totals);
   }
 
+  private ShardPlan planFor(PreparedChunk.Part part) {
+    ShardPlan ready = part.plan;
+    return ready != null && ready.holdsFor(served[number])
+        ? ready
+        : new ShardPlan(prepared, served, number, engine.reclaimer.step() - 1, engine.dictionary);
+  }
+
   private void hide(byte[] key) {
     byte[] row = new Encoder().bytes(key).toBytes();
     engine.requireRoomToStage(row.length);
     long keyHash = Shards.hash(key, 0, key.length);
     engine.shards.link(
         staged[number], 0, engine.shards.newImage(keyHash, 0, false, row, 0, row.length));
-  }
-
-  /** Puts them straight into buckets if they are most of the shard's. */
-  private void packSmallRows(PreparedChunk.Part part) {
-    if (!BucketPacker.worthwhile(part.smallRows, part.entries.size())) {
-      return;
-    }
-    var packer = new BucketPacker(part.smallRows);
-    for (PreparedChunk.Entry entry : part.entries) {
-      if (entry.small()) {
-        packer.add(entry.keyHash(), bytes, entry.rowOffset(), entry.rowLength());
-      }
-    }
-    if (!packer.sort()) {
-      return;
-    }
-    engine.drafting.allOrNone(
-        engine::requireRoomToReplay,
-        () -> staged[number].buckets(packer.write(engine.shards, number)));
-    for (int i = 0; i < part.entries.size(); i++) {
-      packed.set(i, part.entries.get(i).small());
-    }
   }
 
   private void replace(PreparedChunk.Part part, PreparedChunk.Entry entry) {
@@ -178,41 +168,8 @@ final class Filling implements Placing {
       boolean hides = Slot.inline(found) && staged[number].buckets() == served[number].buckets();
       Decoder.require(found == 0 || hides, "a key is staged twice");
     }
-    long equal = served[number].slots == 0 ? 0 : equalServedRow(entry);
+    long equal = Objects.requireNonNull(plan).equalRow(next - 1, entry, bytes, engine.shards);
     engine.shards.link(staged[number], 0, equal == 0 ? newImage(entry, 0) : equal);
-  }
-
-  private long equalServedRow(PreparedChunk.Entry entry) {
-    try {
-      long slot = entry.findIn(served[number], bytes);
-      return Slot.live(Slot.indexed(slot))
-              && equal(entry, slot)
-              && engine.shards.genuine(slot, number)
-          ? slot
-          : 0;
-    } catch (DivergedException | MalformedException e) {
-      return 0;
-    }
-  }
-
-  /** Equal rows have equal bytes, unless they are in pages, were patched or spell out a name. */
-  private boolean equal(PreparedChunk.Entry entry, long slot) {
-    long image = Slot.address(slot);
-    if (entry.hasBytesOf(image, bytes)) {
-      return true;
-    }
-    return (Pages.paged(image)
-            || (Block.word(Block.tags(image)) & RowLayout.PATCHED) != 0
-            || patched(entry)
-            || TagFinder.spellsNames(Block.tags(image), Block.end(image)))
-        && ImageReader.canonicalBytes(image) == entry.totals().rowBytes()
-        && engine.rows.totalsOf(slot).equals(entry.totals());
-  }
-
-  private boolean patched(PreparedChunk.Entry entry) {
-    int tags = entry.keyOffset() + entry.keyLength();
-    return tags + Long.BYTES <= entry.rowOffset() + entry.rowLength()
-        && (RowLayout.word(bytes, tags) & RowLayout.PATCHED) != 0;
   }
 
   private void overlay(PreparedChunk.Entry entry) {

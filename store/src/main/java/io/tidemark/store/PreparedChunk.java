@@ -12,6 +12,7 @@ import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A chunk with its rows hashed, and packed for one table. Any thread may {@linkplain Table#prepare
@@ -52,6 +53,9 @@ public final class PreparedChunk implements Prepared {
 
     /** If so, the writer need not look for a key that is there twice. */
     boolean hashesDiffer;
+
+    /** Null unless it has been {@linkplain Table#plan planned}. */
+    @Nullable ShardPlan plan;
   }
 
   final int firstShard;
@@ -150,6 +154,10 @@ public final class PreparedChunk implements Prepared {
   /** Scales a size from this chunk's shards to a table's. */
   long forAllShards(long bytes) {
     return bytes * held.shareOf(Shards.COUNT) / Math.max(1, endShard - firstShard);
+  }
+
+  void forgetPlans() {
+    parts.forEach(part -> part.plan = null);
   }
 
   Part part(int shard) {

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A keyed table off the heap, which one thread writes and any number read without locks.
  *
- * <p>{@link #newView}, {@link #prepare} and {@link #prepareMemory} are safe on any thread;
- * everything else belongs to the writer. A table gets its rows from a {@link Stage}. The writer
- * must call {@link #work} now and then, also when idle.
+ * <p>{@link #newView}, {@link #prepare}, {@link #plan} and {@link #prepareMemory} are safe on any
+ * thread; everything else belongs to the writer. A table gets its rows from a {@link Stage}. The
+ * writer must call {@link #work} now and then, also when idle.
  *
  * <p>If a change fails part-way, the table is <em>torn</em>: views go on showing the last whole
  * state, and it takes no more changes.
@@ -42,7 +42,11 @@ public final class Table implements AutoCloseable {
   private final Shrinking shrinking = new Shrinking();
   private final Steps steps = new Steps();
   private final Taps taps;
-  private Shard[] shards = new Shard[Shards.COUNT];
+
+  /** The empty ones that it has until it is loaded. */
+  private final Shard[] firstShards = new Shard[Shards.COUNT];
+
+  private Shard[] shards = firstShards;
   private @Nullable AtomicLongArray directory;
   private Totals totals = Totals.NONE;
   private Totals publishedTotals = Totals.NONE;
@@ -111,6 +115,43 @@ public final class Table implements AutoCloseable {
   /** As {@link #prepare(PackedChunk, Encoder)}, for a chunk that was never packed. */
   public PreparedChunk prepare(RowChunk chunk) {
     return prepare(PackedChunk.of(chunk), new Encoder(chunk.length() / 2));
+  }
+
+  /**
+   * Works out how a snapshot's chunk is to lie beside the served rows, which the writer would
+   * otherwise have to. Safe on any thread.
+   *
+   * @throws MalformedException if it holds a key twice
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public PreparedChunk plan(PreparedChunk chunk) {
+    State state = published.current;
+    if (state == null) {
+      plan(chunk, firstShards, 0);
+      return chunk;
+    }
+    long[] pin = engine.pins.pinAnywhere(state.step());
+    try {
+      // As for a view: the writer publishes and then looks for pins.
+      if (published.current != state) {
+        return plan(chunk);
+      }
+      plan(chunk, state.shards(), state.step());
+      if (!engine.pins.stillValid(state.step())) {
+        chunk.forgetPlans();
+      }
+      return chunk;
+    } finally {
+      Pins.unpin(pin, state.step());
+    }
+  }
+
+  private void plan(PreparedChunk chunk, Shard[] served, long step) {
+    for (int shard = chunk.firstShard; shard < chunk.endShard; shard++) {
+      if (!chunk.part(shard).entries.isEmpty()) {
+        chunk.part(shard).plan = new ShardPlan(chunk, served, shard, step, engine.dictionary);
+      }
+    }
   }
 
   /**

@@ -116,7 +116,12 @@ class TableModelTest {
       Pass pass =
           at < table.position() && random.nextBoolean() ? passTo(table.position(), stage) : null;
       for (int[] range : ranges()) {
-        stage.startReplacing(prepare(target.snapshot(range[0], range[1])));
+        PreparedChunk chunk = prepare(target.snapshot(range[0], range[1]));
+        if (random.nextBoolean()) {
+          table.plan(chunk);
+          carryOn(true);
+        }
+        stage.startReplacing(chunk);
         for (int steps = pass == null ? 0 : random.nextInt(8); steps > 0; steps--) {
           pass.step();
           stage.fill(random.nextInt(1, 20));

@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * The names that one chunk's rows use, which it carries ahead of them. They are numbered in sorted
- * order, so that each need only say how it differs from the one before.
+ * order, so that each need only say how it differs from the one before. It can go on to another chunk,
+ * and then knows the order of most; no list has a name that its own rows lack.
  */
 final class ChunkNames {
   private static final int MAX_TEXT_BYTES = 32 << 20;
@@ -30,16 +31,30 @@ final class ChunkNames {
 
   private int used;
 
-  /** How many tags have each id, apart from those in {@link #uses}. */
+  /** How many of the chunk's tags have each id. */
   private int[] counts = {};
 
   /** Each id's place in the list that was written. */
   private int[] ranks = {};
 
+  /** The first so many ids, in the order of their names. */
+  private int[] sorted = {};
+
+  /** How many names the last list had. */
+  private int listed;
+
   /** For a chunk of about this size. */
   ChunkNames(int bytes) {
     seen = new NameTable(Math.min(bytes / 64, 1 << 15), Math.min(bytes / 4, 1 << 19));
     uses = new int[bytes / 20 + BATCH];
+  }
+
+  /** Starts on the next chunk; or returns false, if few of its names are likely to come again. */
+  boolean startAnother() {
+    used = 0;
+    Arrays.fill(counts, 0);
+    return seen.size() <= Math.min(16 * listed, NameTable.MAX_ID / 4)
+        && seen.textBytes() < MAX_TEXT_BYTES / 4;
   }
 
   /** Notes the names in a range of canonical tags. */
@@ -55,19 +70,23 @@ final class ChunkNames {
         uses = Arrays.copyOf(uses, 2 * uses.length);
       }
       for (int i = 0; i < count; i++) {
-        uses[used++] = idOf(tag.array(), offsets[i], lengths[i], hashes[i]);
+        uses[used] = idOf(tag.array(), offsets[i], lengths[i], hashes[i]);
+ count(uses[used++], 1);
       }
     }
   }
 
-  /** Notes a name that so many tags have, and returns its id by first sight, or 0. */
-  int collect(byte[] name, int offset, int length, int tags) {
-    int id = idOf(name, offset, length, NameTable.hash(name, offset, length));
+  /** A name's id by first sight, or 0. It is listed only if it is counted. */
+  int idOf(byte[] name, int offset, int length) {
+    return idOf(name, offset, length, NameTable.hash(name, offset, length));
+  }
+
+  /** Notes that so many more tags have an id. */
+  void count(int id, int tags) {
     if (id >= counts.length) {
       counts = Arrays.copyOf(counts, 2 * seen.capacity());
     }
     counts[id] += tags;
-    return id;
   }
 
   /** Once the list is written, the id that it gives to one by first sight. */
@@ -99,19 +118,17 @@ final class ChunkNames {
    * (Chao's estimate), and those seen once are the ones at risk.
    */
   int spelledBytes() {
-    int[] counts = Arrays.copyOf(this.counts, seen.size() + 1);
-    for (int i = 0; i < used; i++) {
-      counts[uses[i]]++;
-    }
-    double once = 0;
+    double all = 0;
+double once = 0;
     double twice = 0;
     long onceBytes = 0;
-    for (int id = 1; id < counts.length; id++) {
-      once += counts[id] == 1 ? 1 : 0;
+    for (int id = 1; id < Math.min(counts.length, seen.size() + 1); id++) {
+ all += counts[id] > 0 ? 1 : 0;
+ once += counts[id] == 1 ? 1 : 0;
       twice += counts[id] == 2 ? 1 : 0;
       onceBytes += counts[id] == 1 ? seen.length(id) + 1 : 0;
     }
-    double names = seen.size() + once * once / (2 * (twice + 1));
+    double names = all + once * once / (2 * (twice + 1));
     return (int) (onceBytes * names / (names + NameTable.MAX_ID / 2.0));
   }
 
@@ -119,18 +136,20 @@ final class ChunkNames {
    * Writes the list, and returns the ids for the collected tags, to be asked for in their order.
    */
   RowPacker.Ids write(Encoder out) {
-    var order = new long[seen.size()];
-    Arrays.setAll(order, i -> i + 1);
-    sort(order, 0, order.length, 0);
-    ranks = new int[order.length + 1];
-    var kept = new Encoder(order.length);
-    var added = new Encoder(order.length);
+    sortNew();
+    ranks = new int[sorted.length + 1];
+    var kept = new Encoder(sorted.length);
+    var added = new Encoder(sorted.length);
     var text = new Encoder(seen.textBytes());
     int before = 0;
     int beforeEnd = 0;
-    for (int i = 0; i < order.length; i++) {
-      int id = (int) order[i] & NameTable.MAX_ID;
-      ranks[id] = i + 1;
+    int textBytes = 1;
+    listed = 0;
+    for (int id : sorted) {
+      if (id >= counts.length || counts[id] == 0) {
+        continue;
+      }
+      ranks[id] = ++listed;
       int start = seen.start(id);
       int end = start + seen.length(id);
       int same = Math.max(0, Arrays.mismatch(seen.text, before, beforeEnd, seen.text, start, end));
@@ -139,14 +158,41 @@ final class ChunkNames {
       text.raw(seen.text, start + same, end - start - same);
       before = start;
       beforeEnd = end;
-    }
-    out.varint(order.length).varint(seen.textBytes());
+ textBytes += end - seen.offsets[id];
+ }
+ out.varint(listed).varint(textBytes);
     // Apart, each part gets a code of its own.
     Compression.pack(kept.array(), kept.length(), out);
     Compression.pack(added.array(), added.length(), out);
     Compression.pack(text.array(), text.length(), out);
     used = 0;
     return (_, _, _) -> ranks[uses[used++]];
+  }
+
+  /** Sorts the names that have come since the last list, and merges them with the others. */
+  private void sortNew() {
+    int[] old = sorted;
+    var order = new long[seen.size() - old.length];
+    Arrays.setAll(order, i -> old.length + i + 1);
+    sort(order, 0, order.length, 0);
+    sorted = order.length == 0 ? old : new int[seen.size()];
+    int copied = 0;
+    for (int i = 0; i < order.length; i++) {
+      int id = (int) order[i] & NameTable.MAX_ID;
+      int low = copied;
+      for (int high = old.length; low < high; ) {
+        int middle = (low + high) >>> 1;
+        if (seen.compare(old[middle], id) < 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      System.arraycopy(old, copied, sorted, copied + i, low - copied);
+      sorted[low + i] = id;
+      copied = low;
+    }
+    System.arraycopy(old, copied, sorted, copied + order.length, old.length - copied);
   }
 
   /** Sorts by a few bytes at a time. Names that differ only in trailing zeros may stay unsorted. */

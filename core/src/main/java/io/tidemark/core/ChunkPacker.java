@@ -1,10 +1,14 @@
 package io.tidemark.core;
 
+import java.util.function.Supplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a {@link PackedChunk}. */
-final class ChunkPacker {
+/**
+ * Writes {@link PackedChunk}s. A table's chunks are random samples of it, so what one has shown
+ * saves work on the next. Belongs to one thread.
+ */
+public final class ChunkPacker {
   /** This much is compressed to see whether canonical rows stand a chance. */
   private static final int SAMPLE_BYTES = 96 << 10;
 
@@ -24,18 +28,36 @@ final class ChunkPacker {
     }
   }
 
-  private ChunkPacker() {}
+  /** Once compact rows have won, so many more chunks take them untried. */
+  private static final int UNTRIED = 15;
 
-  static byte[] pack(RowChunk chunk) {
+  private final HeldRowsPacker rows = new HeldRowsPacker();
+  private final ThriftyCompression entries = new ThriftyCompression();
+ private int untried;
+
+  /** The same chunk, whose {@link UnpackedChunk#pack} uses this. */
+  public UnpackedChunk packing(HeldChunk chunk) {
+    record Packing(int firstShard, int endShard, int length, Supplier<byte[]> packer)
+        implements UnpackedChunk {
+      @Override
+      public byte[] pack() {
+        return packer.get();
+      }
+    }
+    int length = chunk.length();
+    return new Packing(chunk.firstShard(), chunk.endShard(), length, () -> pack(chunk));
+  }
+
+  byte[] pack(RowChunk chunk) {
     return pack(chunk, compact(chunk), _ -> chunk.entries());
   }
 
-  static byte[] pack(HeldChunk chunk) {
-    return pack(chunk, new HeldRowsPacker().compact(chunk), bytes -> chunk.entries(bytes).array());
+  byte[] pack(HeldChunk chunk) {
+    return pack(chunk, rows.compact(chunk), bytes -> chunk.entries(bytes).array());
   }
 
   /** {@code canonical} gives at least so much of the entries with canonical rows. */
-  private static byte[] pack(
+  private byte[] pack(
       UnpackedChunk chunk, @Nullable Compact compact, IntFunction<byte[]> canonical) {
     int length = chunk.length();
     int compactBytes = compact == null ? length : compact.tableBytes;
@@ -46,8 +68,13 @@ final class ChunkPacker {
     if (compact != null) {
       out.bool(true).raw(compact.names.array(), 0, compact.names.length());
       Compression.pack(compact.keys.array(), compact.keys.length(), out);
-      Compression.pack(compact.entries.array(), compact.entries.length(), out);
+      entries.pack(compact.entries.array(), compact.entries.length(), out);
       packed = out.toBytes();
+if (untried > 0) {
+        untried--;
+        return packed;
+      }
+      untried = UNTRIED;
       if (length > 2 * SAMPLE_BYTES) {
         Compression.pack(canonical.apply(SAMPLE_BYTES), SAMPLE_BYTES, out.length(lead));
         if (packed.length < 0.7 * out.length() / SAMPLE_BYTES * length) {
@@ -56,7 +83,11 @@ final class ChunkPacker {
       }
     }
     Compression.pack(canonical.apply(length), length, out.length(lead).bool(false));
-    return packed != null && packed.length < out.length() ? packed : out.toBytes();
+    if (packed != null && packed.length < out.length()) {
+ return packed;
+ }
+ untried = 0;
+ return out.toBytes();
   }
 
   static int compactBytes(RowChunk chunk) {

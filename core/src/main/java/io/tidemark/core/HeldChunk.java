@@ -21,7 +21,7 @@ public record HeldChunk(int firstShard, int endShard, List<HeldRow> rows) implem
 
   @Override
   public byte[] pack() {
-    return ChunkPacker.pack(this);
+    return new ChunkPacker().pack(this);
   }
 
   public RowChunk spell() {

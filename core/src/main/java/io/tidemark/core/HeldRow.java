@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import java.util.List;
 import static io.tidemark.core.Decoder.require;
 
 import java.util.Arrays;
@@ -112,6 +113,24 @@ public final class HeldRow {
     return known;
   }
 
+  /**
+   * The row after some changes, still packed under its names. Null if it is not packed, or a change
+   * goes amiss or needs the whole of its text: a {@link RowEditor} takes those.
+   */
+  public @Nullable HeldRow spliced(List<Change> changes, RowSplicer splicer, Encoder scratch) {
+    NameTable table = names;
+    if (table == null || changes.stream().anyMatch(Change::sweeps)) {
+      return null;
+    }
+    RowPacker.Ids ids = (name, at, size) -> table.find(name, at, size, NameTable.hash(name, at, size));
+    if (!splicer.splice(tags, from, end, changes, table, ids, scratch.length(0))
+        || splicer.anomalies() > 0) {
+      return null;
+    }
+    byte[] packed = Arrays.copyOf(scratch.array(), scratch.length() + RowLayout.SLACK_BYTES);
+    return new HeldRow(keys, key, keyLength, packed, 0, scratch.length(), table);
+  }
+
   /** Appends the canonical row. */
   public Encoder spell(Encoder out) {
     return spellTags(out.bytes(keys, key, keyLength), null);
@@ -134,8 +153,10 @@ public final class HeldRow {
   public Encoder spellChecked(Encoder out, TagList scratch) {
     scratch.clear();
     int start = out.bytes(keys, key, keyLength).length();
-    spellTags(out, scratch);
+    // Only a number with a deadline must be held against its text.
+    spellTags(out, mayExpire() ? scratch : null);
     Tags.check(out.array(), start, out.length() - start);
+    require(mayExpire() || UNPACKERS.get().numbersAreBelow(TOO_LARGE), "a number is too long");
     for (int tag = 0; tag < scratch.count; tag++) {
       long number = scratch.numbers[tag];
       if (TimedNumbers.isTimed(number)) {

@@ -1,22 +1,28 @@
 package io.tidemark.core;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives one chunk's {@linkplain HeldRow held rows} the chunk's own ids. A packed row keeps its
- * values as they are, and each of its table's names is looked up once, not once a tag.
+ * Gives each chunk's {@linkplain HeldRow held rows} the chunk's own ids. A packed row keeps its
+ * values as they are, and each of its table's names is looked up once, for all chunks.
  */
 final class HeldRowsPacker {
   /** A table of names that some rows use. */
   private static final class Source {
-    /** For each of its ids: how many tags have it; then its id by first sight; then the chunk's. */
+    /** For each of its ids: how many tags have it; then the chunk's. */
     final int[] ids;
 
-    final RowRenamer renamer;
+    /** For each of its ids, that by first sight; or 0. */
+ final int[] seen;
 
-    Source(NameTable names) {
+ final RowRenamer renamer;
+ boolean used;
+
+ Source(NameTable names) {
+ seen = new int[names.capacity()];
       ids = new int[names.capacity()];
       renamer = new RowRenamer(names, ids);
     }
@@ -25,27 +31,31 @@ final class HeldRowsPacker {
   /** In the order of the rows, so that equal rows give equal chunks. */
   private final Map<NameTable, Source> sources = new LinkedHashMap<>();
 
-  private final RowPacker packer = new RowPacker();
+  private @Nullable ChunkNames known;
+ private final Encoder tags = new Encoder();
+ private final Encoder keys = new Encoder();
+ private final Encoder entries = new Encoder();
+ private final RowPacker packer = new RowPacker();
   private final TagCursor cursor = new TagCursor();
   private final int[] fields = new int[RowLayout.MAX_TAGS + 1];
 
-  /** Null if the entries get no smaller. */
+  /** Null if the entries get no smaller. They are valid until the next call. */
   ChunkPacker.@Nullable Compact compact(HeldChunk chunk) {
     int length = chunk.length();
-    var names = new ChunkNames(length);
+    ChunkNames names = startChunk(length);
     chunk.rows().forEach(row -> collect(row, names));
-    sources.forEach((table, source) -> collect(table, source.ids, names));
+    sources.values().removeIf(source -> !source.used);
+    sources.forEach((table, source) -> collect(table, source, names));
     int spelledBytes = names.spelledBytes();
     var list = new Encoder();
     RowPacker.Ids inTurn = names.write(list);
     for (Source source : sources.values()) {
       for (int id = 0; id < source.ids.length; id++) {
-        source.ids[id] = names.rank(source.ids[id]);
+        source.ids[id] = names.rank(source.seen[id]);
       }
     }
-    var tags = new Encoder();
-    var keys = new Encoder(length / 32);
-    var entries = new Encoder(length / 3);
+    keys.length(0).reserve(length / 32);
+ entries.length(0).reserve(length / 3);
     RowPacker.Ids byName = names::rank;
     for (HeldRow row : chunk.rows()) {
       if (row.names == null) {
@@ -62,8 +72,22 @@ final class HeldRowsPacker {
     return ChunkPacker.Compact.ifSmaller(length, list, keys, entries, spelledBytes);
   }
 
+  private ChunkNames startChunk(int length) {
+    if (known == null || !known.startAnother()) {
+      known = new ChunkNames(length);
+      sources.clear();
+    }
+    for (Source source : sources.values()) {
+      Arrays.fill(source.ids, 0);
+      source.used = false;
+    }
+    return known;
+  }
+
   private Source sourceOf(NameTable names) {
-    return sources.computeIfAbsent(names, Source::new);
+    Source source = sources.computeIfAbsent(names, Source::new);
+    source.used = true;
+    return source;
   }
 
   private void collect(HeldRow row, ChunkNames names) {
@@ -86,17 +110,19 @@ final class HeldRowsPacker {
     for (int at = row.end - RowLayout.escapeBytes(header), next; at < row.end; at = next) {
       next = at + PackedTags.nameBytes(row.tags, at);
       int name = at + (row.tags[at] >= 0 ? 1 : 2);
-      names.collect(row.tags, name, next - name, 1);
+      names.count(names.idOf(row.tags, name, next - name), 1);
     }
   }
 
-  private static void collect(NameTable table, int[] ids, ChunkNames names) {
-    ids[0] = 0;
-    for (int id = 1; id < ids.length; id++) {
-      if (ids[id] > 0) {
-        // A row's digest vouches for its names' hashes, and this for their text.
-        Decoder.require(table.spellsItsHash(id), "a name is damaged");
-        ids[id] = names.collect(table.text, table.start(id), table.length(id), ids[id]);
+  private static void collect(NameTable table, Source source, ChunkNames names) {
+    for (int id = 1; id < source.ids.length; id++) {
+      if (source.ids[id] > 0) {
+        if (source.seen[id] == 0) {
+          // A row's digest vouches for its names' hashes, and this for their text.
+          Decoder.require(table.spellsItsHash(id), "a name is damaged");
+          source.seen[id] = names.idOf(table.text, table.start(id), table.length(id));
+        }
+        names.count(source.seen[id], source.ids[id]);
       }
     }
   }

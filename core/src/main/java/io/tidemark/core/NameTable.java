@@ -142,6 +142,14 @@ public final class NameTable {
     return hashes[id];
   }
 
+  /** Compares the names of two ids, as unsigned bytes. */
+  int compare(int one, int other) {
+    int first = start(one);
+    int second = start(other);
+    return Arrays.compareUnsigned(
+        text, first, first + length(one), text, second, second + length(other));
+  }
+
   /** The array that {@link #start} points into. */
   public byte[] text() {
     return text;
@@ -181,7 +189,12 @@ public final class NameTable {
       return this;
     }
     return copy(
-        Math.max(id, offsets.length - 1), needed <= room ? room : needed / 2 * 3, this::has);
+        Math.max(id, offsets.length - 1), needed <= room ? room : needed / 2 * 3, finds(), this::has);
+  }
+
+  /** A copy that is {@linkplain #spellingOnly for spelling only}. */
+  public NameTable findingNothing() {
+    return copy(offsets.length - 1, text.length - RowLayout.SLACK_BYTES, false, this::has);
   }
 
   /** A copy with only some of the names, under the ids that they have. */
@@ -194,12 +207,12 @@ public final class NameTable {
         bytes += length(id) + 2;
       }
     }
-    return copy(lastId, bytes + bytes / 8, id -> has(id) && kept.test(id));
+    return copy(lastId, bytes + bytes / 8, finds(), id -> has(id) && kept.test(id));
   }
 
   /** Hashes are carried over, not computed, so that a rotted name still fails its check. */
-  private NameTable copy(int ids, int textBytes, IntPredicate kept) {
-    var copy = new NameTable(ids, textBytes, finds());
+  private NameTable copy(int ids, int textBytes, boolean finds, IntPredicate kept) {
+ var copy = new NameTable(ids, textBytes, finds);
     for (int id = 1; id < offsets.length; id++) {
       if (kept.test(id)
           && start(id) + length(id) <= text.length

@@ -186,18 +186,10 @@ final class NumberSplicer {
 
   private static int compare(int one, int other, NameTable names) {
     Decoder.require(names.has(one), "a row has a name that the dictionary lacks");
-    int first = names.start(one);
-    int second = names.start(other);
-    return Arrays.compareUnsigned(
-        names.text,
-        first,
-        first + names.length(one),
-        names.text,
-        second,
-        second + names.length(other));
-  }
+    return names.compare(one, other);
+ }
 
-  /** The canonical size of the tag with this value. */
+/** The canonical size of the tag with this value. */
   private int bytes(Touched named, long number) {
     return number == ABSENT
         ? 0

@@ -126,6 +126,18 @@ public final class Numerals {
     return end;
   }
 
+  /** What {@link #printValue} prints; 0 if {@link #parse} would not give the number back. */
+  static int printedBytes(long number) {
+    long size = Math.abs(number >> 4);
+    int scale = (int) number & 15;
+    if (size >= EIGHT_DIGITS * EIGHT_DIGITS || scale > MAX_SCALE) {
+      return 0;
+    }
+    int fewest = RowLayout.bits(size) * 1233 >>> 12;
+    int digits = fewest + (fewest < POWERS.length && size >= POWERS[fewest] ? 1 : 0);
+    return 1 + (int) (number >>> 63) + Math.max(digits, scale + 1) + Integer.signum(scale);
+  }
+
   /** Prints a number with {@code scale} of its digits after the point, and returns the end. */
   public static int print(long digits, int scale, byte[] out, int offset) {
     if (digits < 0) {

@@ -47,7 +47,7 @@ public record RowChunk(int firstShard, int endShard, byte[] entries, int length)
 
   @Override
   public byte[] pack() {
-    return ChunkPacker.pack(this);
+    return new ChunkPacker().pack(this);
   }
 
   /** What the entries take with compact rows, for a {@link Footprint}. */

@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import io.tidemark.core.TagEdits.Edit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.core.RowEditor.Outcome;
@@ -19,11 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowDraft {
   private static final byte[] NO_BYTES = {};
 
-  /** What takes the place of a range of the tags underneath. A removal has no value. */
-  private record Edit(int start, int end, @Nullable Value value) {}
-
   private TagIndex base;
-  private NavigableMap<byte[], Edit> edits = noEdits();
+  private TagEdits edits = new TagEdits();
   private int tagsBytes;
   private boolean exists;
 
@@ -51,10 +49,6 @@ public final class RowDraft {
   /** As {@link #of(byte[])}, for the start of an array. */
   public static RowDraft of(byte[] tags, int length) {
     return new RowDraft(tags, 0, length, true);
-  }
-
-  private static NavigableMap<byte[], Edit> noEdits() {
-    return new TreeMap<>(Arrays::compareUnsigned);
   }
 
   /**
@@ -98,10 +92,10 @@ public final class RowDraft {
     int before = tagsBytes;
     if (earliestEdited <= time) {
       earliestEdited = Deadlines.NEVER;
-      for (var entry : edits.entrySet()) {
-        Value value = entry.getValue().value;
+      for (Edit edit : edits.all()) {
+ TagValue value = edit.value;
         if (value != null && value.deadline <= time) {
-          set(entry.getKey(), entry.getValue(), null, undo);
+          set(edit, null, undo);
         } else if (value != null) {
           earliestEdited = Math.min(earliestEdited, value.deadline);
         }
@@ -111,8 +105,8 @@ public final class RowDraft {
       sweptTo = time;
       for (var tag = new TagCursor().reset(base.array, base.from, base.to - base.from);
           tag.next(); ) {
-        if (tag.deadline() <= time && !edits.containsKey(tag.name())) {
-          set(tag.name(), unedited(tag), null, undo);
+        if (tag.deadline() <= time && edits.get(tag, TagEdits.hash(tag)) == null) {
+ set(edits.add(unedited(tag.name(), TagEdits.hash(tag), tag)), null, undo);
         }
       }
     }
@@ -121,7 +115,7 @@ public final class RowDraft {
 
   private Runnable restorer() {
     TagIndex oldBase = base;
-    NavigableMap<byte[], Edit> oldEdits = edits;
+    TagEdits oldEdits = edits;
     int oldBytes = tagsBytes;
     boolean existed = exists;
     long oldSweptTo = sweptTo;
@@ -138,61 +132,66 @@ public final class RowDraft {
 
   private void replace(byte[] tags) {
     base = new TagIndex(tags, 0, tags.length);
-    edits = noEdits();
+    edits = new TagEdits();
     tagsBytes = tags.length;
     sweptTo = 0;
   }
 
   private Outcome edit(Change change, TagCursor given, @Nullable Deque<Runnable> undo) {
-    byte[] name = given.name();
-    Edit old = find(name);
+    Edit edit = find(given);
     Outcome outcome = Outcome.APPLIED;
-    Value value = change.op() == Change.Op.SET_TAGS ? new Value(given) : null;
+    TagValue value = change.op() == Change.Op.SET_TAGS ? new TagValue(given) : null;
     if (change.op() == Change.Op.INCREMENT) {
-      Value live =
-          old.value == null || old.value.deadline <= Made.windowTime(change) ? null : old.value;
+      TagValue live = edit.value == null || edit.value.deadline <= change.time() ? null : edit.value;
       long deadline = live == null ? given.deadline() : live.deadline;
-      Long counter = live == null ? Long.valueOf(0) : live.number();
-      outcome = counter == null ? Outcome.NOT_A_NUMBER : outcome;
+      outcome = live == null || live.isCounter() ? outcome : Outcome.NOT_A_NUMBER;
       try {
-        value = new Value(Math.addExact(counter == null ? 0 : counter, change.by()), deadline);
+        value = new TagValue(Math.addExact(live == null ? 0 : live.counter(), change.by()), deadline);
       } catch (ArithmeticException e) {
         outcome = Outcome.OVERFLOW;
-        value = new Value(change.by() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE, deadline);
+        value = new TagValue(change.by() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE, deadline);
       }
       if (live != null && outcome != Outcome.APPLIED && change.exact()) {
-        value = new Value(ExactSum.of(live.text(), change.by()), deadline);
+        value = new TagValue(ExactSum.of(live.text(), change.by()), deadline);
       }
     }
-    set(name, old, value, undo);
+    set(edit, value, undo);
     return outcome;
   }
 
-  private void set(byte[] name, Edit old, @Nullable Value value, @Nullable Deque<Runnable> undo) {
-    edits.put(name, new Edit(old.start, old.end, value));
+  private void set(Edit edit, @Nullable TagValue value, @Nullable Deque<Runnable> undo) {
+    TagValue old = edit.value;
+    edit.value = value;
     if (value != null) {
       earliestEdited = Math.min(earliestEdited, value.deadline);
     }
-    tagsBytes += bytes(name, value) - bytes(name, old.value);
+    tagsBytes += bytes(edit.name, value) - bytes(edit.name, old);
     if (undo != null) {
-      undo.push(() -> edits.put(name, old));
+      undo.push(() -> edit.value = old);
     }
   }
 
-  private Edit find(byte[] name) {
-    Edit edit = edits.get(name);
+  /** The edit of the name at the cursor, which at first leaves its tag as it is. */
+  private Edit find(TagCursor named) {
+    int hash = TagEdits.hash(named);
+    Edit edit = edits.get(named, hash);
     if (edit != null) {
       return edit;
     }
+    byte[] name = named.name();
     TagCursor tag = base.find(name);
-    return tag == null ? new Edit(base.start(), base.start(), null) : unedited(tag);
+    return edits.add(
+        tag == null
+            ? new Edit(name, hash, base.start(), base.start(), null)
+            : unedited(name, hash, tag));
   }
 
-  private static Edit unedited(TagCursor tag) {
-    return new Edit(tag.start(), tag.valueOffset() + tag.valueLength(), new Value(tag));
+  private static Edit unedited(byte[] name, int hash, TagCursor tag) {
+    int end = tag.valueOffset() + tag.valueLength();
+    return new Edit(name, hash, tag.start(), end, new TagValue(tag));
   }
 
-  private static int bytes(byte[] name, @Nullable Value value) {
+  private static int bytes(byte[] name, @Nullable TagValue value) {
     return value == null
         ? 0
         : withPrefix(name.length)
@@ -209,19 +208,23 @@ public final class RowDraft {
    * tried at once. Only they may be applied afterwards.
    */
   public void narrowTo(List<Change> changes) {
-    NavigableMap<byte[], Edit> kept = noEdits();
+    var kept = new TagEdits();
     for (Change change : changes) {
       for (TagCursor tag = change.tags().cursor(); change.op() != Change.Op.PUT && tag.next(); ) {
-        Value value = kept.computeIfAbsent(tag.name(), this::find).value;
+        Edit edit = find(tag);
+ if (kept.get(tag, edit.hash) == null) {
+ kept.add(edit);
+}
+ TagValue value = edit.value;
         if (value != null && change.op() == Change.Op.INCREMENT) {
-          value.number();
+          value.isCounter();
           value.isRead |= change.exact();
         }
       }
     }
-    for (Edit edit : kept.values()) {
+    for (Edit edit : kept.all()) {
       if (edit.value != null && !edit.value.isRead) {
-        edit.value.array = NO_BYTES;
+        edit.value.forgetText();
       }
     }
     base = new TagIndex(NO_BYTES, 0, 0);
@@ -240,68 +243,14 @@ public final class RowDraft {
   /** Appends the encoded tags. Not for a draft that was narrowed. */
   public void writeTo(Encoder out) {
     int copied = base.from;
-    for (Map.Entry<byte[], Edit> entry : edits.entrySet()) {
-      Edit edit = entry.getValue();
+    for (Edit edit : edits.sorted()) {
       out.raw(base.array, copied, edit.start - copied);
       if (edit.value != null) {
-        Deadlines.append(out.bytes(entry.getKey()), edit.value.deadline)
-            .bytes(edit.value.array, edit.value.offset, edit.value.length);
-      }
+        edit.value.writeTo(out.bytes(edit.name));
+}
       copied = edit.end;
     }
     out.raw(base.array, copied, base.to - copied);
   }
 
-  /** A tag's value, in place. */
-  private static final class Value {
-    final int offset;
-    final int length;
-    final long deadline;
-    byte[] array;
-
-    /** Whether a change needs its text, so that a narrowed draft must keep that. */
-    boolean isRead;
-
-    private boolean parsed;
-    private @Nullable Long number;
-
-    Value(TagCursor tag) {
-      array = tag.array();
-      offset = tag.valueOffset();
-      length = tag.valueLength();
-      deadline = tag.deadline();
-    }
-
-    Value(String text, long deadline) {
-      this.deadline = deadline;
-      array = text.getBytes(ISO_8859_1);
-      offset = 0;
-      length = array.length;
-    }
-
-    Value(long counter, long deadline) {
-      this(Long.toString(counter), deadline);
-      parsed = true;
-      number = counter;
-    }
-
-    /** One character for each byte. */
-    String text() {
-      return new String(array, offset, length, ISO_8859_1);
-    }
-
-    /** The counter that it spells, or null. */
-    @Nullable Long number() {
-      if (!parsed) {
-        parsed = true;
-        try {
-          // Latin-1 has no digits but ASCII's, which parseLong would otherwise accept.
-          number = Long.parseLong(text());
-        } catch (NumberFormatException e) {
-          number = null;
-        }
-      }
-      return number;
-    }
-  }
 }

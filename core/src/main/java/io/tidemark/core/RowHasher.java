@@ -7,9 +7,17 @@ import static io.tidemark.core.Decoder.require;
  * without spelling them out. Belongs to one thread.
  */
 public final class RowHasher {
-  private final PackedTags tags = new PackedTags();
+  private final PackedTags tags;
   private final Encoder spelled = new Encoder(0);
   private long[] nameHashes = {};
+
+  public RowHasher() {
+    this(new PackedTags());
+  }
+
+  RowHasher(PackedTags tags) {
+    this.tags = tags;
+  }
 
   /**
    * What {@link Digest#ofTags} gives for the canonical form of the tags in this range.

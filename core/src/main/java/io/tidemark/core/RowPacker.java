@@ -67,6 +67,35 @@ public final class RowPacker {
     plainIfNoLarger(row, from, end, out, start);
   }
 
+  /**
+   * What {@link Digest#ofRow} gives for the row that it has just packed, from the numbers that it
+   * found there.
+   *
+   * @param nameHashes the {@link Digest#ofName} of each name that it asked an id for
+   */
+  public Digest digestOfPacked(byte[] row, int offset, int length, long[] nameHashes) {
+    var in = new Decoder(row, offset, length);
+    int keyLength = in.count();
+    int key = in.skip(keyLength);
+    if (!in.hasMore() || in.remaining() > RowLayout.MAX_BYTES) {
+      return Digest.ofRow(row, offset, length);
+    }
+    long high = 0;
+    long low = in.remaining();
+    for (int tag = 0; tag < own.count; tag++) {
+      long hash = own.numbers[tag] == Numerals.NONE ? hashText(tag) : Digest.ofNumber(own.numbers[tag]);
+      long product = nameHashes[tag] * hash;
+      high += Math.unsignedMultiplyHigh(nameHashes[tag], hash) + Digest.carry(low, product);
+      low += product;
+    }
+    return new Digest(high, low).asRow(row, key, keyLength);
+  }
+
+  private long hashText(int tag) {
+    int value = own.valueOffset(tag);
+    return Digest.ofValue(own.row, value, own.starts[tag + 1] - value, own.deadline(tag));
+  }
+
   /** Appends {@linkplain RowUnpacker#outline outlined} tags; false if that needs all their text. */
   boolean packOutline(TagList outline, int canonicalBytes, Encoder out) {
     if (outline.count == 0 || outline.count > RowLayout.MAX_TAGS || manyKinds(outline)) {

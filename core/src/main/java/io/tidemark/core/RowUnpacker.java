@@ -137,6 +137,15 @@ public final class RowUnpacker {
     out.length(putValue(row, tags.values[tag], out.array(), at));
   }
 
+  /** Whether every number of the packed row that it last unpacked is nearer to 0 than this. */
+  boolean numbersAreBelow(long limit) {
+    boolean below = true;
+    for (int tag = 0; tag < tags.count; tag++) {
+      below &= PackedTags.isText(tags.values[tag]) || Math.abs(tags.values[tag] >> 4) < limit;
+    }
+    return below;
+  }
+
   /** Checks the names of the packed row that it last unpacked against their hashes. */
   public void requireSoundNames(NameTable names) {
     for (int tag = 0; tag < tags.count; tag++) {

@@ -82,7 +82,16 @@ public final class TagCursor {
     // Names differ within a few bytes, sooner than Arrays.compareUnsigned has checked its ranges.
     byte[] own = array;
     int from = nameOffset;
-    for (int i = 0, common = Math.min(nameLength, length); i < common; i++) {
+    int common = Math.min(nameLength, length);
+    int i = 0;
+    for (; i + Long.BYTES <= common; i += Long.BYTES) {
+      long differences = RowLayout.word(own, from + i) ^ RowLayout.word(name, offset + i);
+      if (differences != 0) {
+        i += Long.numberOfTrailingZeros(differences) >>> 3;
+        break;
+      }
+    }
+    for (; i < common; i++) {
       int order = (own[from + i] & 0xFF) - (name[offset + i] & 0xFF);
       if (order != 0) {
         return order;

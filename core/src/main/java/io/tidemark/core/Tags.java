@@ -39,17 +39,16 @@ public final class Tags {
   public static void check(byte[] array, int offset, int length) {
     var cursor = new TagCursor().reset(array, offset, length);
     int previous = -1;
-    int previousEnd = -1;
+    int previousLength = 0;
     while (cursor.next()) {
-      int name = cursor.nameOffset();
-      int nameEnd = name + cursor.nameLength();
+      
       Decoder.require(
           previous < 0
-              || Arrays.compareUnsigned(array, previous, previousEnd, array, name, nameEnd) < 0,
+              || cursor.compareName(array, previous, previousLength) > 0,
           "tags out of order");
       Decoder.require(cursor.nameLength() <= Limits.TAG_NAME_BYTES, "tag name too long");
-      previous = name;
-      previousEnd = nameEnd;
+      previous = cursor.nameOffset();
+ previousLength = cursor.nameLength();
     }
   }
 

@@ -75,6 +75,21 @@ public final class TimedNumbers {
     return numeral;
   }
 
+  /** What {@link #print} prints; 0 if {@link #parse} would not give the number back. */
+  static int printedBytes(long number) {
+    if (!isTimed(number)) {
+      return Numerals.printedBytes(number);
+    }
+    long deadline = deadline(number);
+    if (deadline < 1 || deadline > Deadlines.LATEST ) {
+ return 0;
+    } else if ((number & 15) == EMPTY) {
+      return Deadlines.BYTES + 1;
+    }
+    long numeral = numeral(number);
+    return of(numeral, deadline) == number ? Deadlines.BYTES + Numerals.printedBytes(numeral) : 0;
+  }
+
   /** Prints all that follows a canonical tag's name, and returns the end. */
   static int print(long number, byte[] out, int offset) {
     if (!isTimed(number)) {

@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.net.Urgency;
 import io.tidemark.publish.build.Baseline;
@@ -53,7 +54,10 @@ final class Groundwork implements Closeable {
   private final List<CompletableFuture<long[]>> earlier =
       Stream.generate(CompletableFuture<long[]>::new).limit(Partitions.COUNT).toList();
 
-  private final CompletableFuture<Void> done;
+  /** Completes once the command has asked for more prints than the sample. */
+ private final CompletableFuture<Void> wanted = new CompletableFuture<>();
+
+ private final CompletableFuture<Void> done;
 
   /** Set before any of {@link #earlier} completes. */
   private volatile @Nullable Baseline baseline;
@@ -78,11 +82,20 @@ final class Groundwork implements Closeable {
   private void work(long head, Function<Job, Seam> locate, Baselines baselines) {
     try {
       long first = locate.apply(sorting).first();
-      baseline = baselines.at(first);
+      Baseline started = baselines.at(first);
+      baseline = started;
+      if (started != null) {
+        wanted.thenRun(started::want);
+      }
       try {
         printEarlier();
-        if (baseline != null) {
-          printing.awaitWork(baseline.done());
+        if (started != null) {
+          // The upload may wait for prints, and nothing for the log.
+          printing.awaitWork(started.settled(Fingerprints.SAMPLED - 1));
+          printing.check();
+ if (started.wanted().completeOnTimeout(false, 1, TimeUnit.SECONDS).join()) {
+            printing.awaitWork(started.done());
+          }
         }
       } catch (CancellationException e) {
         // The upload has ended first.
@@ -117,7 +130,10 @@ final class Groundwork implements Closeable {
 
   /** The prints of some partitions from this one on; of none, if none is ready in time. */
   List<long[]> prints(int first, Duration patience) {
-    settled(first).completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
+    if (first >= Fingerprints.SAMPLED) {
+ wanted.complete(null);
+ }
+ settled(first).completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
     var ready = new ArrayList<long[]>();
     for (int next = first, count = 0;
         next < Partitions.COUNT && count < PRINTS_AT_ONCE && settled(next).isDone();
@@ -164,7 +180,7 @@ final class Groundwork implements Closeable {
   @Override
   public void close() throws IOException {
     printing.cancel();
-    sorting.cancel();
+ sorting.cancel();
     done.handle((_, _) -> true).join();
     try (Closeable _ = baseline;
         Closeable _ = log) {

@@ -26,7 +26,10 @@ public final class Preparation implements Closeable {
   /** Starts on a cut, in place of the one before. */
   public void start(Hold cut) throws IOException {
     Baseline baseline = Baseline.start(site, cut.position(), /* withLines= */ true, new Job());
-    replace(_ -> true, baseline == null ? null : new Prepared(cut, baseline));
+    if (baseline != null) {
+ baseline.want();
+ }
+ replace(_ -> true, baseline == null ? null : new Prepared(cut, baseline));
   }
 
   /** Whether a build of the cut with this name would find its prints here. */

@@ -209,8 +209,9 @@ public final class Publication implements Closeable {
    * Checks the build, and unless this is a dry run, publishes it.
    *
    * @param sent the sum of the hashes of what was sent
-   */
-  public PublishResult finish(long sentRows, String sent) throws IOException {
+ * @param excess see {@link UploadBlock#excess}; null from a command of 0.4.1
+ */
+ public PublishResult finish(long sentRows, String sent, @Nullable String excess) throws IOException {
     Long expected = request.expectRows();
     if (expected != null && expected != sentRows) {
       throw new RefusedException(
@@ -220,7 +221,7 @@ public final class Publication implements Closeable {
     }
     groundwork.finish(job);
     var rows =
-        new UploadedRows(groundwork.known(), request.files(), sentRows, request.changedOnly());
+        new UploadedRows(groundwork.known(), request.files(), sentRows, request.changedOnly(), excess == null ? null : Digest.parse(excess));
     String files = rows.ofRows(Digest.parse(sent), site.workers(), job).toString();
     long head = job.await(site.versions().sync());
     Seam seam = locate(head, job);
@@ -362,7 +363,7 @@ public final class Publication implements Closeable {
       BuildTotals arrived = rows.totals();
       if (arrived.rows() != sentRows) {
         throw new IOException(sentRows + " rows were sent, but " + arrived.rows() + " arrived");
-      } else if (!arrived.digest().toString().equals(basis.files())) {
+      } else if (!rows.addUpTo(Digest.parse(basis.files()))) {
         throw new IOException("the rows that arrived are not those that were read");
       }
       byte[] overfull = draft.findings().newlyOverfull();

@@ -149,7 +149,7 @@ class ChainDraftTest {
           assertThat(block.addIfKnown(0, 1, text, 0, text.length)).isEqualTo(other.equals(line));
         }
         publication.add(block.pack().getFirst());
-        publication.finish(1, block.digest().toString());
+        publication.finish(1, block.digest().toString(), block.excess().toString());
       }
     }
     table.row("u1").put("long", "é\"".repeat(100));

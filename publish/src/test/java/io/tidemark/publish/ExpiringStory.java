@@ -103,7 +103,7 @@ abstract class ExpiringStory {
       for (byte[] slice : block.pack()) {
         publication.add(slice);
       }
-      publication.finish(line, block.digest().toString());
+      publication.finish(line, block.digest().toString(), block.excess().toString());
       version++;
     }
   }

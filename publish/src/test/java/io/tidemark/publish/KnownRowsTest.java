@@ -162,7 +162,7 @@ class KnownRowsTest {
     try (Publication publication = open(null)) {
       Fingerprints known = TestOrigin.prints(publication);
       String digest = send(publication, known, first, List.of("u1", "u2", "u1"));
-      assertThatThrownBy(() -> publication.finish(3, digest))
+      assertThatThrownBy(() -> publication.finish(3, digest, null))
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("\"u1\", at t.jsonl line 1 and at t.jsonl line 3");
     }
@@ -172,7 +172,7 @@ class KnownRowsTest {
   void rowsThatAreNotThoseWhichTheCommandReadAreNeverPublished() throws IOException {
     try (Publication publication = open(null)) {
       send(publication, TestOrigin.prints(publication), first, List.of("u1"));
-      assertThatThrownBy(() -> publication.finish(1, Digest.ZERO.toString()))
+      assertThatThrownBy(() -> publication.finish(1, Digest.ZERO.toString(), null))
           .hasMessageContaining("not those that were read");
     }
     assertThat(origin.history().all()).hasSize(1);
@@ -188,7 +188,7 @@ class KnownRowsTest {
     try (Publication publication = open(null)) {
       TestOrigin.prints(publication);
       String digest = send(publication, outdated, first, List.of("u1"));
-      assertThatThrownBy(() -> publication.finish(1, digest))
+      assertThatThrownBy(() -> publication.finish(1, digest, null))
           .isInstanceOf(MalformedException.class);
     }
   }

@@ -137,7 +137,7 @@ class PublicationTest {
           List.of(new Write(List.of(Change.increment("u", "n", 1)), "tags-0", List.of(0L))));
       origin.log.sources.put("tags-0", 0L);
 
-      publication.finish(0, Digest.ZERO.toString());
+      publication.finish(0, Digest.ZERO.toString(), null);
       assertThat(origin.premises.unheard()).containsExactly("tags-0");
     }
   }
@@ -286,7 +286,7 @@ class PublicationTest {
       }
       block.add(0, 7, row, row.length);
       publication.add(block.pack().getFirst());
-      assertThatThrownBy(() -> publication.finish(3, Digest.ZERO.toString()))
+      assertThatThrownBy(() -> publication.finish(3, Digest.ZERO.toString(), null))
           .hasMessageStartingWith(
               "duplicate key \"u\\n1\", at a.csv line 7 and at b.parquet row 3");
     }
@@ -308,7 +308,7 @@ class PublicationTest {
           new Publication(origin.site, TestOrigin.request(Stamp.at(0), true, true), new Job())) {
         publication.add(damaged);
         // Only the hint of a segment's size is free to be wrong.
-        assertThat(publication.finish(3, block.digest().toString()).rowBytes())
+        assertThat(publication.finish(3, block.digest().toString(), block.excess().toString()).rowBytes())
             .as("damage %d", i)
             .isEqualTo(3 * 14);
       } catch (MalformedException | IOException e) {
@@ -324,7 +324,7 @@ class PublicationTest {
     origin.meanwhile = job::cancel;
     try (var publication =
         new Publication(origin.site, TestOrigin.request(Stamp.at(0), true, false), job)) {
-      assertThatThrownBy(() -> publication.finish(0, Digest.ZERO.toString()))
+      assertThatThrownBy(() -> publication.finish(0, Digest.ZERO.toString(), null))
           .isInstanceOf(CancellationException.class);
     }
     assertThat(origin.history().all()).hasSize(1);

@@ -259,7 +259,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
       for (byte[] slice : block.pack()) {
         publication.add(slice);
       }
-      return publication.finish(line, block.digest().toString());
+      return publication.finish(line, block.digest().toString(), block.excess().toString());
     }
   }
 

@@ -1,5 +1,10 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Tags;
+import io.tidemark.core.ChunkPacker;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidemark.core.RowChecker;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -194,9 +199,10 @@ class HeldRowsTest {
   @Test
   void aRowFromOutsideIsRefusedOrHashesAndTravelsAsItsText() {
     NameTable names = tables.getFirst();
-    int taken = 0;
-    for (int i = 0; i < 10 * ROWS; i++) {
-      byte[] packed = pack(row(i), names);
+    List<byte[]> all = IntStream.range(0, 10 * ROWS).mapToObj(i -> pack(row(i), names)).toList();
+    var checker = new RowChecker(new RowChecker.Order(names));
+ int taken = 0;
+    for (byte[] packed : all) {
       packed[random.nextInt(Math.min(packed.length, 60))] ^= (byte) (1 << random.nextInt(8));
       HeldRow row;
       byte[] text;
@@ -204,13 +210,39 @@ class HeldRowsTest {
         row = hold(packed, names);
         text = row.spellChecked(new Encoder(), new TagList()).toBytes();
       } catch (MalformedException e) {
+        assertThatThrownBy(() -> checker.check(hold(packed, names)))
+            .isInstanceOf(MalformedException.class);
         continue;
       }
+      assertThat(checker.check(hold(packed, names))).isEqualTo(Digest.ofRow(text, 0, text.length));
       taken++;
       assertBehavesAs(row, text);
       byte[] chunk = new HeldChunk(0, Shards.COUNT, List.of(row, row, row)).pack();
       assertBehavesAs(HeldChunk.unpack(chunk).rows().getLast(), text);
     }
     assertThat(taken).isPositive();
+  }
+
+
+  @Test
+  void aPackerThatHasSeenOtherChunksListsOnlyTheNamesOfThisOne() {
+    var packer = new ChunkPacker();
+    for (int round = 0; round < 12; round++) {
+      var chunk =
+          new HeldChunk(0, Shards.COUNT, IntStream.range(0, ROWS / 6).mapToObj(i -> numbered(i)).toList());
+
+      assertThat(packer.packing(chunk).pack()).isEqualTo(chunk.pack());
+    }
+  }
+
+  /** Its names are long and its values short, so that compact rows always win. */
+  private HeldRow numbered(int key) {
+    var tags = new Tags.Builder();
+    for (int i = 0; i < 20; i++) {
+      String name = Long.toHexString(new SplittableRandom(random.nextInt(700)).nextLong());
+      tags.put(name.getBytes(ISO_8859_1), Integer.toString(random.nextInt(1 << 24)).getBytes(ISO_8859_1));
+    }
+    byte[] row = new Encoder().string("key-" + key).raw(tags.build().encoded()).toBytes();
+    return holdAnyhow(row);
   }
 }

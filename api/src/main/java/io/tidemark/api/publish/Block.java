@@ -1,5 +1,6 @@
 package io.tidemark.api.publish;
 
+import io.tidemark.core.ThriftyCompression;
 import io.tidemark.core.Compression;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -35,7 +36,9 @@ public final class Block {
 
   private final int[] expansions = new int[Partitions.COUNT];
 
-  public Block() {
+  private final ThriftyCompression compression = new ThriftyCompression();
+
+ public Block() {
     Arrays.setAll(records, _ -> new Encoder());
   }
 
@@ -57,7 +60,7 @@ public final class Block {
     for (int partition = 0; partition < records.length; partition++) {
       Encoder raw = records[partition];
       if (raw.length() > 0) {
-        pack(raw, segment.length(0));
+        pack(raw, compression, segment.length(0));
         if (out.length() > 1 && out.length() + segment.length() > SLICE_BYTES) {
           slices.add(out.toBytes());
           out.length(1);
@@ -76,15 +79,15 @@ public final class Block {
     return slices;
   }
 
-  private static Encoder pack(Encoder raw, Encoder segment) {
+  private static Encoder pack(Encoder raw, ThriftyCompression compression, Encoder segment) {
     segment.i64(Shards.hash(raw.array(), 0, raw.length()));
-    Compression.pack(raw.array(), raw.length(), segment);
+    compression.pack(raw.array(), raw.length(), segment);
     return segment;
   }
 
   /** A slice with the records of one partition. */
   public static byte[] slice(int partition, Encoder raw) {
-    Encoder segment = pack(raw, new Encoder());
+    Encoder segment = pack(raw, new ThriftyCompression(), new Encoder());
     var out = new Encoder(segment.length() + 16).u8(FORMAT).varint(partition).varint(raw.length());
     return out.bytes(segment.array(), 0, segment.length()).toBytes();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.api.publish;
 
+import java.util.concurrent.CompletableFuture;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidemark.core.Decoder;
@@ -25,6 +26,12 @@ public final class Fingerprints {
    */
   public static final int LINE_FROM_BYTES = 128;
 
+  /** The prints of the first so many partitions show whether the others' are worth working out. */
+  public static final int SAMPLED = 8;
+
+  /** They are, once an eighth of so many rows in turn have been known. */
+  private static final int WINDOW = 128;
+
   /** Published ids are kept with the sum of these hashes, so it is part of a stored format. */
   private static final Hasher128 HASHER = Hashing.xxh3_128();
 
@@ -36,6 +43,9 @@ public final class Fingerprints {
   private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(Partitions.COUNT);
 
   private final AtomicLong roomBytes;
+ private final CompletableFuture<Void> paying = new CompletableFuture<>();
+ private int looks;
+ private int finds;
 
   /** Keeps prints in their share of the heap. */
   public Fingerprints() {
@@ -103,9 +113,27 @@ public final class Fingerprints {
     return partition;
   }
 
-  boolean contains(int partition, long print) {
+  boolean hasAny(int partition) {
+ return tables.get(partition) != null;
+ }
+
+ boolean contains(int partition, long print) {
     long[] table = tables.get(partition);
-    return table != null && table[place(table, print)] != 0;
+    boolean found = table != null && table[place(table, print)] != 0;
+    if (partition < SAMPLED && table != null && !paying.isDone() && count(found)) {
+      paying.complete(null);
+    }
+    return found;
+  }
+
+  private synchronized boolean count(boolean found) {
+    finds = (looks++ % WINDOW == 0 ? 0 : finds) + (found ? 1 : 0);
+    return finds >= WINDOW / 8;
+  }
+
+  /** Completes once the {@link #SAMPLED} partitions show that more prints would pay. */
+  public CompletableFuture<?> paying() {
+    return paying.copy();
   }
 
   /** Where the print is, or would go. */

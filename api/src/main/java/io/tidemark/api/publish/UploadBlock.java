@@ -35,7 +35,8 @@ public final class UploadBlock {
   private final RowPacker packer = new RowPacker();
   private final Encoder compact = new Encoder();
   private Digest digest = Digest.ZERO;
-  private int bytes;
+  private Digest excess = Digest.ZERO;
+ private int bytes;
 
   /** Sends every row whole, with its names spelled out. */
   public UploadBlock() {
@@ -58,7 +59,8 @@ public final class UploadBlock {
       RowPacker.Ids ids = finder.start(row, in.offset() + keyLength, length);
       packer.pack(row, 0, length, ids, null, compact.length(0));
       start(file, line, partition, hash, Kind.ROW).bytes(compact.array(), 0, compact.length());
-      block.expands(partition, Math.max(0, length - compact.length()));
+      excess = excess.plus(packer.digestOfPacked(row, 0, length, finder.hashes())).minus(hash);
+ block.expands(partition, Math.max(0, length - compact.length()));
       bytes += Integer.BYTES + Math.max(length, compact.length());
     }
   }
@@ -77,7 +79,7 @@ public final class UploadBlock {
       keyEnd++;
     }
     int partition = Partitions.of(Shards.hash(text, key, keyEnd - key));
-    return addPrint(file, line, partition, Fingerprints.hashLine(text, offset, length));
+    return known.hasAny(partition) && addPrint(file, line, partition, Fingerprints.hashLine(text, offset, length));
   }
 
   public void addDeletion(int file, long line, byte[] key) {
@@ -119,5 +121,14 @@ public final class UploadBlock {
   /** The sum of the hashes of all rows ever added. */
   public Digest digest() {
     return digest;
+  }
+
+
+  /**
+   * By how much that sum would grow if each row that was sent whole counted by its {@link
+   * Digest#ofRow}. An origin can check that sum without spelling the rows out.
+   */
+  public Digest excess() {
+    return excess;
   }
 }

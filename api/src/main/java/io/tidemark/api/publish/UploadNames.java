@@ -1,5 +1,6 @@
 package io.tidemark.api.publish;
 
+import io.tidemark.core.Digest;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidemark.core.Encoder;
@@ -38,7 +39,7 @@ public final class UploadNames {
   private final Consumer<byte[]> sender;
   private final ReentrantLock sending = new ReentrantLock();
 
-  private final Hasher64 hasher = Hashing.xxh3_64(ThreadLocalRandom.current().nextLong());
+  private final long seed = ThreadLocalRandom.current().nextLong() | 1;
 
   /**
    * Ids under the upper bits of their names' hashes, probed linearly and at most a quarter full. It
@@ -89,28 +90,37 @@ public final class UploadNames {
           hashes = Arrays.copyOf(hashes, 2 * names);
         }
         hashes[names++] =
-            hasher.hashBytesToLong(tags, tag.nameOffset(), tag.nameLength()) & ~(long) MAX_NAMES;
+            Digest.ofName(tags, tag.nameOffset(), tag.nameLength());
       }
       long[] table = slots;
       long sum = 0;
       for (int i = 0; i < names; i++) {
-        sum += table[home(table, hashes[i])];
+        sum += table[home(table, seeded(hashes[i]))];
       }
       prefetched = sum;
       next = 0;
       return this;
     }
 
-    @Override
-    public int of(byte[] name, int offset, int length) {
-      long hash = hashes[next++];
+    /** The {@link Digest#ofName} of each of those names. */
+ long[] hashes() {
+ return hashes;
+ }
+
+ @Override
+ public int of(byte[] name, int offset, int length) {
+      long hash = seeded(hashes[next++]);
       int id = find(hash);
       id = id != 0 || full ? id : add(name, offset, length, hash);
       return id == 0 ? 0 : taken + id;
     }
   }
 
-  private int find(long hash) {
+  private long seeded(long nameHash) {
+ return (nameHash * seed) & ~(long) MAX_NAMES;
+ }
+
+ private int find(long hash) {
     long[] table = slots;
     for (int at = home(table, hash); ; at = (at + 1) & (table.length - 1)) {
       long slot = (long) SLOTS.getAcquire(table, at);

@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.net.Urgency;
@@ -30,7 +31,8 @@ public final class Baseline implements Closeable {
   private final Job printing = new Job();
   private final List<CompletableFuture<Boolean>> printed =
       Stream.generate(CompletableFuture<Boolean>::new).limit(Partitions.COUNT).toList();
-  private final CompletableFuture<Void> done;
+  private final CompletableFuture<Boolean> wanted = new CompletableFuture<>();
+ private final CompletableFuture<Void> done;
   private final AtomicInteger users = new AtomicInteger(1);
 
   /**
@@ -76,21 +78,28 @@ public final class Baseline implements Closeable {
   private void printAll(long position, Workers workers) {
     try {
       table.rollTo(position, printing);
-      workers.eachPartition(
-          printing,
-          "printing",
-          Partitions.COUNT,
-          table.weight().copies(2),
-          partition -> () -> print(partition),
-          partition -> {
-            hashes.flush();
-            printed.get(partition).complete(true);
-          });
+      print(0, Fingerprints.SAMPLED, workers);
+      if (wanted.join()) {
+        print(Fingerprints.SAMPLED, Partitions.COUNT, workers);
+      }
     } catch (RuntimeException e) {
       LOG.debug("some rows are left without prints", e);
     } finally {
       printed.forEach(partition -> partition.complete(false));
     }
+  }
+
+  private void print(int first, int end, Workers workers) {
+    workers.eachPartition(
+        printing,
+        "printing",
+        end - first,
+        table.weight().copies(2),
+        index -> () -> print(first + index),
+        partition -> {
+          hashes.flush();
+          printed.get(partition).complete(true);
+        });
   }
 
   private int print(int partition) {
@@ -118,8 +127,19 @@ public final class Baseline implements Closeable {
     return done.copy();
   }
 
+  /** Has it print all partitions. Until then it stops after the {@link Fingerprints#SAMPLED}. */
+  public void want() {
+    wanted.complete(true);
+  }
+
+  /** Completes with true at {@link #want}, or with false at {@link #stop}. */
+  public CompletableFuture<Boolean> wanted() {
+    return wanted.copy();
+  }
+
   /** Prints no more. */
   public void stop() {
+    wanted.complete(false);
     printing.cancel();
   }
 

@@ -28,10 +28,12 @@ public record Difference(long added, long removed, long changed, long stagedByte
     long changed = 0;
     long staged = 0;
     for (EncodedRow row : news) {
-      if (base.has(row)) {
+      EncodedRow old = base.get(row);
+      // Both digests have been worked out, and are enough for a count.
+      if (old != null
+          && (entries == null ? old.held().digest().equals(row.held().digest()) : base.has(row))) {
         continue;
       }
-      EncodedRow old = base.get(row);
       added += old == null ? 1 : 0;
       changed += old == null ? 0 : 1;
       staged += row.length();

@@ -1,5 +1,8 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.RowSplicer;
+import io.tidemark.core.Change;
+import java.util.List;
 import io.tidemark.core.Deadlines;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
@@ -68,6 +71,12 @@ public final class EncodedRow {
   /** As {@link #held}, with names that are fit to be stored. */
   HeldRow heldSoundly() {
     return names == Names.LIVE ? HeldRow.of(array(), offset, length(), null) : held;
+  }
+
+  /** See {@link HeldRow#spliced}. The names of a table in service are not trusted that far. */
+  @Nullable EncodedRow spliced(List<Change> changes, RowSplicer splicer, Encoder scratch) {
+    HeldRow next = names == Names.LIVE ? null : held.spliced(changes, splicer, scratch);
+    return next == null ? null : new EncodedRow(next, names);
   }
 
   /** The array that has the canonical row. */

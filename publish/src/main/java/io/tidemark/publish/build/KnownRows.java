@@ -26,13 +26,11 @@ public record KnownRows(Received received, @Nullable Baseline baseline) {
         .spill()
         .readEarlier(
             partition,
-            records -> {
-              for (var record = received.records(records); record.next(); ) {
-                if (record.kind() == UploadBlock.Kind.ROW) {
-                  rows.put(Fingerprints.of(record.hash()), new Known(record.row(), record.hash()));
-                }
+            received.reader(record -> {
+              if (record.kind() == UploadBlock.Kind.ROW) {
+                rows.put(Fingerprints.of(record.hash()), new Known(record.row(), record.hash()));
               }
-            });
+            }));
     return rows;
   }
 

@@ -17,11 +17,11 @@ public interface Log {
 
   /** Some of the log's changes, in order. */
   interface Entries {
-    void forEach(Consumer<Logged> visitor);
+    void forEach(Consumer<LogEntry> visitor);
 
-    default List<Logged> toList() {
+ default List<Logged> toList() {
       var all = new ArrayList<Logged>();
-      forEach(all::add);
+      forEach(entry -> all.add(entry.decoded()));
       return all;
     }
   }
@@ -46,7 +46,7 @@ public interface Log {
         range.after(),
         range.through(),
         batches ->
-            task.apply(visitor -> batches.forEach(batch -> Logged.forEach(batch, range, visitor))),
+            task.apply(visitor -> batches.forEach(batch -> BatchEntry.forEach(batch, range, visitor))),
         results);
   }
 

@@ -30,16 +30,17 @@ final class LogRecords {
     var change = new Encoder();
     changes.forEach(logged -> {
       if (logged.isSweep()) {
-        sorted.sweeps().add(logged);
+        sorted.sweeps().add(logged.decoded());
         return;
       }
-      Encoder out = block.records(Partitions.of(logged.change().key()));
-      out.varint(logged.position()).varint(logged.change().time());
-      out.varint(numbers.computeIfAbsent(logged.source(), this::number));
+      Encoder out = block.records(Partitions.of(logged.keyHash()));
+      out.varint(logged.position()).varint(logged.time());
+      Integer source = numbers.get(logged.source());
+ out.varint(source != null ? source : numbers.computeIfAbsent(logged.source(), this::number));
       if (!logged.source().isEmpty()) {
         out.varint(logged.offset()).bool(logged.late());
       }
-      logged.change().encodeSaved(change.length(0));
+      logged.encodeSaved(change.length(0));
       if (out.bytes(change.array(), 0, change.length()).length() >= SEGMENT_BYTES) {
         sorted.slices().addAll(block.pack());
       }

@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.Encoder;
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
  * @param offset its offset in its source, or else its position
  * @param late whether its source had passed that offset before, as it has for a replay
  */
-public record Logged(long position, String source, long offset, boolean late, Change change) {
+public record Logged(long position, String source, long offset, boolean late, Change change) implements LogEntry {
   /** Visits a batch's changes to rows that lie in a range. */
   public static void forEach(Batch batch, long after, long through, Consumer<Logged> visitor) {
     forEachWithSweeps(
@@ -28,10 +29,27 @@ public record Logged(long position, String source, long offset, boolean late, Ch
         });
   }
 
-  long keyHash() {
+  @Override
+ public long keyHash() {
     return Shards.hash(change.key(), 0, change.key().length);
   }
 
+  @Override
+  public long time() {
+    return change.time();
+  }
+
+  @Override
+  public void encodeSaved(Encoder out) {
+    change.encodeSaved(out);
+  }
+
+  @Override
+  public Logged decoded() {
+    return this;
+  }
+
+  @Override
   public boolean isSweep() {
     return change.op() == Change.Op.SWEEP;
   }
@@ -39,24 +57,7 @@ public record Logged(long position, String source, long offset, boolean late, Ch
   /** Visits every position of a batch that lies in a range. */
   public static void forEachWithSweeps(
       Batch batch, long after, long through, Consumer<Logged> visitor) {
-    forEach(batch, new Log.Range(after, through, _ -> true), visitor);
-  }
-
-  /** Visits those of a batch's changes that a range wants, and decodes no other. */
-  static void forEach(Batch batch, Log.Range range, Consumer<Logged> visitor) {
-    var index = BatchIndex.of(batch);
-    for (int i = 0; i < index.size(); i++) {
-      if (!range.keys().test(index.keyHash(i)) && index.op(i) != Change.Op.SWEEP) {
-        continue;
-      }
-      long position = index.position(i);
-      if (position > range.after() && position <= range.through()) {
-        WriteHead write = index.write(i);
-        boolean fed = !write.source().isEmpty();
-        long offset = fed ? index.offset(i) : position;
-        boolean late = fed && offset < write.firstOffset() - write.gap();
-        visitor.accept(new Logged(position, write.source(), offset, late, index.change(i)));
-      }
-    }
+    var range = new Log.Range(after, through, _ -> true);
+    BatchEntry.forEach(batch, range, entry -> visitor.accept(entry.decoded()));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.RowChecker;
+import java.util.function.Consumer;
 import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Limits;
@@ -12,7 +14,7 @@ public final class Received implements Closeable {
   private static final int MAX_TEXT_BYTES = 16 * UploadNames.TEXT_BYTES;
 
   private final Spill spill;
-  private volatile NameTable names = NameTable.spellingOnly(1, 0);
+  private volatile NameTable names = new NameTable(1, 0);
 
   /** Takes over the spill. */
   public Received(Spill spill) {
@@ -32,8 +34,13 @@ public final class Received implements Closeable {
       int id = names.size() + 1;
       Decoder.require(
           id <= NameTable.MAX_ID && names.textBytes() < MAX_TEXT_BYTES, "too many names");
+      int name = in.skip(length);
       NameTable roomy = names.withRoomFor(id, length);
-      roomy.add(id, list, in.skip(length), length);
+      // A later attempt names them again, and then no one id stands for a name.
+      if (roomy.find(list, name, length, NameTable.hash(list, name, length)) != 0) {
+        roomy = roomy.findingNothing();
+      }
+      roomy.add(id, list, name, length);
       names = roomy;
     }
   }
@@ -43,9 +50,19 @@ public final class Received implements Closeable {
     return names.size();
   }
 
-  /** Walks the records of one of the spill's segments. */
-  UploadRecords records(byte[] segment) {
-    return new UploadRecords(segment, names);
+  /** That of the names so far. */
+ RowChecker.Order order() {
+ return new RowChecker.Order(names);
+ }
+
+ /** Gives a visitor the records of each of the spill's segments that it is given. One thread. */
+  Consumer<byte[]> reader(Consumer<UploadRecords> visitor) {
+    var record = new UploadRecords();
+    return segment -> {
+      for (record.reset(segment, names); record.next(); ) {
+        visitor.accept(record);
+      }
+    };
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.Encoder;
+import io.tidemark.core.RowSplicer;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.Change;
 import io.tidemark.core.HeldChunk;
@@ -18,11 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's rows in memory: all of them, or those of some keys. */
 public final class Rows {
+  /** With more changes than this, spelling a row out costs less than splicing each in. */
+  private static final int MAX_SPLICED = 8;
+
   private final RowSet rows = new RowSet();
   private final RowEditor editor = new RowEditor();
   private final RowComparer comparer = new RowComparer();
 
-  private @Nullable Keys scope;
+  private @Nullable RowSplicer splicer;
+ private final Encoder scratch = new Encoder(0);
+ private @Nullable Keys scope;
 
   public Rows() {
     this(null);
@@ -125,7 +132,11 @@ public final class Rows {
     byKey.keySet().removeIf(key -> !knows(key));
     byKey.forEach((key, own) -> {
       EncodedRow old = rows.get(key);
-      if (old == null) {
+      EncodedRow spliced = old == null || own.size() > MAX_SPLICED ? null : splice(old, own);
+      if (spliced != null) {
+        rows.set(key, spliced);
+        return;
+      } else if (old == null) {
         editor.loadAbsent(own.getFirst().key());
       } else {
         editor.load(old.array(), old.offset(), old.length());
@@ -142,6 +153,11 @@ public final class Rows {
               ? EncodedRow.of(Arrays.copyOf(editor.array(), editor.length()), 0, editor.length())
               : null);
     });
+  }
+
+  private @Nullable EncodedRow splice(EncodedRow row, List<Change> changes) {
+    splicer = splicer == null ? new RowSplicer() : splicer;
+    return row.spliced(changes, splicer, scratch);
   }
 
   /** Drops the tags that have expired by each row's horizon. */

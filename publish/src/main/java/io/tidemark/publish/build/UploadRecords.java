@@ -15,13 +15,13 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Walks the records of one segment of an {@link UploadBlock}. */
+/** Walks the records of the segments of an {@link UploadBlock}. */
 final class UploadRecords {
   private static final UploadBlock.Kind[] KINDS = UploadBlock.Kind.values();
 
-  private final byte[] records;
-  private final Decoder in;
-  private final NameTable names;
+  private byte[] records = {};
+ private Decoder in = new Decoder(records);
+ private @Nullable NameTable names;
   private final Encoder text = new Encoder(0);
   private final TagList parts = new TagList();
 
@@ -33,8 +33,9 @@ final class UploadRecords {
   private @Nullable Digest hash;
   private long print;
 
-  UploadRecords(byte[] segment, NameTable names) {
-    this.names = names;
+  void reset(byte[] segment, NameTable known) {
+ names = known;
+ textBytes = 0;
     records = Arrays.copyOf(segment, segment.length + RowLayout.SLACK_BYTES);
     in = new Decoder(records, 0, segment.length);
   }

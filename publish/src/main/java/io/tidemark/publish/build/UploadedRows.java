@@ -1,5 +1,6 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.RowChecker;
 import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.UploadBlock;
@@ -33,20 +34,25 @@ public final class UploadedRows implements RowSource {
   private final KnownRows known;
   private final long sentRows;
   private final boolean changedOnly;
-  private @Nullable KeyFilter allNamed;
+  private final @Nullable Digest excess;
+ private final RowChecker.Order order;
+ private @Nullable KeyFilter allNamed;
   private final AtomicReferenceArray<BuildTotals> totals =
       new AtomicReferenceArray<>(Partitions.COUNT);
 
   /** For a small upload without prints or ids of names. */
   public UploadedRows(Spill spill, List<String> files) {
-    this(new KnownRows(new Received(spill), null), files, 0, false);
+    this(new KnownRows(new Received(spill), null), files, 0, false, null);
   }
 
   /**
    * @param files how each file's places begin, such as "part-3.csv line"
    * @param changedOnly whether it knows only the keys that it names
-   */
-  public UploadedRows(KnownRows known, List<String> files, long sentRows, boolean changedOnly) {
+ * @param excess see {@link UploadBlock#excess}; null to spell out and hash each row
+ */
+ public UploadedRows(KnownRows known, List<String> files, long sentRows, boolean changedOnly, @Nullable Digest excess) {
+ this.excess = excess;
+ order = known.received().order();
     this.spill = known.received().spill();
     this.files = files;
     this.known = known;
@@ -121,7 +127,8 @@ public final class UploadedRows implements RowSource {
     /** The keys of {@link #rows} and of deletions, where something needs them. */
     private final Keys named = new Keys();
 
-    private final BitSet unchanged = new BitSet();
+    private final RowChecker checker = new RowChecker(order);
+ private final BitSet unchanged = new BitSet();
     private @Nullable Map<Long, KnownRows.Known> earlier;
     private long count;
     private Digest sum = Digest.ZERO;
@@ -136,8 +143,12 @@ public final class UploadedRows implements RowSource {
     void take(UploadRecords record) {
       count++;
       switch (record.kind()) {
-        case ROW -> takeRow(record.row(), record.hash());
-        case PRINT -> takePrint(record.print());
+        case ROW -> {
+          EncodedRow row = record.row();
+          sum = sum.plus(excess == null ? record.hash() : checker.check(row.held()));
+          takeRow(row, baseline == null ? Digest.ZERO : record.hash());
+        }
+        case PRINT -> sum = sum.plus(takePrint(record.print()));
         case DELETION -> {
           Decoder.require(changedOnly, "a whole table deletes no row");
           sum = sum.plus(record.hash());
@@ -146,14 +157,14 @@ public final class UploadedRows implements RowSource {
       }
     }
 
-    private void takeRow(EncodedRow row, Digest hash) {
+    /** The hash serves only to find it in the baseline. */
+ private void takeRow(EncodedRow row, Digest hash) {
       int same = baseline == null ? -1 : baseline.find(Fingerprints.of(hash));
       if (baseline != null && same >= 0 && !rows.knows(row) && baseline.hash(same).equals(hash)) {
         takeUnchanged(baseline, same);
       } else {
-        sum = sum.plus(hash);
         name(row);
-        rows.add(row);
+ rows.add(row);
       }
     }
 
@@ -166,11 +177,12 @@ public final class UploadedRows implements RowSource {
       }
     }
 
-    private void takePrint(long print) {
+    /** Returns the hash of the print's row. */
+ private Digest takePrint(long print) {
       int same = baseline == null ? -1 : baseline.find(print);
       if (baseline != null && same >= 0) {
         takeUnchanged(baseline, same);
-        return;
+ return baseline.hash(same);
       }
       earlier = earlier != null ? earlier : known.earlier(partition);
       KnownRows.Known found = earlier.get(print);
@@ -178,6 +190,7 @@ public final class UploadedRows implements RowSource {
         throw new MalformedException("a print stands for no row that this origin has");
       }
       takeRow(found.row(), found.hash());
+ return found.hash();
     }
 
     private void takeUnchanged(PrintedRows printed, int row) {
@@ -185,7 +198,6 @@ public final class UploadedRows implements RowSource {
         throw duplicate(printed.key(row));
       }
       unchanged.set(row);
-      sum = sum.plus(printed.hash(row));
     }
 
     Rows finish() {
@@ -223,6 +235,11 @@ public final class UploadedRows implements RowSource {
         .reduce(BuildTotals.ZERO, BuildTotals::plus);
   }
 
+  /** Whether the rows that have been read have this sum, as {@link #ofRows} gave it. */
+  public boolean addUpTo(Digest sum) {
+    return totals().digest().equals(excess == null ? sum : sum.plus(excess));
+  }
+
   /**
    * Turns the command's sum into that of the rows' hashes, where it has hashed only their lines.
    */
@@ -258,12 +275,10 @@ public final class UploadedRows implements RowSource {
   private void forEach(int partition, Consumer<UploadRecords> visitor) {
     spill.read(
         partition,
-        records -> {
-          for (var record = known.received().records(records); record.next(); ) {
-            Decoder.require(record.file() < files.size(), "a row is from no file");
-            visitor.accept(record);
-          }
-        });
+        known.received().reader(record -> {
+          Decoder.require(record.file() < files.size(), "a row is from no file");
+          visitor.accept(record);
+        }));
   }
 
   /** The first two places that have this key. */

@@ -55,7 +55,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class PublishRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(PublishRoutes.class);
-  private static final int OPEN_UPLOADS = 4;
+  private static final String DIGEST = "[0-9a-f]{32}";
+ private static final int OPEN_UPLOADS = 4;
   private static final int REQUEST_BYTES = 16 << 20;
   private static final Duration EVENT_INTERVAL = Duration.ofMillis(250);
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(20);
@@ -85,7 +86,7 @@ public final class PublishRoutes {
     void add(Publication publication, byte[] bytes) throws IOException;
   }
 
-  private record Sent(long rows, String digest) {}
+  private record Sent(long rows, String digest, @Nullable String excess) {}
 
   private final BuildSite site;
   private volatile BooleanSupplier takesNoBuilds = () -> false;
@@ -340,7 +341,7 @@ public final class PublishRoutes {
       upload.job().report("waiting for another publish", 0);
     }
     try {
-      return upload.publication().finish(sent.rows(), sent.digest());
+      return upload.publication().finish(sent.rows(), sent.digest(), sent.excess());
     } finally {
       turn.release();
     }
@@ -387,10 +388,11 @@ public final class PublishRoutes {
 
   private Response end(Request request) {
     String digest = request.query("digest");
-    if (digest == null || !digest.matches("[0-9a-f]{32}")) {
+    String excess = request.query("excess");
+ if (digest == null || !digest.matches(DIGEST) || (excess != null && !excess.matches(DIGEST))) {
       throw ApiException.badRequest("the rows' digest is missing: use this release's command");
     }
-    upload(request).sentRows().complete(new Sent(request.queryLong("rows"), digest));
+    upload(request).sentRows().complete(new Sent(request.queryLong("rows"), digest, excess));
     return Response.json(Map.of());
   }
 

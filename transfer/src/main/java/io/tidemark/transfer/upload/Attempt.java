@@ -1,5 +1,6 @@
 package io.tidemark.transfer.upload;
 
+import java.util.function.IntUnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.Fingerprints;
@@ -72,7 +73,8 @@ public final class Attempt {
   private final Consumer<IntToLongFunction> checkParts;
   private final AtomicLongArray rows;
   private final AtomicReference<Digest> digest = new AtomicReference<>(Digest.ZERO);
-  private final Fingerprints known = new Fingerprints();
+  private final AtomicReference<Digest> excess = new AtomicReference<>(Digest.ZERO);
+ private final Fingerprints known = new Fingerprints();
   private final AtomicLong unparsed = new AtomicLong();
   private @Nullable URI server;
   private boolean turnedAway;
@@ -140,13 +142,15 @@ public final class Attempt {
               list -> send(reply, Call.post(path + "/names").body(Call.BINARY, list)));
       try (var uplink = new SliceSender(sender, System::nanoTime);
           var confirmation = new Confirmation(origins, reply.server(), path)) {
+        boolean printsFirst = event.path("prints_first").asBoolean(false);
         CompletableFuture<?> learned =
-            usePrints ? learn(reply, path) : CompletableFuture.completedFuture(0);
+            !usePrints
+                ? CompletableFuture.completedFuture(0)
+                : printsFirst ? learn(reply, path, 0) : learnIfItPays(reply, path);
         // Until the prints come, whole rows use a link that would be idle. But the first rows are
         // the very ones that an earlier attempt sent, and prints that are ready come at once.
         CompletableFuture<?> ready =
-            event.path("prints_first").asBoolean(false)
-                ? learned
+            printsFirst ? learned
                 : CompletableFuture.completedFuture(0);
         return follow(
             events,
@@ -179,14 +183,20 @@ public final class Attempt {
     return origins.open(request().retryFor(Collections.min(List.of(left, START_PATIENCE))));
   }
 
-  /** Fetches the prints of the rows that the origin has. */
-  private CompletableFuture<?> learn(Reply started, String path) {
-    int share = Partitions.COUNT / PRINT_REQUESTS;
+  /** In a rewrite, prints would cost the origin a tenth of its work and save nothing. */
+  private CompletableFuture<?> learnIfItPays(Reply started, String path) {
+    Thread.startVirtualThread(() -> learn(started, path, 0, Fingerprints.SAMPLED));
+    return known.paying().thenCompose(_ -> learn(started, path, Fingerprints.SAMPLED));
+  }
+
+  /** Fetches the prints of the rows that the origin has, from a partition on. */
+  private CompletableFuture<?> learn(Reply started, String path, int first) {
+    IntUnaryOperator start = i -> first + i * (Partitions.COUNT - first) / PRINT_REQUESTS;
     return CompletableFuture.allOf(
         IntStream.range(0, PRINT_REQUESTS)
             .mapToObj(i ->
                 CompletableFuture.runAsync(
-                    () -> learn(started, path, i * share, (i + 1) * share),
+                    () -> learn(started, path, start.applyAsInt(i), start.applyAsInt(i + 1)),
                     Thread::startVirtualThread))
             .toArray(CompletableFuture[]::new));
   }
@@ -285,7 +295,7 @@ public final class Attempt {
           : (RuntimeException) e;
     }
     uplink.drain();
-    send(started, Call.post(path + "/end").query("rows", allRows()).query("digest", digest.get()));
+    send(started, Call.post(path + "/end").query("rows", allRows()).query("digest", digest.get()).query("excess", excess.get()));
   }
 
   /** The files are at fault, so the origin need keep nothing for a retry. */
@@ -360,6 +370,7 @@ public final class Attempt {
       IntStream.range(0, counts.length).forEach(file -> rows.addAndGet(file, counts[file]));
       unparsed.addAndGet(knownLines);
       digest.accumulateAndGet(block.digest(), Digest::plus);
+ excess.accumulateAndGet(block.excess(), Digest::plus);
     }
   }
 }

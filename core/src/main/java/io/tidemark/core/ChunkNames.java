@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * The names that one chunk's rows use, which it carries ahead of them. They are numbered in sorted
- * order, so that each need only say how it differs from the one before. It can go on to another chunk,
- * and then knows the order of most; no list has a name that its own rows lack.
+ * order, so that each need only say how it differs from the one before. It can go on to another
+ * chunk, and then knows the order of most; no list has a name that its own rows lack.
  */
 final class ChunkNames {
   private static final int MAX_TEXT_BYTES = 32 << 20;
@@ -71,7 +71,7 @@ final class ChunkNames {
       }
       for (int i = 0; i < count; i++) {
         uses[used] = idOf(tag.array(), offsets[i], lengths[i], hashes[i]);
- count(uses[used++], 1);
+        count(uses[used++], 1);
       }
     }
   }
@@ -119,12 +119,12 @@ final class ChunkNames {
    */
   int spelledBytes() {
     double all = 0;
-double once = 0;
+    double once = 0;
     double twice = 0;
     long onceBytes = 0;
     for (int id = 1; id < Math.min(counts.length, seen.size() + 1); id++) {
- all += counts[id] > 0 ? 1 : 0;
- once += counts[id] == 1 ? 1 : 0;
+      all += counts[id] > 0 ? 1 : 0;
+      once += counts[id] == 1 ? 1 : 0;
       twice += counts[id] == 2 ? 1 : 0;
       onceBytes += counts[id] == 1 ? seen.length(id) + 1 : 0;
     }
@@ -158,9 +158,9 @@ double once = 0;
       text.raw(seen.text, start + same, end - start - same);
       before = start;
       beforeEnd = end;
- textBytes += end - seen.offsets[id];
- }
- out.varint(listed).varint(textBytes);
+      textBytes += end - seen.offsets[id];
+    }
+    out.varint(listed).varint(textBytes);
     // Apart, each part gets a code of its own.
     Compression.pack(kept.array(), kept.length(), out);
     Compression.pack(added.array(), added.length(), out);

@@ -1,7 +1,7 @@
 package io.tidemark.core;
 
-import java.util.function.Supplier;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ public final class ChunkPacker {
 
   private final HeldRowsPacker rows = new HeldRowsPacker();
   private final ThriftyCompression entries = new ThriftyCompression();
- private int untried;
+  private int untried;
 
   /** The same chunk, whose {@link UnpackedChunk#pack} uses this. */
   public UnpackedChunk packing(HeldChunk chunk) {
@@ -70,7 +70,7 @@ public final class ChunkPacker {
       Compression.pack(compact.keys.array(), compact.keys.length(), out);
       entries.pack(compact.entries.array(), compact.entries.length(), out);
       packed = out.toBytes();
-if (untried > 0) {
+      if (untried > 0) {
         untried--;
         return packed;
       }
@@ -84,10 +84,10 @@ if (untried > 0) {
     }
     Compression.pack(canonical.apply(length), length, out.length(lead).bool(false));
     if (packed != null && packed.length < out.length()) {
- return packed;
- }
- untried = 0;
- return out.toBytes();
+      return packed;
+    }
+    untried = 0;
+    return out.toBytes();
   }
 
   static int compactBytes(RowChunk chunk) {

@@ -1,9 +1,9 @@
 package io.tidemark.core;
 
-import java.util.List;
 import static io.tidemark.core.Decoder.require;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +94,11 @@ public final class HeldRow {
     return tagsLength;
   }
 
+  /** The size of the key and the tags as they are held. */
+  public int heldBytes() {
+    return keyLength + end - from;
+  }
+
   /** The size of the canonical row. */
   public int length() {
     return RowLayout.prefixBytes(keyLength) + keyLength + tagsLength();
@@ -122,7 +127,8 @@ public final class HeldRow {
     if (table == null || changes.stream().anyMatch(Change::sweeps)) {
       return null;
     }
-    RowPacker.Ids ids = (name, at, size) -> table.find(name, at, size, NameTable.hash(name, at, size));
+    RowPacker.Ids ids =
+        (name, at, size) -> table.find(name, at, size, NameTable.hash(name, at, size));
     if (!splicer.splice(tags, from, end, changes, table, ids, scratch.length(0))
         || splicer.anomalies() > 0) {
       return null;

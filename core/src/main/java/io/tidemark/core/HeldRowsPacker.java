@@ -16,13 +16,13 @@ final class HeldRowsPacker {
     final int[] ids;
 
     /** For each of its ids, that by first sight; or 0. */
- final int[] seen;
+    final int[] seen;
 
- final RowRenamer renamer;
- boolean used;
+    final RowRenamer renamer;
+    boolean used;
 
- Source(NameTable names) {
- seen = new int[names.capacity()];
+    Source(NameTable names) {
+      seen = new int[names.capacity()];
       ids = new int[names.capacity()];
       renamer = new RowRenamer(names, ids);
     }
@@ -32,10 +32,10 @@ final class HeldRowsPacker {
   private final Map<NameTable, Source> sources = new LinkedHashMap<>();
 
   private @Nullable ChunkNames known;
- private final Encoder tags = new Encoder();
- private final Encoder keys = new Encoder();
- private final Encoder entries = new Encoder();
- private final RowPacker packer = new RowPacker();
+  private final Encoder tags = new Encoder();
+  private final Encoder keys = new Encoder();
+  private final Encoder entries = new Encoder();
+  private final RowPacker packer = new RowPacker();
   private final TagCursor cursor = new TagCursor();
   private final int[] fields = new int[RowLayout.MAX_TAGS + 1];
 
@@ -55,7 +55,7 @@ final class HeldRowsPacker {
       }
     }
     keys.length(0).reserve(length / 32);
- entries.length(0).reserve(length / 3);
+    entries.length(0).reserve(length / 3);
     RowPacker.Ids byName = names::rank;
     for (HeldRow row : chunk.rows()) {
       if (row.names == null) {

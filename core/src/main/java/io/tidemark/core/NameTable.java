@@ -189,7 +189,10 @@ public final class NameTable {
       return this;
     }
     return copy(
-        Math.max(id, offsets.length - 1), needed <= room ? room : needed / 2 * 3, finds(), this::has);
+        Math.max(id, offsets.length - 1),
+        needed <= room ? room : needed / 2 * 3,
+        finds(),
+        this::has);
   }
 
   /** A copy that is {@linkplain #spellingOnly for spelling only}. */
@@ -212,7 +215,7 @@ public final class NameTable {
 
   /** Hashes are carried over, not computed, so that a rotted name still fails its check. */
   private NameTable copy(int ids, int textBytes, boolean finds, IntPredicate kept) {
- var copy = new NameTable(ids, textBytes, finds);
+    var copy = new NameTable(ids, textBytes, finds);
     for (int id = 1; id < offsets.length; id++) {
       if (kept.test(id)
           && start(id) + length(id) <= text.length

@@ -187,9 +187,9 @@ final class NumberSplicer {
   private static int compare(int one, int other, NameTable names) {
     Decoder.require(names.has(one), "a row has a name that the dictionary lacks");
     return names.compare(one, other);
- }
+  }
 
-/** The canonical size of the tag with this value. */
+  /** The canonical size of the tag with this value. */
   private int bytes(Touched named, long number) {
     return number == ABSENT
         ? 0

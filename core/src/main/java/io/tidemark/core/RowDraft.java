@@ -1,15 +1,9 @@
 package io.tidemark.core;
 
-import io.tidemark.core.TagEdits.Edit;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.tidemark.core.RowEditor.Outcome;
-import java.util.Arrays;
+import io.tidemark.core.TagEdits.Edit;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +87,7 @@ public final class RowDraft {
     if (earliestEdited <= time) {
       earliestEdited = Deadlines.NEVER;
       for (Edit edit : edits.all()) {
- TagValue value = edit.value;
+        TagValue value = edit.value;
         if (value != null && value.deadline <= time) {
           set(edit, null, undo);
         } else if (value != null) {
@@ -106,7 +100,7 @@ public final class RowDraft {
       for (var tag = new TagCursor().reset(base.array, base.from, base.to - base.from);
           tag.next(); ) {
         if (tag.deadline() <= time && edits.get(tag, TagEdits.hash(tag)) == null) {
- set(edits.add(unedited(tag.name(), TagEdits.hash(tag), tag)), null, undo);
+          set(edits.add(unedited(tag.name(), TagEdits.hash(tag), tag)), null, undo);
         }
       }
     }
@@ -142,11 +136,13 @@ public final class RowDraft {
     Outcome outcome = Outcome.APPLIED;
     TagValue value = change.op() == Change.Op.SET_TAGS ? new TagValue(given) : null;
     if (change.op() == Change.Op.INCREMENT) {
-      TagValue live = edit.value == null || edit.value.deadline <= change.time() ? null : edit.value;
+      TagValue live =
+          edit.value == null || edit.value.deadline <= change.time() ? null : edit.value;
       long deadline = live == null ? given.deadline() : live.deadline;
       outcome = live == null || live.isCounter() ? outcome : Outcome.NOT_A_NUMBER;
       try {
-        value = new TagValue(Math.addExact(live == null ? 0 : live.counter(), change.by()), deadline);
+        value =
+            new TagValue(Math.addExact(live == null ? 0 : live.counter(), change.by()), deadline);
       } catch (ArithmeticException e) {
         outcome = Outcome.OVERFLOW;
         value = new TagValue(change.by() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE, deadline);
@@ -212,10 +208,10 @@ public final class RowDraft {
     for (Change change : changes) {
       for (TagCursor tag = change.tags().cursor(); change.op() != Change.Op.PUT && tag.next(); ) {
         Edit edit = find(tag);
- if (kept.get(tag, edit.hash) == null) {
- kept.add(edit);
-}
- TagValue value = edit.value;
+        if (kept.get(tag, edit.hash) == null) {
+          kept.add(edit);
+        }
+        TagValue value = edit.value;
         if (value != null && change.op() == Change.Op.INCREMENT) {
           value.isCounter();
           value.isRead |= change.exact();
@@ -247,10 +243,9 @@ public final class RowDraft {
       out.raw(base.array, copied, edit.start - copied);
       if (edit.value != null) {
         edit.value.writeTo(out.bytes(edit.name));
-}
+      }
       copied = edit.end;
     }
     out.raw(base.array, copied, base.to - copied);
   }
-
 }

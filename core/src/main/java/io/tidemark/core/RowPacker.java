@@ -83,7 +83,8 @@ public final class RowPacker {
     long high = 0;
     long low = in.remaining();
     for (int tag = 0; tag < own.count; tag++) {
-      long hash = own.numbers[tag] == Numerals.NONE ? hashText(tag) : Digest.ofNumber(own.numbers[tag]);
+      long hash =
+          own.numbers[tag] == Numerals.NONE ? hashText(tag) : Digest.ofNumber(own.numbers[tag]);
       long product = nameHashes[tag] * hash;
       high += Math.unsignedMultiplyHigh(nameHashes[tag], hash) + Digest.carry(low, product);
       low += product;

@@ -41,14 +41,13 @@ public final class Tags {
     int previous = -1;
     int previousLength = 0;
     while (cursor.next()) {
-      
+
       Decoder.require(
-          previous < 0
-              || cursor.compareName(array, previous, previousLength) > 0,
+          previous < 0 || cursor.compareName(array, previous, previousLength) > 0,
           "tags out of order");
       Decoder.require(cursor.nameLength() <= Limits.TAG_NAME_BYTES, "tag name too long");
       previous = cursor.nameOffset();
- previousLength = cursor.nameLength();
+      previousLength = cursor.nameLength();
     }
   }
 

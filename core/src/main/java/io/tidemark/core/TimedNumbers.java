@@ -81,8 +81,8 @@ public final class TimedNumbers {
       return Numerals.printedBytes(number);
     }
     long deadline = deadline(number);
-    if (deadline < 1 || deadline > Deadlines.LATEST ) {
- return 0;
+    if (deadline < 1 || deadline > Deadlines.LATEST) {
+      return 0;
     } else if ((number & 15) == EMPTY) {
       return Deadlines.BYTES + 1;
     }

@@ -2,7 +2,6 @@ package io.tidemark.publish;
 
 import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.net.Urgency;
 import io.tidemark.publish.build.Baseline;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Job;
@@ -55,9 +54,9 @@ final class Groundwork implements Closeable {
       Stream.generate(CompletableFuture<long[]>::new).limit(Partitions.COUNT).toList();
 
   /** Completes once the command has asked for more prints than the sample. */
- private final CompletableFuture<Void> wanted = new CompletableFuture<>();
+  private final CompletableFuture<Void> wanted = new CompletableFuture<>();
 
- private final CompletableFuture<Void> done;
+  private final CompletableFuture<Void> done;
 
   /** Set before any of {@link #earlier} completes. */
   private volatile @Nullable Baseline baseline;
@@ -76,7 +75,7 @@ final class Groundwork implements Closeable {
     done =
         CompletableFuture.runAsync(
             () -> work(head, locate, baselines),
-            task -> Urgency.BULK.threads("groundwork-").newThread(task).start());
+            task -> Thread.ofPlatform().name("groundwork").daemon().start(task));
   }
 
   private void work(long head, Function<Job, Seam> locate, Baselines baselines) {
@@ -93,7 +92,7 @@ final class Groundwork implements Closeable {
           // The upload may wait for prints, and nothing for the log.
           printing.awaitWork(started.settled(Fingerprints.SAMPLED - 1));
           printing.check();
- if (started.wanted().completeOnTimeout(false, 1, TimeUnit.SECONDS).join()) {
+          if (started.wanted().completeOnTimeout(false, 1, TimeUnit.SECONDS).join()) {
             printing.awaitWork(started.done());
           }
         }
@@ -131,9 +130,9 @@ final class Groundwork implements Closeable {
   /** The prints of some partitions from this one on; of none, if none is ready in time. */
   List<long[]> prints(int first, Duration patience) {
     if (first >= Fingerprints.SAMPLED) {
- wanted.complete(null);
- }
- settled(first).completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
+      wanted.complete(null);
+    }
+    settled(first).completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
     var ready = new ArrayList<long[]>();
     for (int next = first, count = 0;
         next < Partitions.COUNT && count < PRINTS_AT_ONCE && settled(next).isDone();
@@ -180,7 +179,7 @@ final class Groundwork implements Closeable {
   @Override
   public void close() throws IOException {
     printing.cancel();
- sorting.cancel();
+    sorting.cancel();
     done.handle((_, _) -> true).join();
     try (Closeable _ = baseline;
         Closeable _ = log) {

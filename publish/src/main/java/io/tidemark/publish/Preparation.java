@@ -27,9 +27,9 @@ public final class Preparation implements Closeable {
   public void start(Hold cut) throws IOException {
     Baseline baseline = Baseline.start(site, cut.position(), /* withLines= */ true, new Job());
     if (baseline != null) {
- baseline.want();
- }
- replace(_ -> true, baseline == null ? null : new Prepared(cut, baseline));
+      baseline.want();
+    }
+    replace(_ -> true, baseline == null ? null : new Prepared(cut, baseline));
   }
 
   /** Whether a build of the cut with this name would find its prints here. */

@@ -8,7 +8,6 @@ import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Limits;
-import io.tidemark.net.Urgency;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
@@ -209,9 +208,10 @@ public final class Publication implements Closeable {
    * Checks the build, and unless this is a dry run, publishes it.
    *
    * @param sent the sum of the hashes of what was sent
- * @param excess see {@link UploadBlock#excess}; null from a command of 0.4.1
- */
- public PublishResult finish(long sentRows, String sent, @Nullable String excess) throws IOException {
+   * @param excess see {@link UploadBlock#excess}; null from a command of 0.4.1
+   */
+  public PublishResult finish(long sentRows, String sent, @Nullable String excess)
+      throws IOException {
     Long expected = request.expectRows();
     if (expected != null && expected != sentRows) {
       throw new RefusedException(
@@ -221,7 +221,12 @@ public final class Publication implements Closeable {
     }
     groundwork.finish(job);
     var rows =
-        new UploadedRows(groundwork.known(), request.files(), sentRows, request.changedOnly(), excess == null ? null : Digest.parse(excess));
+        new UploadedRows(
+            groundwork.known(),
+            request.files(),
+            sentRows,
+            request.changedOnly(),
+            excess == null ? null : Digest.parse(excess));
     String files = rows.ofRows(Digest.parse(sent), site.workers(), job).toString();
     long head = job.await(site.versions().sync());
     Seam seam = locate(head, job);
@@ -259,7 +264,7 @@ public final class Publication implements Closeable {
                 request.forces(Guess.SEAM)
                     ? "forced"
                     : audit(rows, log, rivals, !lineage.kept().isEmpty(), head, auditJob),
-            task -> Urgency.BULK.threads("seam-audit-").newThread(task).start());
+            task -> Thread.ofPlatform().name("seam-audit").daemon().start(task));
     try {
       for (int attempt = 1; ; attempt++) {
         try {

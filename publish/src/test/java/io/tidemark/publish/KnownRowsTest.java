@@ -217,7 +217,7 @@ class KnownRowsTest {
 
     try (Publication retry = open(received)) {
       String digest = send(retry, TestOrigin.prints(retry), build, keys.subList(1, ROWS));
-      assertThat(retry.finish(ROWS - 1, digest).uploadedBytes()).isLessThan(wholeBytes / 4);
+      assertThat(retry.finish(ROWS - 1, digest, null).uploadedBytes()).isLessThan(wholeBytes / 4);
     }
     assertThat(origin.table(2).digest()).isEqualTo(build.digest());
   }

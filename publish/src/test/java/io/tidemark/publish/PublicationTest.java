@@ -308,7 +308,10 @@ class PublicationTest {
           new Publication(origin.site, TestOrigin.request(Stamp.at(0), true, true), new Job())) {
         publication.add(damaged);
         // Only the hint of a segment's size is free to be wrong.
-        assertThat(publication.finish(3, block.digest().toString(), block.excess().toString()).rowBytes())
+        assertThat(
+                publication
+                    .finish(3, block.digest().toString(), block.excess().toString())
+                    .rowBytes())
             .as("damage %d", i)
             .isEqualTo(3 * 14);
       } catch (MalformedException | IOException e) {

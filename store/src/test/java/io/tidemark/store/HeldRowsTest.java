@@ -1,13 +1,10 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Tags;
-import io.tidemark.core.ChunkPacker;
-import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.core.RowChecker;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.ChunkPacker;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldChunk;
@@ -15,6 +12,7 @@ import io.tidemark.core.HeldRow;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.NameTable;
 import io.tidemark.core.PackedChunk;
+import io.tidemark.core.RowChecker;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.RowComparer;
 import io.tidemark.core.RowLayout;
@@ -22,6 +20,7 @@ import io.tidemark.core.RowPacker;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.TagList;
+import io.tidemark.core.Tags;
 import io.tidemark.core.UnlikeTags;
 import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Rows that are never spelled out behave as their text does. {@code -Drounds} runs more. */
@@ -201,7 +201,7 @@ class HeldRowsTest {
     NameTable names = tables.getFirst();
     List<byte[]> all = IntStream.range(0, 10 * ROWS).mapToObj(i -> pack(row(i), names)).toList();
     var checker = new RowChecker(new RowChecker.Order(names));
- int taken = 0;
+    int taken = 0;
     for (byte[] packed : all) {
       packed[random.nextInt(Math.min(packed.length, 60))] ^= (byte) (1 << random.nextInt(8));
       HeldRow row;
@@ -223,13 +223,13 @@ class HeldRowsTest {
     assertThat(taken).isPositive();
   }
 
-
   @Test
   void aPackerThatHasSeenOtherChunksListsOnlyTheNamesOfThisOne() {
     var packer = new ChunkPacker();
     for (int round = 0; round < 12; round++) {
       var chunk =
-          new HeldChunk(0, Shards.COUNT, IntStream.range(0, ROWS / 6).mapToObj(i -> numbered(i)).toList());
+          new HeldChunk(
+              0, Shards.COUNT, IntStream.range(0, ROWS / 6).mapToObj(i -> numbered(i)).toList());
 
       assertThat(packer.packing(chunk).pack()).isEqualTo(chunk.pack());
     }
@@ -240,7 +240,9 @@ class HeldRowsTest {
     var tags = new Tags.Builder();
     for (int i = 0; i < 20; i++) {
       String name = Long.toHexString(new SplittableRandom(random.nextInt(700)).nextLong());
-      tags.put(name.getBytes(ISO_8859_1), Integer.toString(random.nextInt(1 << 24)).getBytes(ISO_8859_1));
+      tags.put(
+          name.getBytes(ISO_8859_1),
+          Integer.toString(random.nextInt(1 << 24)).getBytes(ISO_8859_1));
     }
     byte[] row = new Encoder().string("key-" + key).raw(tags.build().encoded()).toBytes();
     return holdAnyhow(row);

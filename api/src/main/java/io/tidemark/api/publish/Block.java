@@ -1,11 +1,11 @@
 package io.tidemark.api.publish;
 
-import io.tidemark.core.ThriftyCompression;
 import io.tidemark.core.Compression;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Shards;
+import io.tidemark.core.ThriftyCompression;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class Block {
 
   private final ThriftyCompression compression = new ThriftyCompression();
 
- public Block() {
+  public Block() {
     Arrays.setAll(records, _ -> new Encoder());
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.api.publish;
 
-import java.util.concurrent.CompletableFuture;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidemark.core.Decoder;
@@ -9,6 +8,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.HeapShare;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -43,9 +43,9 @@ public final class Fingerprints {
   private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(Partitions.COUNT);
 
   private final AtomicLong roomBytes;
- private final CompletableFuture<Void> paying = new CompletableFuture<>();
- private int looks;
- private int finds;
+  private final CompletableFuture<Void> paying = new CompletableFuture<>();
+  private int looks;
+  private int finds;
 
   /** Keeps prints in their share of the heap. */
   public Fingerprints() {
@@ -114,10 +114,10 @@ public final class Fingerprints {
   }
 
   boolean hasAny(int partition) {
- return tables.get(partition) != null;
- }
+    return tables.get(partition) != null;
+  }
 
- boolean contains(int partition, long print) {
+  boolean contains(int partition, long print) {
     long[] table = tables.get(partition);
     boolean found = table != null && table[place(table, print)] != 0;
     if (partition < SAMPLED && table != null && !paying.isDone() && count(found)) {

@@ -36,7 +36,7 @@ public final class UploadBlock {
   private final Encoder compact = new Encoder();
   private Digest digest = Digest.ZERO;
   private Digest excess = Digest.ZERO;
- private int bytes;
+  private int bytes;
 
   /** Sends every row whole, with its names spelled out. */
   public UploadBlock() {
@@ -60,7 +60,7 @@ public final class UploadBlock {
       packer.pack(row, 0, length, ids, null, compact.length(0));
       start(file, line, partition, hash, Kind.ROW).bytes(compact.array(), 0, compact.length());
       excess = excess.plus(packer.digestOfPacked(row, 0, length, finder.hashes())).minus(hash);
- block.expands(partition, Math.max(0, length - compact.length()));
+      block.expands(partition, Math.max(0, length - compact.length()));
       bytes += Integer.BYTES + Math.max(length, compact.length());
     }
   }
@@ -79,7 +79,8 @@ public final class UploadBlock {
       keyEnd++;
     }
     int partition = Partitions.of(Shards.hash(text, key, keyEnd - key));
-    return known.hasAny(partition) && addPrint(file, line, partition, Fingerprints.hashLine(text, offset, length));
+    return known.hasAny(partition)
+        && addPrint(file, line, partition, Fingerprints.hashLine(text, offset, length));
   }
 
   public void addDeletion(int file, long line, byte[] key) {
@@ -122,7 +123,6 @@ public final class UploadBlock {
   public Digest digest() {
     return digest;
   }
-
 
   /**
    * By how much that sum would grow if each row that was sent whole counted by its {@link

@@ -1,8 +1,6 @@
 package io.tidemark.api.publish;
 
 import io.tidemark.core.Digest;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.NameTable;
 import io.tidemark.core.RowLayout;
@@ -89,8 +87,7 @@ public final class UploadNames {
         if (names == hashes.length) {
           hashes = Arrays.copyOf(hashes, 2 * names);
         }
-        hashes[names++] =
-            Digest.ofName(tags, tag.nameOffset(), tag.nameLength());
+        hashes[names++] = Digest.ofName(tags, tag.nameOffset(), tag.nameLength());
       }
       long[] table = slots;
       long sum = 0;
@@ -103,12 +100,12 @@ public final class UploadNames {
     }
 
     /** The {@link Digest#ofName} of each of those names. */
- long[] hashes() {
- return hashes;
- }
+    long[] hashes() {
+      return hashes;
+    }
 
- @Override
- public int of(byte[] name, int offset, int length) {
+    @Override
+    public int of(byte[] name, int offset, int length) {
       long hash = seeded(hashes[next++]);
       int id = find(hash);
       id = id != 0 || full ? id : add(name, offset, length, hash);
@@ -117,10 +114,10 @@ public final class UploadNames {
   }
 
   private long seeded(long nameHash) {
- return (nameHash * seed) & ~(long) MAX_NAMES;
- }
+    return (nameHash * seed) & ~(long) MAX_NAMES;
+  }
 
- private int find(long hash) {
+  private int find(long hash) {
     long[] table = slots;
     for (int at = home(table, hash); ; at = (at + 1) & (table.length - 1)) {
       long slot = (long) SLOTS.getAcquire(table, at);

@@ -32,7 +32,7 @@ public final class Baseline implements Closeable {
   private final List<CompletableFuture<Boolean>> printed =
       Stream.generate(CompletableFuture<Boolean>::new).limit(Partitions.COUNT).toList();
   private final CompletableFuture<Boolean> wanted = new CompletableFuture<>();
- private final CompletableFuture<Void> done;
+  private final CompletableFuture<Void> done;
   private final AtomicInteger users = new AtomicInteger(1);
 
   /**

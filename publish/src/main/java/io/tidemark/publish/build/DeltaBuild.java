@@ -174,10 +174,10 @@ final class DeltaBuild implements Closeable {
     difference = difference.plus(part.difference());
     output.join(part.rest());
     double share = (double) ++partitions / Partitions.COUNT;
-    if (partitions >= TELLING_PARTITIONS
-        && difference.rows() >= TELLING_ROWS
-        && (output.bytes() > 1.2 * share * limit.bytes()
-            || difference.rows() > 1.2 * share * limit.rows())) {
+    if (difference.rows() >= TELLING_ROWS
+        && (difference.rows() > 1.2 * share * limit.rows()
+            || (partitions >= TELLING_PARTITIONS
+                && output.bytesOf(partitions) > 1.2 * share * limit.bytes()))) {
       tooLarge = true;
     }
   }

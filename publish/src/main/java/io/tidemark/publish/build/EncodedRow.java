@@ -1,8 +1,6 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.RowSplicer;
 import io.tidemark.core.Change;
-import java.util.List;
 import io.tidemark.core.Deadlines;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
@@ -10,9 +8,11 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldRow;
 import io.tidemark.core.RowComparer;
 import io.tidemark.core.RowLayout;
+import io.tidemark.core.RowSplicer;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +89,11 @@ public final class EncodedRow {
       array = text;
     }
     return array;
+  }
+
+  /** What it takes of the heap, without its objects. */
+  int heldBytes() {
+    return held.heldBytes() + (array == null || held.heldBytes() + 2 >= length() ? 0 : length());
   }
 
   public int offset() {

@@ -13,6 +13,7 @@ final class HeapDemand {
   private long logBytes = Long.MAX_VALUE;
   private int floodSecondsLeft;
   private int jobs;
+  private long heldBytes;
 
   /** A second has passed, and the log now has this size. */
   void onSecond(long newLogBytes) {
@@ -25,7 +26,12 @@ final class HeapDemand {
     jobs += more;
   }
 
+  /** Counts what jobs' tasks hold, which would otherwise leave the collector no room to work in. */
+  void addHeld(long bytes) {
+    heldBytes += bytes;
+  }
+
   long bytes() {
-    return jobs > 0 || floodSecondsLeft > 0 ? BUSY_BYTES : USUAL_BYTES;
+    return jobs > 0 || floodSecondsLeft > 0 ? Math.max(BUSY_BYTES, 2 * heldBytes) : USUAL_BYTES;
   }
 }

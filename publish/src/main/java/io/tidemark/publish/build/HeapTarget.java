@@ -37,18 +37,10 @@ public final class HeapTarget {
     apply();
   }
 
-  /** Does the work with the higher target. */
-  static void raiseFor(Runnable work) {
-    addJobs(1);
-    try {
-      work.run();
-    } finally {
-      addJobs(-1);
-    }
-  }
-
-  private static synchronized void addJobs(int more) {
+  /** Notes that jobs have begun or ended, or hold more or less of the heap. */
+  static synchronized void addJobs(int more, long bytes) {
     DEMAND.addJobs(more);
+    DEMAND.addHeld(bytes);
     apply();
   }
 

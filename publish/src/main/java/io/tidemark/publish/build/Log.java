@@ -19,7 +19,7 @@ public interface Log {
   interface Entries {
     void forEach(Consumer<LogEntry> visitor);
 
- default List<Logged> toList() {
+    default List<Logged> toList() {
       var all = new ArrayList<Logged>();
       forEach(entry -> all.add(entry.decoded()));
       return all;
@@ -46,7 +46,8 @@ public interface Log {
         range.after(),
         range.through(),
         batches ->
-            task.apply(visitor -> batches.forEach(batch -> BatchEntry.forEach(batch, range, visitor))),
+            task.apply(
+                visitor -> batches.forEach(batch -> BatchEntry.forEach(batch, range, visitor))),
         results);
   }
 

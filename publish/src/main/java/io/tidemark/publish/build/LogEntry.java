@@ -2,7 +2,9 @@ package io.tidemark.publish.build;
 
 import io.tidemark.core.Encoder;
 
-/** A {@link Logged} that may not have been decoded. One that a visitor is given ends with its call. */
+/**
+ * A {@link Logged} that may not have been decoded. One that a visitor is given ends with its call.
+ */
 public interface LogEntry {
   long position();
 

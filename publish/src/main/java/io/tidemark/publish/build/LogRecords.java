@@ -36,7 +36,7 @@ final class LogRecords {
       Encoder out = block.records(Partitions.of(logged.keyHash()));
       out.varint(logged.position()).varint(logged.time());
       Integer source = numbers.get(logged.source());
- out.varint(source != null ? source : numbers.computeIfAbsent(logged.source(), this::number));
+      out.varint(source != null ? source : numbers.computeIfAbsent(logged.source(), this::number));
       if (!logged.source().isEmpty()) {
         out.varint(logged.offset()).bool(logged.late());
       }

@@ -1,11 +1,9 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Batch;
-import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.Shards;
-import io.tidemark.core.WriteHead;
 import java.util.function.Consumer;
 
 /**
@@ -15,7 +13,8 @@ import java.util.function.Consumer;
  * @param offset its offset in its source, or else its position
  * @param late whether its source had passed that offset before, as it has for a replay
  */
-public record Logged(long position, String source, long offset, boolean late, Change change) implements LogEntry {
+public record Logged(long position, String source, long offset, boolean late, Change change)
+    implements LogEntry {
   /** Visits a batch's changes to rows that lie in a range. */
   public static void forEach(Batch batch, long after, long through, Consumer<Logged> visitor) {
     forEachWithSweeps(
@@ -30,7 +29,7 @@ public record Logged(long position, String source, long offset, boolean late, Ch
   }
 
   @Override
- public long keyHash() {
+  public long keyHash() {
     return Shards.hash(change.key(), 0, change.key().length);
   }
 

@@ -1,13 +1,13 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.RowChecker;
-import java.util.function.Consumer;
 import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.NameTable;
+import io.tidemark.core.RowChecker;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /** What has come of an upload, over all its attempts: rows in a spill, and their names. */
 public final class Received implements Closeable {
@@ -51,11 +51,11 @@ public final class Received implements Closeable {
   }
 
   /** That of the names so far. */
- RowChecker.Order order() {
- return new RowChecker.Order(names);
- }
+  RowChecker.Order order() {
+    return new RowChecker.Order(names);
+  }
 
- /** Gives a visitor the records of each of the spill's segments that it is given. One thread. */
+  /** Gives a visitor the records of each of the spill's segments that it is given. One thread. */
   Consumer<byte[]> reader(Consumer<UploadRecords> visitor) {
     var record = new UploadRecords();
     return segment -> {

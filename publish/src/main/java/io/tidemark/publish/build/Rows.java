@@ -1,13 +1,13 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Encoder;
-import io.tidemark.core.RowSplicer;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.Change;
+import io.tidemark.core.Encoder;
 import io.tidemark.core.HeldChunk;
 import io.tidemark.core.HeldRow;
 import io.tidemark.core.RowComparer;
 import io.tidemark.core.RowEditor;
+import io.tidemark.core.RowSplicer;
 import io.tidemark.core.Shards;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,8 +28,8 @@ public final class Rows {
   private final RowComparer comparer = new RowComparer();
 
   private @Nullable RowSplicer splicer;
- private final Encoder scratch = new Encoder(0);
- private @Nullable Keys scope;
+  private final Encoder scratch = new Encoder(0);
+  private @Nullable Keys scope;
 
   public Rows() {
     this(null);
@@ -176,6 +176,15 @@ public final class Rows {
     }
     rows.forEach(row -> shards.get(Shards.of(row.hash()) % Partitions.SHARDS).add(row));
     return shards;
+  }
+
+  /** What they take of the heap now. */
+  Weight weight() {
+    long bytes = 0;
+    for (EncodedRow row : rows) {
+      bytes += row.heldBytes();
+    }
+    return new Weight(bytes, rows.size());
   }
 
   public Collection<EncodedRow> all() {

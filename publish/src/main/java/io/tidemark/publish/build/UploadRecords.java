@@ -20,8 +20,8 @@ final class UploadRecords {
   private static final UploadBlock.Kind[] KINDS = UploadBlock.Kind.values();
 
   private byte[] records = {};
- private Decoder in = new Decoder(records);
- private @Nullable NameTable names;
+  private Decoder in = new Decoder(records);
+  private @Nullable NameTable names;
   private final Encoder text = new Encoder(0);
   private final TagList parts = new TagList();
 
@@ -34,8 +34,8 @@ final class UploadRecords {
   private long print;
 
   void reset(byte[] segment, NameTable known) {
- names = known;
- textBytes = 0;
+    names = known;
+    textBytes = 0;
     records = Arrays.copyOf(segment, segment.length + RowLayout.SLACK_BYTES);
     in = new Decoder(records, 0, segment.length);
   }

@@ -1,6 +1,5 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.RowChecker;
 import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.UploadBlock;
@@ -9,6 +8,7 @@ import io.tidemark.core.Digest;
 import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Limits;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.RowChecker;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.origin.control.RefusedException;
 import java.util.ArrayList;
@@ -35,8 +35,8 @@ public final class UploadedRows implements RowSource {
   private final long sentRows;
   private final boolean changedOnly;
   private final @Nullable Digest excess;
- private final RowChecker.Order order;
- private @Nullable KeyFilter allNamed;
+  private final RowChecker.Order order;
+  private @Nullable KeyFilter allNamed;
   private final AtomicReferenceArray<BuildTotals> totals =
       new AtomicReferenceArray<>(Partitions.COUNT);
 
@@ -48,11 +48,16 @@ public final class UploadedRows implements RowSource {
   /**
    * @param files how each file's places begin, such as "part-3.csv line"
    * @param changedOnly whether it knows only the keys that it names
- * @param excess see {@link UploadBlock#excess}; null to spell out and hash each row
- */
- public UploadedRows(KnownRows known, List<String> files, long sentRows, boolean changedOnly, @Nullable Digest excess) {
- this.excess = excess;
- order = known.received().order();
+   * @param excess see {@link UploadBlock#excess}; null to spell out and hash each row
+   */
+  public UploadedRows(
+      KnownRows known,
+      List<String> files,
+      long sentRows,
+      boolean changedOnly,
+      @Nullable Digest excess) {
+    this.excess = excess;
+    order = known.received().order();
     this.spill = known.received().spill();
     this.files = files;
     this.known = known;
@@ -128,7 +133,7 @@ public final class UploadedRows implements RowSource {
     private final Keys named = new Keys();
 
     private final RowChecker checker = new RowChecker(order);
- private final BitSet unchanged = new BitSet();
+    private final BitSet unchanged = new BitSet();
     private @Nullable Map<Long, KnownRows.Known> earlier;
     private long count;
     private Digest sum = Digest.ZERO;
@@ -158,13 +163,13 @@ public final class UploadedRows implements RowSource {
     }
 
     /** The hash serves only to find it in the baseline. */
- private void takeRow(EncodedRow row, Digest hash) {
+    private void takeRow(EncodedRow row, Digest hash) {
       int same = baseline == null ? -1 : baseline.find(Fingerprints.of(hash));
       if (baseline != null && same >= 0 && !rows.knows(row) && baseline.hash(same).equals(hash)) {
         takeUnchanged(baseline, same);
       } else {
         name(row);
- rows.add(row);
+        rows.add(row);
       }
     }
 
@@ -178,11 +183,11 @@ public final class UploadedRows implements RowSource {
     }
 
     /** Returns the hash of the print's row. */
- private Digest takePrint(long print) {
+    private Digest takePrint(long print) {
       int same = baseline == null ? -1 : baseline.find(print);
       if (baseline != null && same >= 0) {
         takeUnchanged(baseline, same);
- return baseline.hash(same);
+        return baseline.hash(same);
       }
       earlier = earlier != null ? earlier : known.earlier(partition);
       KnownRows.Known found = earlier.get(print);
@@ -190,7 +195,7 @@ public final class UploadedRows implements RowSource {
         throw new MalformedException("a print stands for no row that this origin has");
       }
       takeRow(found.row(), found.hash());
- return found.hash();
+      return found.hash();
     }
 
     private void takeUnchanged(PrintedRows printed, int row) {
@@ -275,10 +280,12 @@ public final class UploadedRows implements RowSource {
   private void forEach(int partition, Consumer<UploadRecords> visitor) {
     spill.read(
         partition,
-        known.received().reader(record -> {
-          Decoder.require(record.file() < files.size(), "a row is from no file");
-          visitor.accept(record);
-        }));
+        known
+            .received()
+            .reader(record -> {
+              Decoder.require(record.file() < files.size(), "a row is from no file");
+              visitor.accept(record);
+            }));
   }
 
   /** The first two places that have this key. */

@@ -10,6 +10,15 @@ public record Weight(long bytes, long rows) {
     return new Weight(bytes + other.bytes, rows + other.rows);
   }
 
+  Weight minus(Weight other) {
+    return new Weight(bytes - other.bytes, rows - other.rows);
+  }
+
+  /** That of a table, of which this is one partition's. */
+  Weight ofAllPartitions() {
+    return new Weight(bytes * Partitions.COUNT, rows * Partitions.COUNT);
+  }
+
   /** With the text held this many times over. */
   public Weight copies(int copies) {
     return new Weight(copies * bytes, rows);

@@ -56,7 +56,7 @@ import org.slf4j.LoggerFactory;
 public final class PublishRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(PublishRoutes.class);
   private static final String DIGEST = "[0-9a-f]{32}";
- private static final int OPEN_UPLOADS = 4;
+  private static final int OPEN_UPLOADS = 4;
   private static final int REQUEST_BYTES = 16 << 20;
   private static final Duration EVENT_INTERVAL = Duration.ofMillis(250);
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(20);
@@ -389,7 +389,7 @@ public final class PublishRoutes {
   private Response end(Request request) {
     String digest = request.query("digest");
     String excess = request.query("excess");
- if (digest == null || !digest.matches(DIGEST) || (excess != null && !excess.matches(DIGEST))) {
+    if (digest == null || !digest.matches(DIGEST) || (excess != null && !excess.matches(DIGEST))) {
       throw ApiException.badRequest("the rows' digest is missing: use this release's command");
     }
     upload(request).sentRows().complete(new Sent(request.queryLong("rows"), digest, excess));

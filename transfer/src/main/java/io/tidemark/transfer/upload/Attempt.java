@@ -1,6 +1,5 @@
 package io.tidemark.transfer.upload;
 
-import java.util.function.IntUnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.Fingerprints;
@@ -37,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -74,7 +74,7 @@ public final class Attempt {
   private final AtomicLongArray rows;
   private final AtomicReference<Digest> digest = new AtomicReference<>(Digest.ZERO);
   private final AtomicReference<Digest> excess = new AtomicReference<>(Digest.ZERO);
- private final Fingerprints known = new Fingerprints();
+  private final Fingerprints known = new Fingerprints();
   private final AtomicLong unparsed = new AtomicLong();
   private @Nullable URI server;
   private boolean turnedAway;
@@ -149,9 +149,7 @@ public final class Attempt {
                 : printsFirst ? learn(reply, path, 0) : learnIfItPays(reply, path);
         // Until the prints come, whole rows use a link that would be idle. But the first rows are
         // the very ones that an earlier attempt sent, and prints that are ready come at once.
-        CompletableFuture<?> ready =
-            printsFirst ? learned
-                : CompletableFuture.completedFuture(0);
+        CompletableFuture<?> ready = printsFirst ? learned : CompletableFuture.completedFuture(0);
         return follow(
             events,
             ready.thenRunAsync(
@@ -295,7 +293,12 @@ public final class Attempt {
           : (RuntimeException) e;
     }
     uplink.drain();
-    send(started, Call.post(path + "/end").query("rows", allRows()).query("digest", digest.get()).query("excess", excess.get()));
+    send(
+        started,
+        Call.post(path + "/end")
+            .query("rows", allRows())
+            .query("digest", digest.get())
+            .query("excess", excess.get()));
   }
 
   /** The files are at fault, so the origin need keep nothing for a retry. */
@@ -370,7 +373,7 @@ public final class Attempt {
       IntStream.range(0, counts.length).forEach(file -> rows.addAndGet(file, counts[file]));
       unparsed.addAndGet(knownLines);
       digest.accumulateAndGet(block.digest(), Digest::plus);
- excess.accumulateAndGet(block.excess(), Digest::plus);
+      excess.accumulateAndGet(block.excess(), Digest::plus);
     }
   }
 }

@@ -186,6 +186,12 @@ public final class Bulk implements Chunks, AutoCloseable {
                 .anyMatch(at -> manifest.isKeptFor(kept, manifest.chunks().get(at))));
   }
 
+  /** Whether a manifest is in use, is here, and is not a table's. */
+  public boolean isKnownToLackRows(ChunkId id) {
+    Manifest manifest = site.manifests.get(id);
+    return manifest != null && manifest.table() == null;
+  }
+
   /** Whether the disk is known to have all of a manifest that is in use. */
   public boolean isWhole(ChunkId manifest) {
     return site.whole.contains(manifest);

@@ -56,7 +56,7 @@ final class ManifestSources {
     this.tree = tree;
     those(tree, node -> node.role() == Role.TABLE_SERVER)
         .forEach(server -> held.merge(server.name(), server.slice().groups(), Groups::or));
-    Role root = held.isEmpty() || self.role() == Role.ORIGIN ? Role.ORIGIN : Role.TABLE_SERVER;
+    Role root = held.isEmpty() ? Role.ORIGIN : Role.TABLE_SERVER;
     List<Node> ranked =
         Rendezvous.rank(
             manifest.toString(),
@@ -75,15 +75,24 @@ final class ManifestSources {
     result.add(
         holders, self.role() == Role.ORIGIN ? Neighbour.Kind.PEER : Neighbour.Kind.PARENT, 0);
     switch (self.role()) {
-      case ORIGIN -> {
-        result.add(result.origins, Neighbour.Kind.PEER, 0);
-        result.add(result.farOrigins, Neighbour.Kind.PEER, 0);
-      }
+      case ORIGIN -> result.addForOrigin();
       case RELAY -> result.addForRelay(manifest);
       case SUBSCRIBER -> result.addForSubscriber();
       case TABLE_SERVER -> result.addForTableServer();
     }
     return List.copyOf(result.sources.values());
+  }
+
+  /**
+   * Of a placed table it wants the manifest, which its peers have, and chunks only to read them.
+   */
+  private void addForOrigin() {
+    Neighbour.Kind kind = held.isEmpty() ? Neighbour.Kind.PEER : Neighbour.Kind.PARENT;
+    if (!held.isEmpty()) {
+      add(those(tree, node -> node.role() == Role.ORIGIN), Neighbour.Kind.PEER, 0);
+    }
+    add(origins, kind, 0);
+    add(farOrigins, kind, 0);
   }
 
   /** An origin has the manifest, and any chunks that it wrote itself. Relays have copies of all. */
@@ -93,7 +102,7 @@ final class ManifestSources {
     add(first(1, writers), Neighbour.Kind.PARENT, 0);
     add(origins, Neighbour.Kind.PEER, 0);
     add(farOrigins, Neighbour.Kind.PEER, 0);
-    add(writers, Neighbour.Kind.PARENT, 1);
+    add(writers, Neighbour.Kind.PARENT, 0);
     add(relays, Neighbour.Kind.PARENT, 3);
     add(farRelays, Neighbour.Kind.PARENT, 3);
   }

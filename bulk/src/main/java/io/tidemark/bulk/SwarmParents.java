@@ -30,6 +30,9 @@ final class SwarmParents {
 
   private static final int MAX = 4;
 
+  /** A table server cannot tell which of its fellows, or which origin, wrote the chunks. */
+  private static final int AT_A_SERVER = 12;
+
   private static final class Candidate {
     ManifestSources.Source source;
     int failures;
@@ -113,12 +116,12 @@ final class SwarmParents {
     if (now < dialAt || !swarm.mayDial()) {
       return;
     }
-    // A table server cannot tell which of its fellows wrote the chunks.
-    int enough = site.self.role() == Role.TABLE_SERVER ? MAX : WANTED;
+    boolean server = site.self.role() == Role.TABLE_SERVER;
+    int enough = server ? AT_A_SERVER : WANTED;
     Candidate next =
         live.isEmpty() ? best(now) : live.size() < enough ? standby(now) : nearOrigin(now);
     if (next != null) {
-      if (linked.size() >= MAX) {
+      if (linked.size() >= (server ? AT_A_SERVER : MAX)) {
         Candidate oldest =
             linked.stream().filter(candidate -> candidate.idle).findFirst().orElseThrow();
         Objects.requireNonNull(oldest.link).close("it has nothing");

@@ -15,6 +15,7 @@ import io.tidemark.cli.fleet.RolloutCommand;
 import io.tidemark.cli.fleet.SliceCommand;
 import io.tidemark.cli.fleet.StatusCommand;
 import io.tidemark.cli.fleet.TableCommand;
+import io.tidemark.cli.fleet.TableServersCommand;
 import io.tidemark.cli.fleet.VersionsCommand;
 import io.tidemark.cli.fleet.WatchCommand;
 import io.tidemark.cli.follow.FollowCommand;
@@ -26,6 +27,7 @@ import io.tidemark.cli.node.CredentialsCommand;
 import io.tidemark.cli.node.OriginCommand;
 import io.tidemark.cli.node.RelayCommand;
 import io.tidemark.cli.node.SubscriberCommand;
+import io.tidemark.cli.node.TableServerCommand;
 import io.tidemark.cli.pipeline.CutCommand;
 import io.tidemark.cli.pipeline.ExportCommand;
 import io.tidemark.cli.pipeline.LogCommand;
@@ -66,7 +68,7 @@ import picocli.CommandLine.ScopeType;
     })
 public final class Main {
   private static final Set<String> CALL_NO_CLUSTER =
-      Set.of("origin", "relay", "subscriber", "credentials", "local", "demo");
+      Set.of("origin", "relay", "subscriber", "table-server", "credentials", "local", "demo");
 
   /** The commands, in the order of the help. */
   static Map<String, Class<?>> commands() {
@@ -79,6 +81,7 @@ public final class Main {
     commands.put("origin", OriginCommand.class);
     commands.put("subscriber", SubscriberCommand.class);
     commands.put("relay", RelayCommand.class);
+    commands.put("table-server", TableServerCommand.class);
     commands.put("credentials", CredentialsCommand.class);
 
     // Changes and rows.
@@ -105,6 +108,7 @@ public final class Main {
     commands.put("rollout", RolloutCommand.class);
     commands.put("rollback", RollbackCommand.class);
     commands.put("origins", OriginsCommand.class);
+    commands.put("table-servers", TableServersCommand.class);
     commands.put("forget", ForgetCommand.class);
 
     // Losing the origins.

@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tidemark.origin.member.Origin;
+import io.tidemark.origin.placed.PlacedRows;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.replica.OriginReplica;
 import io.tidemark.server.origin.OriginNode;
@@ -79,6 +80,9 @@ class ArchitectureTest {
         .and()
         .resideOutsideOfPackages(
             "io.tidemark.origin.tables", "io.tidemark.origin.writes", "io.tidemark.origin.parts")
+        .and()
+        // It only has the method that refuses to give a view.
+        .doNotBelongToAnyOf(PlacedRows.class)
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(Table.class, TableView.class, Row.class, OriginReplica.class)

@@ -1,6 +1,8 @@
 package io.tidemark.core;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 
 /** A set of the 64 {@linkplain Shards#groupOf groups} of shards, with one bit for each. */
 public record Groups(long bits) {
@@ -77,6 +79,29 @@ public record Groups(long bits) {
       words[group] = -(bits >>> group & 1);
     }
     return BitSet.valueOf(words);
+  }
+
+  public static Groups of(List<Integer> numbers) {
+    return new Groups(numbers.stream().mapToLong(group -> 1L << group).reduce(0, (a, b) -> a | b));
+  }
+
+  /** In order. */
+  public List<Integer> numbers() {
+    return BitSet.valueOf(new long[] {bits}).stream().boxed().toList();
+  }
+
+  /** As ranges, such as {@code 0-3, 8-11}. */
+  @Override
+  public String toString() {
+    var set = BitSet.valueOf(new long[] {bits});
+    var ranges = new ArrayList<String>();
+    for (int first = set.nextSetBit(0);
+        first >= 0;
+        first = set.nextSetBit(set.nextClearBit(first))) {
+      int last = set.nextClearBit(first) - 1;
+      ranges.add(first == last ? "" + first : first + "-" + last);
+    }
+    return ranges.isEmpty() ? "none" : String.join(", ", ranges);
   }
 
   /** An absent field stands for all groups. */

@@ -37,8 +37,7 @@ final class LogReader {
 
   /** What a batch does to a table that holds some groups, and to the cursors. */
   record Unpacked(List<Change> changes, CursorMove move) {
-    static Unpacked of(Batch batch, Groups groups) {
-      var index = BatchIndex.of(batch);
+    static Unpacked of(BatchIndex index, Groups groups) {
       return new Unpacked(index.changes(groups), index.move());
     }
   }
@@ -156,7 +155,7 @@ final class LogReader {
         .execute(() -> {
           try {
             for (int i = 0; i < batches.size(); i++) {
-              results.get(i).set(Unpacked.of(batches.get(i), groups));
+              results.get(i).set(Unpacked.of(feed.index(batches.get(i)), groups));
             }
           } catch (MalformedException e) {
             // The loop finds the same.
@@ -168,7 +167,7 @@ final class LogReader {
   Unpacked contents(Batch batch, Groups groups) {
     var result = unpacked.isEmpty() ? null : unpacked.remove(batch);
     Unpacked ready = result == null ? null : result.get();
-    return ready == null ? Unpacked.of(batch, groups) : ready;
+    return ready == null ? Unpacked.of(feed.index(batch), groups) : ready;
   }
 
   private void fetch(long after) {

@@ -40,13 +40,18 @@ public final class OriginReplica {
   /** Starts to load a version. */
   public OriginReplica(Env env, Feed feed, Chunks chunks, Table table, Version version) {
     pinned = new Target.Pinned(version, null);
+    // A table server has up to 16 of these for one table.
+    ReplicaSettings settings =
+        table.groups().isAll()
+            ? UNPACED
+            : UNPACED.withScrubBytesPerSecond(UNPACED.scrubBytesPerSecond() / 4);
     replica =
         new Replica(
             env,
             feed,
             chunks,
             table,
-            UNPACED,
+            settings,
             new Pacer(env, UNPACED.stagingCores()),
             Observer.NONE,
             pinned,

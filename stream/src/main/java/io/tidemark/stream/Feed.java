@@ -1,6 +1,7 @@
 package io.tidemark.stream;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.StateDigest;
@@ -40,6 +41,11 @@ public interface Feed {
    * InsideBatchException} if no batch of this log ends at {@code after}.
    */
   CompletableFuture<List<Batch>> read(long after);
+
+  /** Unpacks a batch that {@link #read} gave, as {@link BatchIndex#of} does. Safe on any thread. */
+  default BatchIndex index(Batch batch) {
+    return BatchIndex.of(batch);
+  }
 
   /** How far this node's own disk holds the log without a gap, from this position on. */
   default long heldThrough(long after) {

@@ -1,9 +1,12 @@
 package io.tidemark.stream;
 
 import io.tidemark.bulk.Bulk;
+import io.tidemark.core.Batch;
+import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
+import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -34,6 +37,9 @@ public final class Follower extends LocalFeed {
   /** For the subscribers to which an origin names this one as their stand-in. */
   private final HistoryServer standIn;
 
+  /** Only a table server has many readers of one feed. */
+  private final @Nullable RecentIndexes indexes;
+
   private long keptAfter;
 
   /** Takes over the disk folder, and passes every catalog on to the bulk plane. */
@@ -52,6 +58,7 @@ public final class Follower extends LocalFeed {
       Bulk bulk,
       StreamSettings settings) {
     this.env = env;
+    this.indexes = self.role() == Role.TABLE_SERVER ? new RecentIndexes() : null;
     this.uplink = new Uplink(env, disk, self, selection, directory, bulk, settings);
     this.diskBytes = settings.diskBytes();
     this.standIn =
@@ -65,6 +72,11 @@ public final class Follower extends LocalFeed {
     env.loop().execute(uplink::start);
     env.loop().execute(standIn::listen);
     env.every(TRIM_EVERY, this::trimAgain);
+  }
+
+  @Override
+  public BatchIndex index(Batch batch) {
+    return indexes == null ? BatchIndex.of(batch) : indexes.of(batch);
   }
 
   @Override

@@ -42,11 +42,17 @@ public record TableSpec(String name, boolean builds, long maxRate, long maxWrite
 
   /** Refused with {@code table_exists} if the name is taken, but not by a retry of this call. */
   public JsonNode create(Origins cluster, boolean awaitRestore) {
+    return create(cluster, awaitRestore, false);
+  }
+
+  /** The same, perhaps on table servers. */
+  public JsonNode create(Origins cluster, boolean awaitRestore, boolean placed) {
     Call call =
         Call.post(TableList.PATH + "/" + name)
             .query("id", UUID.randomUUID())
             .query("builds", builds)
             .query("await_restore", awaitRestore)
+            .query("placed", placed ? true : null)
             .query("max_rate", maxRate)
             .query("max_writer_rate", maxWriterRate);
     return Ticket.onceForTables(cluster, call.patience(PATIENCE).retryFor(PATIENCE));

@@ -1,7 +1,9 @@
 package io.tidemark.api.status;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to {@code GET /v1/tables}: those that the caller is granted, the default one first.
@@ -15,10 +17,26 @@ public record TableList(List<Table> tables) {
   /**
    * One table.
    *
+   * @param placed whether table servers hold its rows
    * @param maxRate its cap in changes a second; 0 if it has none
    * @param maxWriterRate the same for each of its writers
    * @param position its head, as far as the origin that answers has applied it
    */
   public record Table(
-      String name, UUID logId, boolean builds, long maxRate, long maxWriterRate, long position) {}
+      String name,
+      UUID logId,
+      boolean builds,
+      long maxRate,
+      long maxWriterRate,
+      long position,
+      @Nullable Boolean placed) {
+    /** An earlier release does not say. */
+    public Table {
+      placed = Objects.requireNonNullElse(placed, false);
+    }
+
+    public boolean onTableServers() {
+      return Boolean.TRUE.equals(placed);
+    }
+  }
 }

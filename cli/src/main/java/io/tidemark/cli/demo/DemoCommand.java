@@ -77,7 +77,8 @@ public final class DemoCommand extends Action {
                 null,
                 secure,
                 /* brief= */ true,
-                List.of(TableName.DEFAULT, DemoTraffic.SPEND)),
+                List.of(TableName.DEFAULT, DemoTraffic.SPEND),
+                /* tableServers= */ 0),
             portBase);
         run(cluster, folder);
       } finally {

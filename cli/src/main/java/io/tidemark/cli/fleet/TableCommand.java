@@ -96,6 +96,11 @@ public final class TableCommand extends Action {
         description = "It takes no writes until `restore` or `follow` has filled it.")
     boolean awaitRestore;
 
+    @Option(
+        names = "--placed",
+        description = "Table servers hold its rows, and the origins none. It needs --no-builds.")
+    boolean placed;
+
     @Override
     public Integer call() throws IOException {
       checkRates();
@@ -113,8 +118,20 @@ public final class TableCommand extends Action {
                   : "Subscribers serve it after its first `tidemark publish --table %s`."
                       .formatted(name);
       try (Origins origins = cluster.connectToCluster()) {
+        JsonNode created = table.create(origins, awaitRestore, placed);
+        if (placed && !created.path("placed").asBoolean()) {
+          throw new Failure(
+              "an origin of an earlier release created %s, and did not place it: drop it, and upgrade the origins"
+                  .formatted(name));
+        }
         return result(
-            table.create(origins, awaitRestore), "Created the table %s. %s".formatted(name, next));
+            created,
+            "Created the table %s. %s"
+                .formatted(
+                    name,
+                    placed
+                        ? "It is live and empty once three table servers have taken it."
+                        : next));
       }
     }
   }
@@ -130,7 +147,8 @@ public final class TableCommand extends Action {
     public Integer call() throws IOException {
       List<TableList.Table> tables = cluster.listTables();
       var columns =
-          new Columns("TABLE", "BUILDS", "POSITION", "MAX RATE", "MAX WRITER RATE", "LOG");
+          new Columns(
+              "TABLE", "BUILDS", "POSITION", "MAX RATE", "MAX WRITER RATE", "LOG", "PLACED");
       for (TableList.Table table : tables) {
         columns.add(
             table.name(),
@@ -138,7 +156,8 @@ public final class TableCommand extends Action {
             Words.count(table.position()),
             rate(table.maxRate()),
             rate(table.maxWriterRate()),
-            table.logId());
+            table.logId(),
+            table.onTableServers() ? "yes" : "no");
       }
       return result(new TableList(tables), columns.toString());
     }

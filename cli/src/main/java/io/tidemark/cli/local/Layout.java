@@ -31,7 +31,8 @@ public record Layout(
     @Nullable Duration logRetention,
     boolean secure,
     boolean brief,
-    List<TableName> tables) {
+    List<TableName> tables,
+    int tableServers) {
   private static final int PORTS_A_NODE = 10;
   private static final int PORTS_IN_USE = 4;
   private static final int FIRST_BASE = 7400;
@@ -45,16 +46,17 @@ public record Layout(
       @Nullable Duration logRetention,
       boolean secure,
       boolean brief) {
-    this(origins, relays, subscribers, zones, logRetention, secure, brief, List.of());
+    this(origins, relays, subscribers, zones, logRetention, secure, brief, List.of(), 0);
   }
 
   /** Whether the origins count the node before any table has been created. */
   boolean countsAtOnce(LocalNode node) {
-    return !node.is(Role.SUBSCRIBER) || tables.isEmpty() || tables.contains(TableName.DEFAULT);
+    return !node.is(Role.TABLE_SERVER)
+        && (!node.is(Role.SUBSCRIBER) || tables.isEmpty() || tables.contains(TableName.DEFAULT));
   }
 
   int ports() {
-    return PORTS_A_NODE * (origins + relays + subscribers);
+    return PORTS_A_NODE * (origins + relays + subscribers + tableServers);
   }
 
   /**
@@ -113,7 +115,7 @@ public record Layout(
       case ORIGIN -> origins;
       case RELAY -> relays;
       case SUBSCRIBER -> subscribers;
-      case TABLE_SERVER -> 0;
+      case TABLE_SERVER -> tableServers;
     };
   }
 

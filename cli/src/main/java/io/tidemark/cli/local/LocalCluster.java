@@ -109,6 +109,11 @@ public final class LocalCluster implements Closeable {
               + nodes(Role.ORIGIN).size()
               + " origins, which cannot change");
     }
+    if (nodes(Role.TABLE_SERVER).size() > layout.tableServers()) {
+      throw new Failure(
+          "the cluster in %s has %d table servers, which may hold the only copies of rows: give --table-servers"
+              .formatted(dir, nodes(Role.TABLE_SERVER).size()));
+    }
     // The origins' logs name their addresses, so a cluster keeps its ports.
     Integer base = portBase;
     if (!nodes.isEmpty()) {
@@ -142,8 +147,10 @@ public final class LocalCluster implements Closeable {
           launch(i);
         }
       }
-      for (LocalNode origin : nodes(Role.ORIGIN)) {
-        readiness.awaitAnswer(origin, "/readyz");
+      for (Role role : List.of(Role.ORIGIN, Role.TABLE_SERVER)) {
+        for (LocalNode node : nodes(role)) {
+          readiness.awaitAnswer(node, "/readyz");
+        }
       }
       readiness.awaitFleet(nodes.stream().filter(layout::countsAtOnce).toList());
     }

@@ -58,6 +58,12 @@ public final class LocalCommand extends Action {
     @Option(names = "--subscribers", paramLabel = "N")
     int subscribers = 4;
 
+    @Option(
+        names = "--table-servers",
+        paramLabel = "N",
+        description = "For placed tables, which need three.")
+    int tableServers;
+
     @Option(names = "--zones", paramLabel = "N")
     int zones = 1;
 
@@ -89,6 +95,9 @@ public final class LocalCommand extends Action {
       if (origins != 1 && origins != 3 && origins != 5) {
         throw usage("--origins must be 1, 3 or 5");
       }
+      if (tableServers < 0 || tableServers > 100) {
+        throw usage("--table-servers must be from 0 to 100");
+      }
       if (zones < 1 || Math.min(relays, subscribers) < 0 || (long) relays + subscribers > 2000) {
         throw usage("a local cluster has at least one zone, and 0 to 2,000 relays and subscribers");
       }
@@ -101,12 +110,14 @@ public final class LocalCommand extends Action {
               logRetention,
               secure,
               /* brief= */ false,
-              tables);
+              tables,
+              tableServers);
       if (portBase != null && (portBase < 1 || portBase > 0x10000 - layout.ports())) {
         throw usage("--port-base must leave room for " + layout.ports() + " ports");
       }
       try (var cluster = LocalCluster.openOrCreate(dir)) {
-        progress("starting " + (origins + relays + subscribers) + " nodes in " + dir);
+        progress(
+            "starting " + (origins + relays + subscribers + tableServers) + " nodes in " + dir);
         cluster.up(layout, portBase);
         return result(cluster.description(), describe(cluster.description()));
       }

@@ -64,7 +64,7 @@ abstract class NodeCommand extends Action {
   @Option(
       names = "--http",
       paramLabel = "HOST:PORT",
-      description = "For clients and probes. Default: loopback; 7402, 7412 or 7422 by role.")
+      description = "For clients and probes. Default: loopback; 7402, 7412, 7422 or 7432 by role.")
   @Nullable Address http;
 
   @Option(

@@ -309,6 +309,11 @@ public final class Consensus {
         && (applier.hasTable(group.options.self().name()) || !applier.hasTable(leader));
   }
 
+  /** The recent positions at which digests are voted on. */
+  public List<Long> marks() {
+    return applier.marks();
+  }
+
   /** Its tables' digests at the recent marks. */
   List<StateDigest> digests() {
     var digests = new ArrayList<StateDigest>();

@@ -8,6 +8,7 @@ import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Slice;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param revision counts its changes
  * @param parts in the order of their groups. There are none until enough servers have been heard
  * @param nodes by name, each server that a part names
- * @param removed the servers that an operator has taken out, which are given no part
+ * @param removed the servers that an operator has taken out, which are given no part until they
+ *     have been stopped
  */
 public record Placement(
     long revision, List<Part> parts, Map<String, Node> nodes, Set<String> removed) {
@@ -103,12 +105,9 @@ public record Placement(
     return new Placement(revision + 1, List.copyOf(next), named, removed);
   }
 
-  /** The next revision, in which a server is to be given parts, or to give up all. */
-  public Placement removing(String server, boolean remove) {
-    var next = new TreeSet<>(removed);
-    next.add(server);
-    next.removeIf(name -> !remove && name.equals(server));
-    return new Placement(revision + 1, parts, nodes, next);
+  /** The next revision, in which these servers are to have no part. */
+  public Placement without(Collection<String> servers) {
+    return new Placement(revision + 1, parts, nodes, new TreeSet<>(servers));
   }
 
   /** For the catalog: each server, once for each part that it has. */

@@ -106,7 +106,18 @@ public final class NamedTables implements RaftGroup.Keeper {
 
   /** A table's folder inside {@link TableName#FOLDER}. Another of the same name has another. */
   public static String folderOf(TableDefinition table) {
-    return table.name() + "." + table.logId();
+    return folderOf(table.name(), table.logId());
+  }
+
+  public static String folderOf(TableName name, UUID logId) {
+    return name + "." + logId;
+  }
+
+  /** The log whose folder this is; empty if it is none's. */
+  public static Optional<UUID> logOf(String folder) {
+    return Optional.of(folder)
+        .filter(FOLDER.asMatchPredicate())
+        .map(name -> UUID.fromString(name.substring(name.lastIndexOf('.') + 1)));
   }
 
   private static boolean holdsTables(Disk disk) {
@@ -284,7 +295,8 @@ public final class NamedTables implements RaftGroup.Keeper {
               first.settings(),
               new ArrayDeque<>(),
               first.consensus().group(),
-              table.number());
+              table.number(),
+              table.placed());
       Service service = host.serve(table, origin);
       origin.chores().failed().whenComplete((_, failure) -> failed.completeExceptionally(failure));
       origin.start(service.rollbacks, this::mayLead);
@@ -333,10 +345,7 @@ public final class NamedTables implements RaftGroup.Keeper {
   }
 
   private boolean isOfDroppedTable(String folder) {
-    return FOLDER.matcher(folder).matches()
-        && directory()
-            .dropped()
-            .contains(UUID.fromString(folder.substring(folder.lastIndexOf('.') + 1)));
+    return logOf(folder).filter(directory().dropped()::contains).isPresent();
   }
 
   private void renewJournal() throws IOException {

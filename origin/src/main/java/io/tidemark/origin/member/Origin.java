@@ -2,7 +2,6 @@ package io.tidemark.origin.member;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
-import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Lack;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.CallerWatch;
@@ -31,6 +30,10 @@ import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Peers;
+import io.tidemark.origin.placed.PlacedRows;
+import io.tidemark.origin.placed.PlacedSnapshots;
+import io.tidemark.origin.placed.PlacedStanding;
+import io.tidemark.origin.placed.PlacementKeeper;
 import io.tidemark.origin.tables.ChunkScrubber;
 import io.tidemark.origin.tables.ChunksWithCursors;
 import io.tidemark.origin.tables.CutRoom;
@@ -39,6 +42,7 @@ import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.tables.OriginVersions;
 import io.tidemark.origin.tables.OwnSnapshots;
 import io.tidemark.origin.tables.SnapshotCutter;
+import io.tidemark.origin.tables.Snapshots;
 import io.tidemark.origin.tables.TableRows;
 import io.tidemark.stream.MirroredFeed;
 import io.tidemark.stream.OriginFeed;
@@ -128,7 +132,7 @@ public final class Origin {
    */
   public Origin(Loops loops, Disk disk, Settings settings, Deque<AutoCloseable> opened)
       throws IOException {
-    this(loops, disk, settings, opened, null, TableDefinition.DEFAULT);
+    this(loops, disk, settings, opened, null, TableDefinition.DEFAULT, /* placed= */ false);
   }
 
   /** Without a group, it makes one. */
@@ -138,7 +142,8 @@ public final class Origin {
       Settings settings,
       Deque<AutoCloseable> opened,
       @Nullable RaftGroup group,
-      long number)
+      long number,
+      boolean placed)
       throws IOException {
     this.loops = loops;
     this.settings = settings;
@@ -152,9 +157,7 @@ public final class Origin {
     opened.push(bulk);
     feed = new OriginFeed(loops.stream, disk.folder("log"), self, bulk, settings.stream);
     opened.push(() -> feed.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
-    var mirror = new MirroredFeed(feed, loops.stream, loops.tables);
-    var lastLive = new LastLive(disk.folder("chunks"), loops.tables.workers());
-    tables = new OriginTables(loops.tables, mirror, bulk, lastLive, state::control);
+    tables = placed ? new PlacedRows(loops.control, self, state, bulk) : ownTables(disk);
     opened.push(() -> tables.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     consensus =
         group != null
@@ -227,14 +230,18 @@ public final class Origin {
             loops.control);
     var room =
         new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::cutBytes);
+    Snapshots snapshots =
+        tables instanceof PlacedRows rows
+            ? new PlacedSnapshots(rows, bulk, tableChunks()::cursorsFor, loops.control)
+            : new OwnSnapshots(versions, tableChunks(), room, loops.control);
     cutter =
-        new SnapshotCutter(
-            versions,
-            feed,
-            new OwnSnapshots(versions, tableChunks(), room, loops.control),
-            room.disk(),
-            loops.control,
-            settings.control);
+        new SnapshotCutter(versions, feed, snapshots, room.disk(), loops.control, settings.control);
+  }
+
+  private TableRows ownTables(Disk disk) {
+    var mirror = new MirroredFeed(feed, loops.stream, loops.tables);
+    var lastLive = new LastLive(disk.folder("chunks"), loops.tables.workers());
+    return new OriginTables(loops.tables, mirror, bulk, lastLive, state::control);
   }
 
   private @Nullable String failingChore() {
@@ -289,6 +296,17 @@ public final class Origin {
             feed::positionAt,
             peers::anyHasWhole,
             tables::anomalies);
+    if (tables instanceof PlacedRows rows) {
+      rows.start(consensus);
+      var placement =
+          new PlacementKeeper(
+              rows, state, loops.control.clock(), settings.control.relaySilence().multipliedBy(2));
+      chores.repeat(
+          OFTEN,
+          "place the table's parts",
+          asLeader(() ->
+              placement.decide().<CompletableFuture<?>>map(proposer::propose).orElse(NOTHING)));
+    }
     chores.repeat(OFTEN, "join the roster", this::enrol);
     chores.repeat(
         OFTEN,
@@ -442,7 +460,7 @@ public final class Origin {
   }
 
   /** Where new tables are written, with the log's cursors in their manifests. */
-  public Chunks tableChunks() {
+  public ChunksWithCursors tableChunks() {
     return new ChunksWithCursors(bulk, () -> consensus.cursors(1), this::builtMillis);
   }
 
@@ -470,6 +488,11 @@ public final class Origin {
 
   public OriginFeed feed() {
     return feed;
+  }
+
+  /** Empty unless the table is placed. */
+  public Optional<PlacedStanding> tableServers() {
+    return tables instanceof PlacedRows rows ? Optional.of(rows.standing()) : Optional.empty();
   }
 
   public TableRows rows() {

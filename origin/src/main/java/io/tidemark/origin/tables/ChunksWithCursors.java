@@ -32,6 +32,11 @@ public record ChunksWithCursors(
     chunks.retain(owner, manifests);
   }
 
+  /** Those for the manifest of a version. */
+  public Cursors cursorsFor(long version) {
+    return cursors.get().withBuilt(builtMillis.applyAsLong(version));
+  }
+
   @Override
   public Writer write() {
     Writer plain = chunks.write();
@@ -56,10 +61,7 @@ public record ChunksWithCursors(
         Cursors own = manifest.cursors();
         if (own == null) {
           Manifest.Table table = manifest.table();
-          own =
-              cursors
-                  .get()
-                  .withBuilt(table == null ? null : builtMillis.applyAsLong(table.version()));
+          own = table == null ? cursors.get().withBuilt(null) : cursorsFor(table.version());
         }
         return plain.finish(new Manifest(manifest.table(), manifest.chunks(), own));
       }

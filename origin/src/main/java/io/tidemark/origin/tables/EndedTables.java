@@ -7,6 +7,7 @@ import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Published;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +30,21 @@ public final class EndedTables {
     if (onDisk == null || onDisk.isCompletedExceptionally()) {
       onDisk = bulk.tables();
     }
-    var ended = new HashSet<ChunkId>();
-    onDisk
-        .exceptionally(_ -> Map.of())
-        .getNow(Map.of())
-        .forEach((id, table) -> {
-          if (control.history().live().filter(live -> precedes(table, live)).isPresent()) {
-            ended.add(id);
-          }
-        });
-    ended.removeAll(control.retainedManifests());
+    Set<ChunkId> ended = among(onDisk.exceptionally(_ -> Map.of()).getNow(Map.of()), control);
     tables.letGo(ended);
     bulk.letGo(ended);
+  }
+
+  /** Those of these tables that neither this state nor any later one names. */
+  public static Set<ChunkId> among(Map<ChunkId, Manifest.Table> stored, Control control) {
+    var ended = new HashSet<ChunkId>();
+    stored.forEach((id, table) -> {
+      if (control.history().live().filter(live -> precedes(table, live)).isPresent()) {
+        ended.add(id);
+      }
+    });
+    ended.removeAll(control.retainedManifests());
+    return ended;
   }
 
   private static boolean precedes(Manifest.Table table, Published live) {

@@ -308,6 +308,11 @@ public record OriginVersions(
                     new IOException(
                         "this origin's disk damaged the table before a majority had it: try again"));
               }
+              if (manifests.stream().anyMatch(tables::isLostElsewhere)) {
+                throw new UncheckedIOException(
+                    new IOException(
+                        "a table server lost its chunks before a majority had them: try again"));
+              }
               CompletableFuture<?> held = completedFuture(null);
               if (nanos() >= renewAt.get()) {
                 renewAt.set(nanos() + REPLICATION_LIFETIME.toNanos() / 10);

@@ -27,6 +27,11 @@ public record TableFigures(
         Math.max(shrunkAt, other.shrunkAt));
   }
 
+  /** As an origin has them whose memory holds none of the rows. */
+  public TableFigures heldElsewhere() {
+    return new TableFigures(version, rows, rowBytes, 0, anomalies, shrunkAt);
+  }
+
   public void write(FieldWriter out) {
     out.uint(1, version)
         .uint(2, rows)

@@ -89,6 +89,7 @@ final class Faults {
   private final Consumer<String> story;
   private final List<DiskCopies> copies = new ArrayList<>();
   private @Nullable Member harmedOrigin;
+  private @Nullable Member harmedServer;
   private long healedAtNanos;
 
   Faults(Fleet fleet, Consumer<String> story) {
@@ -200,13 +201,20 @@ final class Faults {
     };
   }
 
-  /** The origins are promised to survive the loss of one disk, or damage to it. */
+  /**
+   * The origins are promised to survive the loss of one disk, or damage to it. So are the table
+   * servers.
+   */
   private boolean mayLose(Member member) {
+    if (member instanceof SimServer) {
+      return harmedServer == null || harmedServer.equals(member);
+    }
     return !(member instanceof OriginHost)
         || (fleet.origins().size() > 1 && (harmedOrigin == null || harmedOrigin.equals(member)));
   }
 
   private Member harm(Member member) {
+    harmedServer = member instanceof SimServer ? member : harmedServer;
     harmedOrigin = member instanceof OriginHost ? member : harmedOrigin;
     return member;
   }
@@ -231,6 +239,8 @@ final class Faults {
       case ROT -> {
         if (member instanceof SimSubscriber subscriber && subscriber.reader() != null) {
           subscriber.reader().rot(fleet.traffic().hotKey());
+        } else if (member instanceof SimServer server) {
+          server.rot(fleet.traffic().hotKey());
         }
       }
       case REFRESH -> fleet.refresh(random.nextBoolean() ? 0.1 : random.nextDouble());

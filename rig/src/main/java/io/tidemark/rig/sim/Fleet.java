@@ -47,6 +47,7 @@ final class Fleet {
   private final Map<String, String> founders;
   private final List<SimRelay> relays = new ArrayList<>();
   private final List<SimSubscriber> subscribers = new ArrayList<>();
+  private final List<SimServer> servers = new ArrayList<>();
   private final List<Era> eras = new ArrayList<>();
   private final List<SimHost> isolated;
   private Duration logRetention = Duration.ofDays(1);
@@ -97,6 +98,7 @@ final class Fleet {
     tables = cluster.tables;
     expiring = cluster.expiring;
     cluster.relays.forEach(relay -> relays.add(twin(relay, new SimRelay(this, relay))));
+    cluster.servers.forEach(server -> servers.add(twin(server, new SimServer(this, server))));
     // The last subscriber names no other table.
     cluster
         .subscribers
@@ -450,7 +452,18 @@ final class Fleet {
   }
 
   List<Member> members() {
-    return Stream.of(origins, relays, subscribers).<Member>flatMap(List::stream).toList();
+    return Stream.of(origins, relays, servers, subscribers).<Member>flatMap(List::stream).toList();
+  }
+
+  /** Before any named table is created. Those are then placed. */
+  void haveTableServers(int count, int zones) {
+    for (int i = 1; i <= count; i++) {
+      servers.add(new SimServer(this, i, "z" + i % zones));
+    }
+  }
+
+  List<SimServer> servers() {
+    return servers;
   }
 
   List<SimRelay> relays() {

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node of the simulated fleet, over all the lives of its process. */
-abstract sealed class Member permits OriginHost, SimRelay, SimSubscriber {
+abstract sealed class Member permits OriginHost, SimRelay, SimServer, SimSubscriber {
   final Fleet fleet;
   final SimHost host;
   final Node node;

@@ -12,7 +12,6 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Env;
-import io.tidemark.core.io.Loop;
 import io.tidemark.core.io.TableScope;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
@@ -219,39 +218,8 @@ final class OriginHost extends Member {
   @Override
   void freeMemory() {
     if (life != null) {
-      Objects.requireNonNull(tablesLoop).outlive(life.origin.tables()::close);
+      Objects.requireNonNull(tablesLoop).outlive(life.origin.rows()::close);
       life = null;
-    }
-  }
-
-  /** A loop that can run one last task after its process has ended. */
-  private static final class OutlivingLoop implements Loop {
-    private final Loop loop;
-    private @Nullable ArrayDeque<Runnable> last;
-
-    OutlivingLoop(Loop loop) {
-      this.loop = loop;
-    }
-
-    void outlive(Runnable task) {
-      last = new ArrayDeque<>(List.of(task));
-      while (!last.isEmpty()) {
-        last.remove().run();
-      }
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      if (last == null) {
-        loop.execute(task);
-      } else {
-        last.add(task);
-      }
-    }
-
-    @Override
-    public Timer schedule(Duration delay, Runnable task) {
-      return loop.schedule(delay, task);
     }
   }
 }

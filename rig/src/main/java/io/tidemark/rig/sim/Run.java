@@ -92,6 +92,12 @@ final class Run {
     return this;
   }
 
+  /** Places the named tables, of {@link Mix#TABLES}, on three to five table servers. */
+  Run placed() {
+    fleet.haveTableServers(random.nextInt(3, 6), random.nextInt(1, 4));
+    return this;
+  }
+
   /** Stores versions as chains, whatever the mix. */
   Run chained() {
     fleet.pipeline().chains = true;
@@ -275,6 +281,9 @@ final class Run {
     if (!fleet.isSettled() || !fleet.origins().stream().allMatch(OriginHost::serves)) {
       return false;
     }
+    if (!fleet.table().isDefault() && !fleet.servers().stream().allMatch(SimServer::isHealthy)) {
+      return false;
+    }
     Catalog catalog = fleet.catalog();
     return all(
         fleet,
@@ -323,8 +332,10 @@ final class Run {
             .map(it -> it.host + " " + it.health())
             .collect(Collectors.joining("\n  "));
     var relays = fleet.relays().stream().map(SimRelay::position).toList();
-    return "Table %s: head %d, %s, relays at %s\n  %s"
-        .formatted(fleet.label(), fleet.truth().head(), fleet.describeOrigins(), relays, nodes);
+    List<String> servers = fleet.servers().stream().map(SimServer::describe).toList();
+    return "Table %s: head %d, %s, relays at %s, servers %s\n  %s"
+        .formatted(
+            fleet.label(), fleet.truth().head(), fleet.describeOrigins(), relays, servers, nodes);
   }
 
   private void forEachReader(Consumer<Reader> action) {

@@ -36,6 +36,9 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--tables", description = "Instead, also create and drop tables.")
   private boolean tables;
 
+  @Option(names = "--placed", description = "With --tables: place them on table servers.")
+  private boolean placed;
+
   @Option(
       names = "--chains",
       description = "With any of those: store versions as chains. Alone, it also publishes often.")
@@ -85,6 +88,7 @@ public final class SimCommand implements Callable<Integer> {
     Run.Mix mix = mix();
     try {
       var run = new Run(seed, mix, seeds == 1 ? System.out::println : _ -> {});
+      run = placed ? run.placed() : run;
       run = chains ? run.chained() : run;
       run = expiry ? run.expiring() : run;
       run = erasure ? run.erasing() : run;
@@ -98,6 +102,7 @@ public final class SimCommand implements Callable<Integer> {
           Failures.describe(e),
           seed,
           (slices ? " --slices" : "")
+              + (placed ? " --placed" : "")
               + (attached ? " --attached" : "")
               + (erasure ? " --erasure" : "")
               + (expiry && mix != Run.Mix.EXPIRY ? " --expiry" : "")

@@ -74,7 +74,9 @@ final class TableOperator {
   }
 
   private void define(Fleet fleet, UUID request) {
-    var command = new TableCommand.Create(request, fleet.table(), true, false, RateLimits.NONE);
+    var command =
+        new TableCommand.Create(
+            request, fleet.table(), true, false, RateLimits.NONE, !fleet.servers().isEmpty());
     begin("create", fleet, command, () -> {});
   }
 

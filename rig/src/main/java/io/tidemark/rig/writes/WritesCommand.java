@@ -52,7 +52,7 @@ public final class WritesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Workload workload = options.workload();
-    var target = new Target(cluster.urls(), cluster.credentialsFolder());
+    var target = new Target(cluster.urls(), cluster.credentialsFolder()).of(cluster.table());
     try (Origins origins = cluster.connect();
         Writer writer = target.writer().connect()) {
       long head = writer.write().join().last();

@@ -45,6 +45,16 @@ class SimulatorTest {
   }
 
   @Test
+  void soDoesOneWhoseTablesArePlacedOnTableServers() {
+    LongStream.rangeClosed(1, 2)
+        .parallel()
+        .forEach(seed ->
+            assertThat(new Run(seed, Run.Mix.TABLES, _ -> {}).placed().execute())
+                .as("seed %d", seed)
+                .isPositive());
+  }
+
+  @Test
   void soDoesOneWithChainsOfDeltas() {
     LongStream.rangeClosed(1, 4)
         .parallel()

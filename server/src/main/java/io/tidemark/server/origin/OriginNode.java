@@ -36,6 +36,7 @@ import io.tidemark.publish.build.HeapTarget;
 import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.server.routes.OriginRoutes;
 import io.tidemark.server.routes.TableRoutes;
+import io.tidemark.server.routes.TableServerRoutes;
 import io.tidemark.server.status.Dashboard;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
@@ -164,6 +165,7 @@ public final class OriginNode implements RunningNode {
     Dashboard.register(http.wholeNode());
     new OriginRoutes(origin.memberChanges(), origin.proposer()).register(http.wholeNode());
     new TableRoutes(origin, named).register(http);
+    new TableServerRoutes(origin, named).register(http);
     show(TableName.DEFAULT, first);
     first.status().registerRaft(host.http().metrics());
     host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));

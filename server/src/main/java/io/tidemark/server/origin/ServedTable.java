@@ -50,6 +50,7 @@ import io.tidemark.server.routes.PublishRoutes;
 import io.tidemark.server.routes.RestoreRoutes;
 import io.tidemark.server.routes.SpellingScreen;
 import io.tidemark.server.routes.StatusRoutes;
+import io.tidemark.server.routes.TableServerRoutes;
 import io.tidemark.server.routes.TicketRoutes;
 import io.tidemark.server.routes.WriteRoutes;
 import io.tidemark.server.status.FleetMetrics;
@@ -164,7 +165,8 @@ final class ServedTable {
                 takesBuilds,
                 () -> table == null && all.size() > 1 && consensus.lastChanges().isEmpty(),
                 directWrites::warning,
-                () -> followsDroppedTable(consensus)));
+                () -> followsDroppedTable(consensus),
+                origin::tableServers));
     var timeline = new FreshnessHistory(observer);
     status =
         new OriginStatus(
@@ -180,7 +182,12 @@ final class ServedTable {
     // With no version there is no table to check an increment against.
     new WriteRoutes(
             consensus,
-            () -> lacksEmptyVersion.getAsBoolean() ? "this new table to go live" : seeds.awaited(),
+            () ->
+                lacksEmptyVersion.getAsBoolean()
+                    ? (table != null && table.placed()
+                        ? "three table servers to take this new table"
+                        : "this new table to go live")
+                    : seeds.awaited(),
             backlogs::pass,
             proposal -> withholder.filter(spellings.filter(proposal)),
             () -> state.control().adoptStep() > 0,
@@ -203,6 +210,9 @@ final class ServedTable {
     new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed, origin.features())
         .register(http);
 
+    if (table != null && table.placed()) {
+      TableServerRoutes.refuseWhatNeedsRows(http);
+    }
     Chores chores = origin.chores();
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
     state.listen(withholder::onListChange);

@@ -3,6 +3,7 @@ package io.tidemark.server.routes;
 import io.tidemark.api.status.Drops;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.core.Features;
 import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
@@ -11,12 +12,14 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableCommand;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.directory.TableDirectory;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
+import io.tidemark.origin.placed.PlacedRows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +36,9 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
   private static final Duration STEP = Duration.ofMillis(20);
 
   private static final Duration OPEN_WAIT = Duration.ofSeconds(2);
+
+  /** Its servers must find it, and be given their parts. */
+  private static final Duration PLACE_WAIT = Duration.ofSeconds(6);
 
   private static final int NODE_CHARS = 255;
   private static final int DROPS_BYTES = 2 << 20;
@@ -143,7 +149,13 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     RateLimits limits = in.limitsOf(table.number());
     long head = named.get(name).map(origin -> origin.consensus().head()).orElse(0L);
     return new TableList.Table(
-        name.value(), table.logId(), table.builds(), limits.table(), limits.writer(), head);
+        name.value(),
+        table.logId(),
+        table.builds(),
+        limits.table(),
+        limits.writer(),
+        head,
+        table.placed());
   }
 
   private static TableName nameIn(Request request) {
@@ -195,12 +207,16 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
             request.query("builds") == null || request.queryFlag("builds"),
             request.queryFlag("await_restore"),
             new RateLimits(
-                request.queryLong("max_rate", 0), request.queryLong("max_writer_rate", 0)));
+                request.queryLong("max_rate", 0), request.queryLong("max_writer_rate", 0)),
+            request.queryFlag("placed"));
+    if (create.placed()) {
+      requirePlaceable(create);
+    }
     change(request, create);
     // So that a caller's next request is seldom told to wait.
     boolean startsLive = !create.builds() && !create.awaitsRestore();
     await(
-        OPEN_WAIT,
+        create.placed() ? PLACE_WAIT : OPEN_WAIT,
         () ->
             named
                 .get(name)
@@ -209,6 +225,20 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
                         && (!startsLive || origin.state().hasVersions()))
                 .isPresent());
     return Response.json(describe(directory(), name));
+  }
+
+  private void requirePlaceable(TableCommand.Create create) {
+    try {
+      if (create.builds() || create.awaitsRestore()) {
+        throw new RefusedException(
+            PlacedRows.TABLE_PLACED,
+            "a placed table can take no builds and no restore: create it with --no-builds alone");
+      }
+      catchUp();
+      defaultTable.features().require(Features.RELEASE_5);
+    } catch (RefusedException e) {
+      throw ControlAnswers.refused(e);
+    }
   }
 
   /** For a table that does not exist, a log that no later one has. */

@@ -10,6 +10,7 @@ import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Roster;
+import io.tidemark.origin.placed.PlacedStanding;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,6 +55,38 @@ final class Findings {
         add(Level.WARNING, "the origin %s: %s".formatted(origin.name(), origin.reason()));
       }
     }
+  }
+
+  void tableServers(PlacedStanding table) {
+    if (!table.placed()) {
+      add(
+          Level.CRITICAL,
+          "the table takes no writes until three table servers answer, and %d do"
+              .formatted(table.servers().size()));
+    } else if (table.unanswered().size() > 0) {
+      add(
+          Level.CRITICAL,
+          "no table server answers for groups %s, so their increments, set_tags and reads at an origin wait"
+              .formatted(table.unanswered()));
+    }
+    if (table.unagreed().size() > 0) {
+      add(
+          Level.WARNING,
+          "groups %s have no majority of table servers, so hosts are not verified, no snapshot is cut, and erased rows stay in the last one"
+              .formatted(table.unagreed()));
+    }
+    if (table.lost()) {
+      add(
+          Level.CRITICAL,
+          "part of the snapshot is on no table server that answers: restart none, and keep the disks of those that are silent");
+    }
+    table.servers().stream()
+        .filter(server -> !server.problem().isEmpty())
+        .limit(NAMED)
+        .forEach(server ->
+            add(
+                Level.WARNING,
+                "the table server %s: %s".formatted(server.node().name(), server.problem())));
   }
 
   void closed(@Nullable String awaited) {

@@ -20,6 +20,7 @@ import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
+import io.tidemark.origin.placed.PlacedStanding;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,13 +62,25 @@ public record StatusAssembler(
    * @param optional whether it is the default one, has only erasures, and the cluster has others
    * @param nextBuild what will stop its next build; null if nothing is known to
    * @param followsDropped whether it is a standby's copy of a table that has been dropped
+   * @param servers empty unless it is placed
    */
   public record Subject(
       TableName name,
       boolean builds,
       BooleanSupplier optional,
       Supplier<@Nullable String> nextBuild,
-      BooleanSupplier followsDropped) {}
+      BooleanSupplier followsDropped,
+      Supplier<Optional<PlacedStanding>> servers) {
+    /** One that is not placed. */
+    public Subject(
+        TableName name,
+        boolean builds,
+        BooleanSupplier optional,
+        Supplier<@Nullable String> nextBuild,
+        BooleanSupplier followsDropped) {
+      this(name, builds, optional, nextBuild, followsDropped, Optional::empty);
+    }
+  }
 
   /**
    * What the asker wants to know.
@@ -182,6 +195,7 @@ public record StatusAssembler(
           subscribers.stream().filter(census::isStarting).count());
     }
     verdict.missedTables(callers.missedTables(), query.visible());
+    table.servers.get().ifPresent(verdict::tableServers);
     verdict.members("relay", relays, census::isStarting);
     verdict.members("subscriber", subscribers, census::isStarting);
     verdict.lateFromDrain(subscribers, control.roster().permits().late(wallMillis.getAsLong()));

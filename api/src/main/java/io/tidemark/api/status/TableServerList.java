@@ -1,0 +1,27 @@
+package io.tidemark.api.status;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to {@code GET /v1/table-servers}: one line for each server of each placed table. */
+public record TableServerList(List<Server> servers) {
+  public static final String PATH = "/v1/table-servers";
+
+  /**
+   * One server, as one origin hears it.
+   *
+   * @param groups those of the table that it holds, from 0 to 63
+   * @param joining those that it is copying, to take another server's place
+   * @param problem why it is not healthy, or null
+   */
+  public record Server(
+      String name,
+      String table,
+      String region,
+      String zone,
+      String url,
+      List<Integer> groups,
+      List<Integer> joining,
+      boolean removed,
+      @Nullable String problem) {}
+}

@@ -1,0 +1,112 @@
+package io.tidemark.cli.fleet;
+
+import io.tidemark.api.status.TableServerList;
+import io.tidemark.cli.Action;
+import io.tidemark.cli.ClusterOptions;
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.Groups;
+import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "List the table servers and their groups, or move one's groups to the others.",
+    footer = {
+      "",
+      "Examples:",
+      "  tidemark table-servers list",
+      "  tidemark table-servers remove ts4"
+    })
+public final class TableServersCommand extends Action {
+  private static final Duration PAUSE = Duration.ofMillis(500);
+
+  enum Verb {
+    LIST,
+    REMOVE
+  }
+
+  @Mixin ClusterOptions cluster;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "list|remove",
+      arity = "0..1",
+      description = "remove returns once the server's groups have three copies without it.")
+  Verb verb = Verb.LIST;
+
+  @Parameters(index = "1", paramLabel = "NAME", arity = "0..1", description = "The table server.")
+  @Nullable String name;
+
+  @Override
+  public Integer call() throws IOException {
+    if ((verb == Verb.LIST) != (name == null)) {
+      throw usage("give `list` or `remove NAME`");
+    }
+    try (Origins origins = cluster.connectToCluster()) {
+      TableServerList list = ask(origins, Call.get(TableServerList.PATH));
+      if (name != null) {
+        list = remove(origins, name, list);
+      }
+      return result(list, describe(list));
+    }
+  }
+
+  private static TableServerList ask(Origins origins, Call call) {
+    return Replies.as(TableServerList.class, Replies.tree(origins.call(call)));
+  }
+
+  private TableServerList remove(Origins origins, String server, TableServerList before) {
+    if (before.servers().stream().noneMatch(each -> each.name().equals(server))) {
+      throw new Failure(
+          "there is no table server %s: `tidemark table-servers list` names them"
+              .formatted(server));
+    }
+    for (int said = 0; ; LockSupport.parkNanos(PAUSE.toNanos())) {
+      try {
+        TableServerList list =
+            ask(origins, Call.post(TableServerList.PATH + "/remove").query("name", server));
+        int left =
+            list.servers().stream()
+                .filter(each -> each.name().equals(server))
+                .mapToInt(each -> each.groups().size())
+                .sum();
+        if (left == 0) {
+          return list;
+        } else if (left != said) {
+          progress("waiting for the others to copy %d groups".formatted(left));
+          said = left;
+        }
+      } catch (RefusedException e) {
+        if (!e.code().equals("placement_moved")) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static String describe(TableServerList list) {
+    if (list.servers().isEmpty()) {
+      return "No table server serves a placed table. They are listed once there is one: see `tidemark table create --placed`.";
+    }
+    var columns = new Columns("SERVER", "TABLE", "ZONE", "STATE", "GROUPS");
+    for (TableServerList.Server server : list.servers()) {
+      columns.add(
+          server.name(),
+          server.table(),
+          server.zone(),
+          Objects.requireNonNullElse(server.problem(), server.removed() ? "removed" : "healthy"),
+          Groups.of(server.groups())
+              + (server.joining().isEmpty() ? "" : "; copying " + Groups.of(server.joining())));
+    }
+    return columns.toString();
+  }
+}

@@ -1,0 +1,149 @@
+package io.tidemark.origin.parts;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Digest;
+import io.tidemark.core.GroupDigests;
+import io.tidemark.core.Groups;
+import io.tidemark.core.StateDigest;
+import io.tidemark.origin.control.Control;
+import io.tidemark.origin.control.Placement;
+import io.tidemark.origin.control.Published;
+import io.tidemark.origin.tables.ChunkKeeper;
+import io.tidemark.origin.tables.OriginTables;
+import io.tidemark.origin.tables.SweepStep;
+import io.tidemark.origin.writes.FoundRow;
+import io.tidemark.origin.writes.ViewRows;
+import io.tidemark.origin.writes.WantedRow;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.TableView;
+import io.tidemark.stream.Feed;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** One part on a table server: its rows, and its share of the chunks. */
+final class HeldPart {
+  /** An answer ends with the row that takes it past this. */
+  private static final int ANSWER_BYTES = 1 << 20;
+
+  final int index;
+  final OriginTables tables;
+  private final ChunkKeeper keeper;
+  private final Supplier<Control> control;
+
+  /** By pin, the position that the part must not pass. On the stream's loop. */
+  private final Map<Pin, Long> stops = new HashMap<>();
+
+  HeldPart(int index, TableServer.Loops loops, Feed feed, Bulk bulk, Supplier<Control> control) {
+    this.index = index;
+    this.control = control;
+    Groups groups = Placement.groupsOf(index);
+    tables = new OriginTables(loops.stream(), feed, bulk, groups, null, control);
+    keeper = new ChunkKeeper(loops.control(), bulk, groups, "part-" + index, () -> {});
+  }
+
+  /** Fetches, loads and drops to match the control state. On the control loop. */
+  void follow() {
+    Control now = control.get();
+    keeper.keep(now);
+    tables.reconcile(keeper.arriving(now.holds()));
+  }
+
+  Set<ChunkId> stored() {
+    return keeper.intact();
+  }
+
+  /** Says nothing of its rows unless they are {@code vouched} for. */
+  PartStanding standing(boolean vouched, long head, List<Long> marks) {
+    if (!vouched) {
+      return new PartStanding(index, false, 0, stored(), List.of(), Map.of(), List.of());
+    }
+    var anomalies = new TreeMap<Long, Long>();
+    for (Published version : control.get().history().inService()) {
+      tables.anomalies(version.number()).ifPresent(count -> anomalies.put(version.number(), count));
+    }
+    long position;
+    try (TableView view = tables.openLive(0).orElse(null)) {
+      position = view == null ? 0 : view.position();
+    }
+    return new PartStanding(
+        index,
+        tables.isLevel(head),
+        position,
+        stored(),
+        tables.figures(),
+        anomalies,
+        marks.stream()
+            .flatMap(mark -> tables.digestsAt(mark, GroupDigests.ZERO.ends()).stream())
+            .flatMap(this::vote)
+            .toList());
+  }
+
+  private Stream<PartStanding.Vote> vote(StateDigest digest) {
+    List<Digest> all = digest.groups().runs();
+    int each = Groups.COUNT / Placement.PARTS;
+    return all.size() == Groups.COUNT
+        ? Stream.of(
+            new PartStanding.Vote(
+                digest.version(), digest.position(), all.subList(index * each, (index + 1) * each)))
+        : Stream.empty();
+  }
+
+  /** Empty unless the live version is this one, and has come that far. Safe on any thread. */
+  Optional<Reply> find(Ask.Find ask) {
+    try (TableView view = tables.openLive(ask.atLeast()).orElse(null)) {
+      return view == null || view.version() != ask.version()
+          ? Optional.empty()
+          : Optional.of(find(view, ask.rows()));
+    }
+  }
+
+  static Reply find(TableView view, List<WantedRow> wanted) {
+    var table = new ViewRows(view);
+    var found = new ArrayList<FoundRow>();
+    for (long bytes = 0; found.size() < wanted.size() && bytes < ANSWER_BYTES; ) {
+      found.add(table.find(wanted.get(found.size())));
+      byte[] tags = found.getLast().tags();
+      bytes += tags == null ? 0 : tags.length;
+    }
+    return new Reply.Found(found);
+  }
+
+  /** A step ends with the part, as the shards after it are empty here. */
+  CompletableFuture<Reply> nextSweep(Ask.NextSweep ask) {
+    return tables
+        .nextSweep(ask.firstShard(), ask.horizonSeconds())
+        .thenApply(step -> step.orElseThrow(() -> new NotReadyException("it is loading")))
+        .thenApply(step ->
+            new Reply.Swept(
+                new SweepStep(
+                    Math.min(step.endShard(), Placement.firstShardOf(index + 1)), step.frees())));
+  }
+
+  /** On the stream's loop, as is {@link #release}. The lowest of all pins' stops holds. */
+  void stopAt(Pin pin, long position) {
+    stops.put(pin, position);
+    tables.stopAt(Collections.min(stops.values()));
+  }
+
+  void release(Pin pin) {
+    if (stops.remove(pin) != null) {
+      tables.stopAt(stops.values().stream().reduce(Long.MAX_VALUE, Math::min));
+    }
+  }
+
+  /** On the control loop. */
+  CompletableFuture<Void> close() {
+    keeper.close();
+    return tables.close();
+  }
+}

@@ -1,0 +1,48 @@
+package io.tidemark.origin.parts;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.io.Env;
+import io.tidemark.origin.control.Control;
+import io.tidemark.origin.tables.EndedTables;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what a table server may delete: only what its control state does not retain and is older
+ * than the live snapshot. No later state names that. So a state that is old, or of origins that
+ * have gone back, never costs the last copy of a part. On the control loop.
+ */
+final class KeptChunks {
+  private final Env env;
+  private final Bulk bulk;
+  private @Nullable Set<ChunkId> retained;
+  private boolean listing;
+
+  KeptChunks(Env env, Bulk bulk) {
+    this.env = env;
+    this.bulk = bulk;
+  }
+
+  void follow(Control control) {
+    Set<ChunkId> named = control.retainedManifests();
+    if (listing || named.equals(retained)) {
+      return;
+    }
+    listing = true;
+    bulk.tables()
+        .whenCompleteAsync(
+            (onDisk, failure) -> {
+              listing = false;
+              if (failure == null) {
+                retained = named;
+                var kept = new HashSet<>(onDisk.keySet());
+                kept.removeAll(EndedTables.among(onDisk, control));
+                kept.addAll(named);
+                bulk.retain(Bulk.VERSIONS_OWNER, kept);
+              }
+            },
+            env.loop());
+  }
+}

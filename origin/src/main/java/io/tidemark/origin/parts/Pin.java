@@ -1,0 +1,152 @@
+package io.tidemark.origin.parts;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Manifest;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Loop;
+import io.tidemark.origin.control.Placement;
+import io.tidemark.replica.ExactState;
+import io.tidemark.replica.OriginReplica;
+import io.tidemark.replica.SnapshotWriter;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Table;
+import io.tidemark.store.TableView;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table server's share in one state of several parts, which an origin reads, digests or has
+ * written as a snapshot. On the stream's loop.
+ */
+final class Pin {
+  /** A part goes on by itself after this, as its origin may have frozen. */
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
+
+  private static final Duration LONGEST_REACH = Duration.ofSeconds(3);
+
+  /** The view is null unless the state is of the served version. */
+  private record State(ExactState exact, @Nullable TableView view) {
+    void close() {
+      exact.scan().close();
+      Optional.ofNullable(view).ifPresent(TableView::close);
+    }
+  }
+
+  private final Env env;
+  private final Map<Integer, HeldPart> paused = new TreeMap<>();
+  private final Map<Integer, Loop.Timer> leases = new TreeMap<>();
+  private final Map<Integer, State> states = new TreeMap<>();
+  private final Chunks.Writer writer;
+  private long version;
+  private boolean closed;
+
+  Pin(Env env, Bulk bulk) {
+    this.env = env;
+    writer = bulk.writeShare();
+  }
+
+  Reply pause(HeldPart part, long ofVersion) {
+    version = ofVersion;
+    Table table = replica(part).table();
+    paused.put(part.index, part);
+    part.stopAt(this, table.position());
+    leases.put(part.index, env.loop().schedule(LONGEST_PAUSE, () -> part.release(this)));
+    try (TableView view = table.newView().open()) {
+      return new Reply.Paused(table.position(), view.time());
+    }
+  }
+
+  private OriginReplica replica(HeldPart part) {
+    return part.tables
+        .holding(version)
+        .orElseThrow(() -> new NotReadyException("it has not loaded version " + version));
+  }
+
+  CompletableFuture<Reply> reach(Ask.Reach ask) {
+    HeldPart part = paused.get(ask.part());
+    if (part == null) {
+      throw new NotReadyException("it has not paused");
+    }
+    Objects.requireNonNull(leases.get(part.index)).cancel();
+    part.stopAt(this, ask.position());
+    return Polling.until(env, LONGEST_REACH, () -> pinIfThere(part, ask))
+        .whenComplete((_, _) -> part.release(this));
+  }
+
+  private Optional<Reply> pinIfThere(HeldPart part, Ask.Reach ask) {
+    OriginReplica replica = replica(part);
+    Table table = replica.table();
+    if (closed || table.position() > ask.position()) {
+      throw new NotReadyException("it has gone past position " + ask.position());
+    }
+    ExactState exact = table.position() == ask.position() ? replica.scan(version) : null;
+    if (exact == null) {
+      return Optional.empty();
+    }
+    states.put(
+        part.index,
+        new State(
+            exact, table.version() == version ? table.newView().openAt(ask.seconds()) : null));
+    return Optional.of(new Reply.Reached(exact.scan().digest(), exact.chain()));
+  }
+
+  private State state(int part) {
+    return Optional.ofNullable(states.get(part))
+        .orElseThrow(() -> new NotReadyException("it has not pinned that state"));
+  }
+
+  Reply read(Ask.Read ask) {
+    TableView view = state(ask.part()).view();
+    if (view == null) {
+      throw new NotReadyException("it does not serve version " + version);
+    }
+    return HeldPart.find(view, ask.rows());
+  }
+
+  Reply digestShards(int part) {
+    return new Reply.ShardsDigested(
+        state(part)
+            .exact()
+            .scan()
+            .shardDigests()
+            .subList(Placement.firstShardOf(part), Placement.firstShardOf(part + 1)));
+  }
+
+  /** One part after another, so that a server spends one core on it, as an origin does. */
+  CompletableFuture<Reply> write(List<Long> parts) {
+    states.forEach((part, state) -> {
+      Optional.ofNullable(state.view()).ifPresent(TableView::close);
+      if (!parts.contains((long) part)) {
+        state.close();
+      }
+    });
+    var written = new PartWriter(writer);
+    CompletableFuture<?> done = CompletableFuture.completedFuture(null);
+    for (long each : parts) {
+      int part = (int) each;
+      ExactState exact = state(part).exact();
+      exact.scan().within(Placement.firstShardOf(part), Placement.firstShardOf(part + 1));
+      done = done.thenCompose(_ -> SnapshotWriter.write(env, exact, written, 1));
+    }
+    return done.thenApply(_ -> new Reply.Written(written.manifests()));
+  }
+
+  CompletableFuture<Reply> seal(byte[] manifest) {
+    return env.offload(() -> new Reply.Sealed(writer.finish(Manifest.fromBytes(manifest))));
+  }
+
+  void close() {
+    closed = true;
+    leases.values().forEach(Loop.Timer::cancel);
+    paused.values().forEach(part -> part.release(this));
+    states.values().forEach(State::close);
+    env.workers().execute(writer::close);
+  }
+}

@@ -1,0 +1,174 @@
+package io.tidemark.origin.parts;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Groups;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.Shards;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import io.tidemark.origin.control.Placement;
+import io.tidemark.origin.tables.ChunkScrubber;
+import io.tidemark.origin.tables.TableFigures;
+import io.tidemark.stream.Directory;
+import io.tidemark.stream.Follower;
+import io.tidemark.stream.StreamSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One placed table on a table server, short of real sockets: what the process and the simulator
+ * both run. It starts when it is made. Safe on any thread.
+ */
+public final class TableServer {
+  private static final Duration OFTEN = Duration.ofMillis(100);
+  private static final Duration WHEN_IDLE = Duration.ofSeconds(1);
+
+  /** Where it runs. The stream's loop is the writer of all its rows. */
+  public record Loops(Env stream, Env bulk, Env control) {}
+
+  private final Loops loops;
+  private final Node self;
+  private final Bulk bulk;
+  private final Follower feed;
+  private final HeldParts parts;
+
+  /** By address. On the control loop. */
+  private final Map<String, OriginLink> origins = new TreeMap<>();
+
+  private volatile @Nullable Catalog catalog;
+  private volatile boolean closed;
+
+  /** Takes over the disk folder. */
+  public TableServer(
+      Loops loops,
+      Disk disk,
+      Node self,
+      Directory directory,
+      BulkSettings bulkSettings,
+      StreamSettings streamSettings) {
+    this.loops = loops;
+    this.self = self;
+    bulk = new Bulk(loops.bulk(), disk.folder("chunks"), self, bulkSettings);
+    feed = new Follower(loops.stream(), disk.folder("log"), self, directory, bulk, streamSettings);
+    parts = new HeldParts(loops, self.name(), feed, bulk);
+    loops.stream()
+        .loop()
+        .execute(() -> {
+          feed.listen(this::onNews);
+          loops.stream().every(OFTEN, WHEN_IDLE, parts::vouch);
+        });
+    loops
+        .control()
+        .loop()
+        .execute(() -> {
+          loops.control().every(OFTEN, WHEN_IDLE, this::tend);
+          scrubLater();
+        });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It runs for every frame.
+  private void onNews() {
+    if (feed.catalog() != catalog) {
+      catalog = feed.catalog();
+      parts.vouch();
+    }
+  }
+
+  private void tend() {
+    Catalog known = catalog;
+    if (known == null || closed) {
+      return;
+    }
+    List<String> addresses = known.nodes(Role.ORIGIN).stream().map(Node::address).toList();
+    origins
+        .entrySet()
+        .removeIf(origin -> {
+          boolean ended = origin.getValue().isDead() || !addresses.contains(origin.getKey());
+          if (ended) {
+            origin.getValue().close();
+          }
+          return ended;
+        });
+    addresses.forEach(address ->
+        origins.computeIfAbsent(address, _ -> new OriginLink(loops, self, address, parts, bulk)));
+    parts.tend();
+  }
+
+  private void scrubLater() {
+    Env env = loops.control();
+    var scrubber =
+        new ChunkScrubber(
+            env,
+            bulk,
+            parts::groups,
+            parts::control,
+            () ->
+                parts.all().stream()
+                    .flatMap(part -> part.stored().stream())
+                    .collect(Collectors.toSet()));
+    env.after(ChunkScrubber.REST)
+        .thenCompose(_ -> scrubber.pass())
+        .whenCompleteAsync((_, _) -> scrubLater(), env.loop());
+  }
+
+  /** Null once it has had all that is retained of its parts, level with the head. */
+  public @Nullable String whyNotReady() {
+    return parts.whyNotReady();
+  }
+
+  /** The first thing that is wrong with it; null if nothing is. */
+  public @Nullable String problem() {
+    return parts.problem();
+  }
+
+  /** Those of all its parts. */
+  public Groups groups() {
+    return parts.groups();
+  }
+
+  /** One for each part's loaded table. */
+  public List<TableFigures> figures() {
+    return parts.all().stream().flatMap(part -> part.tables.figures().stream()).toList();
+  }
+
+  /** The last position of the log that it has been sent. */
+  public long position() {
+    return feed.head();
+  }
+
+  public Bulk bulk() {
+    return bulk;
+  }
+
+  /** Fault injection for tests: damages a row, if the live version has it here. */
+  public void flipByte(byte[] key) {
+    int index = Placement.partOfShard(Shards.of(key));
+    parts.all().stream()
+        .filter(part -> part.index == index)
+        .forEach(part -> part.tables.flipByte(key));
+  }
+
+  /** Frees the rows. It is part of {@link #close}, and all that a simulated crash leaves to do. */
+  public CompletableFuture<?> closeRows() {
+    return CompletableFuture.allOf(
+        parts.all().stream().map(part -> part.tables.close()).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Stops, and deletes nothing. */
+  public CompletableFuture<?> close() {
+    closed = true;
+    return CompletableFuture.runAsync(
+            () -> origins.values().forEach(OriginLink::close), loops.control().loop())
+        .thenCompose(_ -> closeRows())
+        .thenCompose(_ -> feed.leave())
+        .whenComplete((_, _) -> bulk.close());
+  }
+}

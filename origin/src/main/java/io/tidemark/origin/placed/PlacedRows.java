@@ -1,0 +1,333 @@
+package io.tidemark.origin.placed;
+
+import io.tidemark.bulk.Bulk;
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Catalog.Version;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Failures;
+import io.tidemark.core.Groups;
+import io.tidemark.core.Node;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.io.Env;
+import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.Placement;
+import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.Versions.Staged;
+import io.tidemark.origin.parts.Ask;
+import io.tidemark.origin.parts.PartStanding;
+import io.tidemark.origin.parts.Reply;
+import io.tidemark.origin.tables.ReadState;
+import io.tidemark.origin.tables.SweepStep;
+import io.tidemark.origin.tables.TableFigures;
+import io.tidemark.origin.tables.TableRows;
+import io.tidemark.origin.writes.FoundRow;
+import io.tidemark.origin.writes.RemoteRows;
+import io.tidemark.origin.writes.WantedRow;
+import io.tidemark.replica.ExactState;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.TableView;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a placed table, none of which are at the origin. Safe on any thread. */
+public final class PlacedRows implements TableRows, RemoteRows {
+  /** The code of the refusal of what does not work for a placed table. */
+  public static final String TABLE_PLACED = "table_placed";
+
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration WHEN_IDLE = Duration.ofSeconds(1);
+
+  /** The servers' reports come together, and are added up once. */
+  private static final Duration TALLY_AFTER = Duration.ofMillis(5);
+
+  private static final int MAJORITY = Placement.COPIES / 2 + 1;
+  private static final Set<Integer> ALL_PARTS =
+      new TreeSet<>(IntStream.range(0, Placement.PARTS).boxed().toList());
+
+  private final Env env;
+  private final ControlState state;
+  private final Servers servers;
+  private final RowFinder finder;
+  private final StoredParts stored;
+  private volatile @Nullable Consensus consensus;
+  private volatile Tally tally = Tally.NONE;
+  private boolean tallyDue;
+
+  public PlacedRows(Env env, Node self, ControlState state, Bulk bulk) {
+    this.env = env;
+    this.state = state;
+    servers = new Servers(env, state);
+    finder = new RowFinder(env, self, servers);
+    stored = new StoredParts(servers, bulk, env.clock());
+  }
+
+  /** Starts to take the servers' links. */
+  public void start(Consensus log) {
+    consensus = log;
+    env.loop()
+        .execute(() -> {
+          servers.listen();
+          env.every(POLL, WHEN_IDLE, () -> poll(log));
+        });
+  }
+
+  private void poll(Consensus log) {
+    servers.dropSilent();
+    if (log.caughtUp()) {
+      servers.brief();
+    }
+    var report = new Ask.Report(log.head(), log.marks());
+    servers.all().forEach(server -> server.poll(report, this::tallySoon));
+    tallySoon();
+    stored.review(state.control());
+  }
+
+  private void tallySoon() {
+    if (!tallyDue) {
+      tallyDue = true;
+      env.loop()
+          .schedule(
+              TALLY_AFTER,
+              () -> {
+                tallyDue = false;
+                tally = Tally.of(servers);
+              });
+    }
+  }
+
+  Servers servers() {
+    return servers;
+  }
+
+  /** How the servers stand, as this origin hears them. */
+  public PlacedStanding standing() {
+    return PlacedStanding.of(servers, state.control(), stored);
+  }
+
+  private long live() {
+    return state.control().history().live().map(Published::number).orElse(0L);
+  }
+
+  private long head() {
+    Consensus log = consensus;
+    return log == null ? 0 : log.head();
+  }
+
+  private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> work) {
+    return CompletableFuture.completedFuture(work).thenComposeAsync(Supplier::get, env.loop());
+  }
+
+  /** Empty where the servers cannot answer just now. */
+  private <T> CompletableFuture<Optional<T>> ifAnswered(Supplier<CompletableFuture<T>> work) {
+    return onLoop(work)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(failure ->
+            Failures.cause(failure) instanceof NotReadyException
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  <T> CompletableFuture<T> pinAll(long version, Function<PinnedState, CompletableFuture<T>> user) {
+    return onLoop(() -> PinnedState.use(env, servers, version, ALL_PARTS, MAJORITY, head(), user));
+  }
+
+  @Override
+  public Groups held() {
+    return Groups.NONE;
+  }
+
+  /** The servers work out for themselves what is arriving. */
+  @Override
+  public void reconcile(List<Version> arriving) {
+    env.loop().execute(servers::brief);
+  }
+
+  @Override
+  public void letGo(Set<ChunkId> manifests) {}
+
+  @Override
+  public boolean isLevel(long head) {
+    return true;
+  }
+
+  @Override
+  public @Nullable String problem() {
+    return null;
+  }
+
+  @Override
+  public boolean hasLoaded(long version) {
+    return anomalies(version).isPresent();
+  }
+
+  @Override
+  public OptionalLong anomalies(long version) {
+    return sum(part -> Stream.ofNullable(part.anomalies().get(version)), Long::sum).stream()
+        .mapToLong(Long::longValue)
+        .findAny();
+  }
+
+  @Override
+  public List<TableFigures> figures() {
+    return state.control().history().inService().stream()
+        .flatMap(version ->
+            sum(
+                part ->
+                    part.figures().stream().filter(table -> table.version() == version.number()),
+                TableFigures::plus)
+                .stream())
+        .map(TableFigures::heldElsewhere)
+        .toList();
+  }
+
+  /** Of one server's figure for each part; empty unless every part has one. */
+  private <T> Optional<T> sum(Function<PartStanding, Stream<T>> figure, BinaryOperator<T> plus) {
+    List<T> each =
+        servers.placement().parts().stream()
+            .flatMap(part -> servers.standings(part).flatMap(figure).limit(1))
+            .toList();
+    return each.size() == Placement.PARTS ? each.stream().reduce(plus) : Optional.empty();
+  }
+
+  @Override
+  public List<StateDigest> digestsAt(long position) {
+    return digestsAt(position, state.control().roster().sliceEnds());
+  }
+
+  @Override
+  public List<StateDigest> allDigestsAt(long position) {
+    return digestsAt(position, 0);
+  }
+
+  private List<StateDigest> digestsAt(long position, long ends) {
+    return tally.digests().stream()
+        .filter(all -> all.position() == position)
+        .map(all ->
+            new StateDigest(all.version(), position, all.digest(), all.groups().merged(ends)))
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Optional<ShardDigests>> shardDigests(long version) {
+    return ifAnswered(() ->
+        pinAll(
+            version,
+            pin -> {
+              List<CompletableFuture<Reply.ShardsDigested>> parts =
+                  ALL_PARTS.stream()
+                      .map(part ->
+                          pin.ask(
+                              part, new Ask.DigestShards(pin.id, part), Reply.ShardsDigested.class))
+                      .toList();
+              return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                  .thenApply(_ ->
+                      new ShardDigests(
+                          version,
+                          pin.position(),
+                          parts.stream().flatMap(part -> part.join().shards().stream()).toList()));
+            }));
+  }
+
+  /** A part whose servers do not answer is passed over, so that the others are swept. */
+  @Override
+  public CompletableFuture<Optional<SweepStep>> nextSweep(int firstShard, long horizonSeconds) {
+    int part = Placement.partOfShard(firstShard);
+    var passed = new SweepStep(Placement.firstShardOf(part + 1), false);
+    return ifAnswered(() ->
+            servers.those(part, PartStanding::level).stream()
+                .findFirst()
+                .map(server ->
+                    server
+                        .ask(new Ask.NextSweep(firstShard, horizonSeconds), Reply.Swept.class)
+                        .thenApply(Reply.Swept::step))
+                .orElseGet(() -> CompletableFuture.completedFuture(passed)))
+        .thenApply(step -> step.or(() -> Optional.of(passed)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<ReadState>> read(List<byte[]> keys, long atLeast) {
+    List<WantedRow> wanted = keys.stream().map(WantedRow::whole).toList();
+    Set<Integer> parts =
+        wanted.isEmpty()
+            ? Set.of(0)
+            : wanted.stream().map(RowFinder::partOf).collect(Collectors.toSet());
+    return ifAnswered(() ->
+        PinnedState.use(
+            env, servers, live(), parts, 1, atLeast, pin -> PinnedRows.read(pin, wanted)));
+  }
+
+  @Override
+  public RemoteRows remote() {
+    return this;
+  }
+
+  @Override
+  public long position() {
+    return live() == 0 ? Long.MAX_VALUE : tally.position();
+  }
+
+  /** Before the first version there are no rows. */
+  @Override
+  public CompletableFuture<List<FoundRow>> find(List<WantedRow> wanted, long atLeast) {
+    long live = live();
+    return live == 0 || wanted.isEmpty()
+        ? CompletableFuture.completedFuture(
+            Collections.nCopies(wanted.size(), new FoundRow(atLeast, 0, 0, false, null)))
+        : onLoop(() -> finder.find(wanted, live, atLeast));
+  }
+
+  @Override
+  public @Nullable TableView liveView() {
+    if (live() == 0) {
+      return null;
+    }
+    throw refusal("a build");
+  }
+
+  @Override
+  public CompletableFuture<Optional<ExactState>> scan(long version) {
+    return CompletableFuture.failedFuture(refusal("a build"));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Staged>> staged(long number, Transfer delta) {
+    return CompletableFuture.failedFuture(refusal("a build"));
+  }
+
+  public static RefusedException refusal(String what) {
+    return new RefusedException(
+        TABLE_PLACED, what + " does not work for a table that is placed on table servers");
+  }
+
+  @Override
+  public boolean isDurableElsewhere(Collection<ChunkId> manifests) {
+    return stored.isDurable(manifests);
+  }
+
+  @Override
+  public boolean isLostElsewhere(ChunkId manifest) {
+    return stored.isLost(manifest);
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    return CompletableFuture.runAsync(servers::close, env.loop());
+  }
+}

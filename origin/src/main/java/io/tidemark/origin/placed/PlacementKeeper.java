@@ -1,0 +1,81 @@
+package io.tidemark.origin.placed;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Node;
+import io.tidemark.core.io.Clock;
+import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.Control;
+import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.Placement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The leader's chore of keeping each part on three servers. One call at a time, on any thread. */
+public final class PlacementKeeper {
+  /** Servers that start together get their parts at once, and not by moves. */
+  private static final Duration GATHERING = Duration.ofSeconds(2);
+
+  private final PlacedRows rows;
+  private final Servers servers;
+  private final ControlState state;
+  private final Clock clock;
+  private final Duration lostAfter;
+  private Set<String> lastHeard = Set.of();
+  private long sameSinceNanos;
+
+  /** A server's parts move once it has been silent for {@code lostAfter}. */
+  public PlacementKeeper(PlacedRows rows, ControlState state, Clock clock, Duration lostAfter) {
+    this.rows = rows;
+    this.servers = rows.servers();
+    this.state = state;
+    this.clock = clock;
+    this.lostAfter = lostAfter;
+  }
+
+  public Optional<Command> decide() {
+    ControlState.Applied applied = state.applied();
+    Control control = applied.control();
+    Placement now = control.roster().placement();
+    var heard = new TreeMap<String, Node>();
+    servers.all().stream()
+        .filter(ServerLink::isHeard)
+        .forEach(server -> heard.put(server.node.name(), server.node));
+    if (!heard.keySet().equals(lastHeard)) {
+      lastHeard = heard.keySet();
+      sameSinceNanos = clock.nanos();
+    }
+    if (applied.catalog() == null
+        || (now.parts().isEmpty() && clock.nanos() - sameSinceNanos < GATHERING.toNanos())) {
+      return Optional.empty();
+    }
+    Set<ChunkId> retained = control.retainedManifests();
+    var placer =
+        new Placer(
+            now,
+            applied.catalog().logId(),
+            heard,
+            name -> servers.silence(name).compareTo(lostAfter) > 0,
+            (name, part) ->
+                servers
+                    .standing(name, part)
+                    .filter(standing -> standing.level() && standing.stored().containsAll(retained))
+                    .isPresent());
+    return placer
+        .next()
+        .<Command>map(next -> new Command.Place(next, List.copyOf(retained)))
+        .or(() -> releaseLost(control));
+  }
+
+  /** Chunks that died with their writer would keep every newcomer from having all. */
+  private Optional<Command> releaseLost(Control control) {
+    return control.holds().all().stream()
+        .filter(hold -> hold.kind() == Hold.Kind.REPLICATION || hold.kind() == Hold.Kind.DOWNLOAD)
+        .filter(hold -> hold.manifests().stream().anyMatch(rows::isLostElsewhere))
+        .<Command>map(hold -> new Command.Release(hold.name()))
+        .findFirst();
+  }
+}

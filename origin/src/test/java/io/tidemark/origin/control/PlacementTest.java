@@ -1,0 +1,47 @@
+package io.tidemark.origin.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private static final ChunkId SNAPSHOT = ChunkId.of(new byte[] {1});
+  private static final Placement.Part JOINING =
+      new Placement.Part(0, List.of("a", "b", "c"), new Placement.Move("a", "d"));
+
+  private final Placement now = with(Placement.NONE, JOINING);
+
+  private static Placement with(Placement before, Placement.Part part) {
+    return before.then(
+        List.of(part), name -> new Node(name, Role.TABLE_SERVER, "z", name + ":1", ""));
+  }
+
+  private Placement apply(Placement next, ChunkId... stored) {
+    var sent = new Command.Place(next, List.of(stored));
+    return now.apply((Command.Place) Command.fromBytes(sent.toBytes()), Set.of(SNAPSHOT));
+  }
+
+  @Test
+  void aMoveEndsOnlyIfTheNewcomerHasAllThatIsRetained() {
+    Placement moved = with(now, JOINING.moved());
+    assertThatThrownBy(() -> apply(moved)).isInstanceOf(RefusedException.class);
+    assertThat(apply(moved, SNAPSHOT)).isEqualTo(moved);
+  }
+
+  @Test
+  void serversChangeInNoOtherWay() {
+    Placement other = with(now, new Placement.Part(0, List.of("d", "e", "c"), null));
+    assertThatThrownBy(() -> apply(other, SNAPSHOT)).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void aLateCopyIsRefused() {
+    assertThatThrownBy(() -> apply(now, SNAPSHOT)).isInstanceOf(RefusedException.class);
+  }
+}

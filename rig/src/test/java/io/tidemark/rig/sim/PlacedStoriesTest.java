@@ -1,0 +1,326 @@
+package io.tidemark.rig.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Health;
+import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
+import io.tidemark.core.Write;
+import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.Placement;
+import io.tidemark.origin.ledger.IdempotencyKey;
+import io.tidemark.origin.ledger.Outcome;
+import io.tidemark.origin.ledger.Proposal;
+import io.tidemark.origin.member.Origin;
+import io.tidemark.origin.tables.ReadState;
+import io.tidemark.simkit.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Stories of a table that is placed on four table servers. Its hosts' reads are held to the model.
+ */
+class PlacedStoriesTest {
+  private final Simulation sim = new Simulation(1);
+  private final Fleet cluster = new Fleet(sim, 1, 1, 3);
+  private final TableOperator operator = new TableOperator(cluster, _ -> {});
+  private Fleet ads;
+
+  @BeforeEach
+  void start() {
+    cluster.haveTablesOf(operator);
+    cluster.haveTableServers(4, 1);
+    cluster.writing(false);
+    cluster.start();
+    ads = operator.create(new TableName("ads"));
+    sim.afterEachEvent(() -> ads.subscribers().forEach(SimSubscriber::check));
+    awaitVerified();
+  }
+
+  @AfterEach
+  void free() {
+    cluster.freeMemory();
+    operator.freeMemory();
+  }
+
+  /** Until every host has met an agreed digest of a change that is yet to be written. */
+  private void awaitVerified() {
+    awaitHosts(host -> host.state() == Health.State.LIVE);
+    long head = ads.truth().head();
+    awaitHosts(host -> host.verifiedPosition() > head);
+  }
+
+  private void awaitHosts(Predicate<Health> test) {
+    sim.runUntil(
+        () ->
+            ads.subscribers().stream()
+                .map(SimSubscriber::health)
+                .allMatch(host -> host != null && test.test(host)),
+        ofSeconds(60));
+  }
+
+  private void awaitHealthyServers() {
+    sim.runUntil(() -> ads.servers().stream().allMatch(SimServer::isHealthy), ofSeconds(60));
+  }
+
+  private void stopWriting() {
+    ads.writing(false);
+    sim.runUntil(ads::isIdle, ofSeconds(10));
+  }
+
+  private Origin origin() {
+    return ads.origins().getFirst().life().origin();
+  }
+
+  private Placement placement() {
+    return ads.control().roster().placement();
+  }
+
+  private List<SimServer> serversOf(String key) {
+    List<String> names = placement().parts().get(Placement.partOfShard(Build.shard(key))).servers();
+    return ads.servers().stream().filter(server -> names.contains(server.node.name())).toList();
+  }
+
+  /** Starts the process, which has the twin of each table. */
+  private void restart(SimServer twin) {
+    cluster.servers().get(ads.servers().indexOf(twin)).start();
+  }
+
+  private void cutSnapshotAndDropLog() {
+    long head = ads.truth().head();
+    ads.cutSnapshot();
+    sim.runUntil(
+        () -> ads.control().history().live().orElseThrow().snapshot().position() >= head,
+        ofSeconds(30));
+    ads.control().holds().all().forEach(hold -> ads.command(new Command.Release(hold.name())));
+    sim.runFor(ofSeconds(1));
+    ads.dropLog();
+    sim.runUntil(() -> ads.control().logAfter() >= head, ofSeconds(10));
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    sim.runUntil(future::isDone, ofSeconds(10));
+    return future.join();
+  }
+
+  /** The longest that a write waits, over this time. */
+  private Duration slowestWrite(Duration time) {
+    stopWriting();
+    long slowest = 0;
+    for (long end = sim.nanos() + time.toNanos(); sim.nanos() < end; sim.runFor(ofMillis(20))) {
+      long start = sim.nanos();
+      ads.write(ads.traffic().changes());
+      sim.runUntil(ads::isIdle, ofSeconds(30));
+      slowest = Math.max(slowest, sim.nanos() - start);
+    }
+    ads.writing(true);
+    return Duration.ofNanos(slowest);
+  }
+
+  @Test
+  void serversShareThePartsEvenlyAndOriginsHoldNoRow() {
+    awaitHealthyServers();
+    assertThat(ads.servers()).allMatch(server -> server.server().groups().size() == 48);
+    assertThat(origin().rows().figures())
+        .singleElement()
+        .matches(table -> table.rows() > 0 && table.memoryBytes() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"killed", "frozen", "emptied"})
+  void oneServerCostsNoWriteAQuarterOfASecond(String fate) {
+    cutSnapshotAndDropLog();
+    for (SimServer server : ads.servers()) {
+      awaitHealthyServers();
+      if (fate.equals("frozen")) {
+        server.host.pause();
+      } else {
+        server.host.kill();
+      }
+      if (fate.equals("emptied")) {
+        server.wipe();
+        restart(server);
+      }
+      assertThat(slowestWrite(ofSeconds(2))).isLessThan(ofMillis(250));
+      awaitVerified();
+      if (fate.equals("frozen")) {
+        server.host.resume();
+      } else if (fate.equals("killed")) {
+        restart(server);
+      }
+    }
+  }
+
+  @Test
+  void aNewHostLoadsTheServersChunksWhenNoRelayOrOriginHasThem() {
+    cluster.relays().forEach(relay -> relay.host.kill());
+    cutSnapshotAndDropLog();
+    for (SimSubscriber host : cluster.subscribers()) {
+      host.host.kill();
+      host.wipe();
+    }
+    long fromOrigins =
+        ads.origins().stream()
+            .mapToLong(origin -> origin.life().origin().bulk().bytesSent(Role.SUBSCRIBER))
+            .sum();
+    cluster.subscribers().forEach(Member::start);
+    awaitVerified();
+    assertThat(
+            ads.servers().stream()
+                .mapToLong(server -> server.server().bulk().bytesSent(Role.SUBSCRIBER))
+                .sum())
+        .isPositive();
+    assertThat(
+            ads.origins().stream()
+                .mapToLong(origin -> origin.life().origin().bulk().bytesSent(Role.SUBSCRIBER))
+                .sum())
+        .isEqualTo(fromOrigins);
+  }
+
+  @Test
+  void serversThatAllLoseTheirDisksCopyTheSnapshotFromARelay() {
+    cutSnapshotAndDropLog();
+    sim.runFor(ofSeconds(5));
+    for (SimServer server : ads.servers()) {
+      server.host.kill();
+      server.wipe();
+      restart(server);
+    }
+    awaitVerified();
+  }
+
+  @Test
+  void theOthersTakeOverThePartsOfALostServerAndGiveThemBack() {
+    cutSnapshotAndDropLog();
+    SimServer lost = ads.servers().getFirst();
+    lost.host.kill();
+    lost.wipe();
+    sim.runUntil(() -> placement().partsOf(lost.node.name()).isEmpty(), ofSeconds(60));
+    SimServer second = ads.servers().getLast();
+    second.host.kill();
+    awaitVerified();
+    restart(second);
+    restart(lost);
+    sim.runUntil(
+        () ->
+            placement().parts().stream()
+                    .filter(part -> part.servers().contains(lost.node.name()))
+                    .count()
+                == 12,
+        ofSeconds(90));
+    awaitVerified();
+  }
+
+  @Test
+  void withAPartAwayOnlyItsChecksWaitAndHostsFollowTheLog() {
+    stopWriting();
+    List<SimServer> away = serversOf("user-1");
+    away.forEach(server -> server.host.kill());
+    String elsewhere =
+        IntStream.range(0, Traffic.KEYS)
+            .mapToObj(Traffic::key)
+            .filter(key -> !serversOf(key).equals(away))
+            .findFirst()
+            .orElseThrow();
+    long term = origin().consensus().term();
+    ads.write(
+        List.of(Change.put("user-1", Map.of("seen", "1")), Change.increment(elsewhere, "seen", 1)));
+    sim.runUntil(
+        () ->
+            ads.isIdle() && ads.subscribers().getFirst().health().position() == ads.truth().head(),
+        ofSeconds(1));
+    ads.write(List.of(Change.increment("user-1", "seen", 1)));
+    sim.runFor(ofSeconds(8));
+    assertThat(ads.isIdle()).isFalse();
+    assertThat(origin().consensus().term()).isEqualTo(term);
+    assertThat(origin().tableServers().orElseThrow().unanswered().hasShard(Build.shard("user-1")))
+        .isTrue();
+    away.forEach(this::restart);
+    ads.writing(true);
+    awaitVerified();
+  }
+
+  @Test
+  void anIncrementOfTextIsRefusedWhetherOrNotItsServersShowThatYet() {
+    stopWriting();
+    ads.write(List.of(Change.put("user-1", Map.of("seen", "often"))));
+    sim.runUntil(ads::isIdle, ofSeconds(1));
+    for (int tries = 0; tries < 2; tries++) {
+      var claim = new IdempotencyKey.Numbered("other-" + tries, 1, 1);
+      var save =
+          new Proposal.Save(
+              claim,
+              List.of(Write.of(List.of(Change.increment("user-1", "seen", 1)))),
+              false,
+              List.of());
+      Outcome outcome = await(origin().consensus().submit(save, ofSeconds(5)));
+      assertThat(outcome)
+          .isInstanceOfSatisfying(
+              Outcome.Refused.class,
+              refused -> assertThat(refused.reason()).isEqualTo(Outcome.Reason.NOT_A_NUMBER));
+      sim.runFor(ofSeconds(3));
+    }
+  }
+
+  @Test
+  void aReadOfManyPartsIsOneStateUnderLoad() {
+    List<String> keys = IntStream.range(0, Traffic.KEYS).mapToObj(Traffic::key).toList();
+    List<byte[]> bytes = keys.stream().map(key -> key.getBytes(UTF_8)).toList();
+    ads.servers().getFirst().host.linkRate(200_000);
+    for (int read = 0; read < 30; read++, sim.runFor(ofMillis(7))) {
+      long head = origin().consensus().head();
+      ReadState state = await(origin().rows().read(bytes, head)).orElseThrow();
+      assertThat(state.position()).isGreaterThanOrEqualTo(head);
+      Map<String, Map<String, String>> expected =
+          ads.truth().rows(state.version(), state.position());
+      assertThat(state.rows(bytes).stream().map(tags -> tags == null ? null : tags.toMap()))
+          .containsExactlyElementsOf(keys.stream().map(expected::get).toList());
+    }
+  }
+
+  @Test
+  void aHostAndAServerRepairARottenRow() {
+    stopWriting();
+    ads.write(List.of(Change.put("user-1", Map.of("seen", "1"))));
+    sim.runFor(ofSeconds(1));
+    SimServer rotten = serversOf("user-1").getFirst();
+    rotten.rot("user-1");
+    ads.subscribers().getFirst().reader().rot("user-1");
+    ads.writing(true);
+    sim.runUntil(() -> !rotten.isHealthy(), ofSeconds(30));
+    awaitHealthyServers();
+    // Every digest now needs its vote.
+    serversOf("user-1").getLast().host.kill();
+    sim.runFor(ofSeconds(1));
+    awaitVerified();
+  }
+
+  @Test
+  void serversLoadTheirRowsAgainWhenTheOriginsGoBack() {
+    cutSnapshotAndDropLog();
+    DiskCopies ofCluster = cluster.copyOrigins();
+    DiskCopies ofAds = ads.copyOrigins();
+    sim.runFor(ofSeconds(3));
+    ads.continueFrom(ofAds);
+    cluster.goBackTo(ofCluster);
+    sim.runFor(ofSeconds(10));
+    ads.adopt();
+    awaitVerified();
+    ads.subscribers()
+        .forEach(
+            host -> assertThat(host.health().position()).isGreaterThan(ofAds.era().truth.head()));
+  }
+}

@@ -1,0 +1,143 @@
+package io.tidemark.server.routes;
+
+import io.tidemark.api.status.TableServerList;
+import io.tidemark.core.Node;
+import io.tidemark.core.TableName;
+import io.tidemark.net.tls.Permission;
+import io.tidemark.node.http.ApiException;
+import io.tidemark.node.http.HttpServer;
+import io.tidemark.node.http.Request;
+import io.tidemark.node.http.Response;
+import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.Placement;
+import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.member.NamedTables;
+import io.tidemark.origin.member.Origin;
+import io.tidemark.origin.placed.PlacedRows;
+import io.tidemark.origin.placed.PlacedStanding;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Lists and removes table servers, and keeps from a placed table what needs its rows at an origin.
+ */
+public record TableServerRoutes(Origin defaultTable, NamedTables named) {
+  private record Placed(TableName name, Origin origin, PlacedStanding standing) {}
+
+  public void register(HttpServer server) {
+    HttpServer http = server.wholeNode();
+    http.get(TableServerList.PATH, Permission.OBSERVE, request -> Response.json(list(request)));
+    http.post(TableServerList.PATH + "/remove", Permission.ADMIN, this::remove);
+  }
+
+  /** For a placed table's routes, once they have been added. */
+  public static void refuseWhatNeedsRows(HttpServer table) {
+    Map.of(
+            "/v1/cuts/{cut}/prepare",
+            "a build",
+            "/v1/seed",
+            "a restore or `follow`",
+            "/v1/seed/erasures",
+            "a restore",
+            "/v1/rollback",
+            "a rollback")
+        .forEach((path, what) ->
+            table.require(
+                "POST",
+                path,
+                _ -> {
+                  throw ControlAnswers.refused(PlacedRows.refusal(what));
+                }));
+  }
+
+  private List<Placed> placed() {
+    WriteRoutes.requireCaughtUp(defaultTable.consensus());
+    ControlAnswers.await(defaultTable.consensus().group().nextTick());
+    return defaultTable.consensus().group().directory().tables().stream()
+        .filter(TableDefinition::placed)
+        .map(table ->
+            named
+                .get(table.name())
+                .flatMap(origin ->
+                    origin
+                        .tableServers()
+                        .map(standing -> new Placed(table.name(), origin, standing)))
+                .orElseThrow(() ->
+                    ApiException.unavailable(
+                        "this origin has yet to open the table %s; try another"
+                            .formatted(table.name()))))
+        .toList();
+  }
+
+  private TableServerList list(Request request) {
+    return new TableServerList(
+        placed().stream()
+            .filter(table -> request.mayUse(table.name))
+            .flatMap(table ->
+                table.standing.servers().stream().map(server -> describe(table.name, server)))
+            .sorted(
+                Comparator.comparing(TableServerList.Server::name)
+                    .thenComparing(TableServerList.Server::table))
+            .toList());
+  }
+
+  private static TableServerList.Server describe(TableName table, PlacedStanding.Server server) {
+    Node node = server.node();
+    return new TableServerList.Server(
+        node.name(),
+        table.value(),
+        node.region(),
+        node.zone(),
+        node.http(),
+        server.groups().numbers(),
+        server.joining().numbers(),
+        server.removed(),
+        server.problem().isEmpty() ? null : server.problem());
+  }
+
+  /** Answers at once. The caller asks again for as long as the server is listed with any group. */
+  private Response remove(Request request) {
+    String name = request.query("name");
+    if (name == null) {
+      throw ApiException.badRequest("`name` must name a table server");
+    } else if (!request.seesAllTables()) {
+      throw new ApiException(
+          403,
+          "forbidden",
+          "a table server serves all tables, so this needs a role with no limit to some");
+    }
+    List<Placed> tables =
+        placed().stream()
+            .filter(table ->
+                table.standing.servers().stream()
+                    .anyMatch(server -> server.node().name().equals(name)))
+            .toList();
+    tables.forEach(table -> requireHeirs(table, name));
+    for (Placed table : tables) {
+      Placement now = table.origin.state().control().roster().placement();
+      if (!now.removed().contains(name)) {
+        Placement next =
+            now.without(Stream.concat(now.removed().stream(), Stream.of(name)).toList());
+        ControlAnswers.await(table.origin.proposer().propose(new Command.Place(next, List.of())));
+      }
+    }
+    return Response.json(list(request));
+  }
+
+  private static void requireHeirs(Placed table, String name) {
+    long others =
+        table.standing.servers().stream()
+            .filter(
+                server -> server.heard() && !server.removed() && !server.node().name().equals(name))
+            .count();
+    if (others < Placement.COPIES) {
+      throw new ApiException(
+          409,
+          "too_few_servers",
+          "the table %s needs %d table servers, and only %d others answer: start another first"
+              .formatted(table.name, Placement.COPIES, others));
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package io.tidemark.server.tables;
+
+import io.tidemark.api.status.TableList;
+import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.BulkSettings;
+import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.client.http.KnownOrigins;
+import io.tidemark.core.Failures;
+import io.tidemark.core.HeapShare;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.TableName;
+import io.tidemark.core.io.Disk;
+import io.tidemark.formats.Json;
+import io.tidemark.net.tls.Credentials;
+import io.tidemark.node.NodeHost;
+import io.tidemark.node.NodeOptions;
+import io.tidemark.node.RunningNode;
+import io.tidemark.origin.member.NamedTables;
+import io.tidemark.stream.StreamSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running table server. It takes up every placed table that the origins list. */
+public final class TableServerNode implements RunningNode {
+  private static final Logger LOG = LoggerFactory.getLogger(TableServerNode.class);
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  private final NodeHost host;
+  private final HttpDirectory cluster;
+  private final Function<TableList.Table, HeldTable> opener;
+  private final NavigableMap<TableName, HeldTable> tables = new ConcurrentSkipListMap<>();
+  private final CountDownLatch closed = new CountDownLatch(1);
+
+  /** An origin that is behind may list these yet. For the watching thread. */
+  private final Set<UUID> dropped = new HashSet<>();
+
+  private volatile boolean listed;
+  private volatile boolean wasReady;
+
+  /** Returns once it listens. It is ready later, when it holds its groups. */
+  public TableServerNode(NodeOptions options, BulkSettings bulk) throws IOException {
+    Credentials credentials = options.credentials();
+    var origins = new KnownOrigins(options.origins(), credentials != null);
+    cluster = new HttpDirectory(origins, List.of(), credentials, TableName.DEFAULT);
+    host = new NodeHost(Role.TABLE_SERVER, options);
+    BulkSettings shared = bulk.sharing();
+    StreamSettings stream =
+        StreamSettings.defaults().sharedBy(() -> Math.max(1, tables.size()), HeapShare.heapBytes());
+    opener =
+        table -> {
+          var name = new TableName(table.name());
+          return new HeldTable(
+              host,
+              name,
+              table.logId(),
+              new HttpDirectory(origins, List.of(), credentials, name),
+              shared,
+              stream);
+        };
+    host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
+    host.http().start(this::whyNotReady, this::whyNotReady, this::status, Json.object());
+    Thread.ofPlatform().daemon().name("tidemark-tables").start(this::watch);
+  }
+
+  private void watch() {
+    try {
+      do {
+        try {
+          look();
+        } catch (IOException | RuntimeException e) {
+          // Each table's own status says that it is cut off, or that the disk fails.
+          LOG.debug("could not follow the list of tables: {}", Failures.describe(e));
+        }
+      } while (!closed.await(PAUSE.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Origins that have lost their disks do not list a table either, so only a drop deletes one. */
+  private void look() throws IOException {
+    List<TableList.Table> placed =
+        Json.mapper()
+            .readValue(cluster.get(TableList.PATH + "?stale").join(), TableList.class)
+            .tables()
+            .stream()
+            .filter(table -> table.onTableServers() && !dropped.contains(table.logId()))
+            .toList();
+    placed.forEach(this::take);
+    listed = true;
+    Disk folders = host.disk().folder(TableName.FOLDER);
+    for (String folder : folders.folders()) {
+      UUID log = NamedTables.logOf(folder).orElse(null);
+      if (log != null
+          && placed.stream().noneMatch(table -> table.logId().equals(log))
+          && cluster.isDropped(log).join()) {
+        dropped.add(log);
+        tables.values().stream()
+            .filter(table -> table.logId.equals(log))
+            .toList()
+            .forEach(this::stop);
+        folders.deleteFolder(folder);
+        LOG.info("table {}: held -> dropped", folder);
+      }
+    }
+  }
+
+  private synchronized void take(TableList.Table table) {
+    var name = new TableName(table.name());
+    HeldTable held = tables.get(name);
+    if (closed.getCount() == 0 || (held != null && held.logId.equals(table.logId()))) {
+      return;
+    }
+    Optional.ofNullable(held).ifPresent(this::stop);
+    HeldTable taken = opener.apply(table);
+    taken.addMetrics(host.http().metrics().table(name));
+    tables.put(name, taken);
+  }
+
+  private synchronized void stop(HeldTable table) {
+    if (tables.remove(table.name, table)) {
+      host.http().metrics().remove(table.name);
+      table.close().join();
+    }
+  }
+
+  /**
+   * Once it has been ready it stays so, or each new table would take every server out of service.
+   */
+  private @Nullable String whyNotReady() {
+    if (wasReady) {
+      return null;
+    } else if (!listed) {
+      return "no origin has answered yet";
+    }
+    Optional<String> reason =
+        tables.values().stream()
+            .flatMap(table ->
+                Stream.ofNullable(table.server.whyNotReady())
+                    .map(why -> "%s (table %s)".formatted(why, table.name)))
+            .findFirst();
+    if (reason.isEmpty()) {
+      wasReady = true;
+    }
+    return reason.orElse(null);
+  }
+
+  private @Nullable String whyNotReady(TableName name) {
+    HeldTable table = tables.get(name);
+    return table == null ? "it knows of no placed table " + name : table.server.whyNotReady();
+  }
+
+  private long sum(ToLongFunction<Bulk> count) {
+    return tables.values().stream().map(table -> table.server.bulk()).mapToLong(count).sum();
+  }
+
+  private Map<TableName, Map<String, @Nullable Object>> status() {
+    var each = new TreeMap<TableName, Map<String, @Nullable Object>>();
+    tables.forEach((name, table) -> each.put(name, table.status()));
+    return each;
+  }
+
+  @Override
+  public Node node() {
+    return host.self();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed.countDown();
+    try (host) {
+      List.copyOf(tables.values()).forEach(this::stop);
+    }
+  }
+}

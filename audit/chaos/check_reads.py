@@ -8,7 +8,7 @@ from typing import Any
 
 from ..record import Event
 from .case import Case
-from .node import CAPPED
+from .node import CAPPED, TIGHT
 from .model import holds
 from .states import place, true_time, wrong_rows, wrong_state
 
@@ -126,6 +126,7 @@ def right_refusals(case: Case) -> None:
     for e in case.events["refusal"]:
         case.counts["refused reads"] += 1
         who, error, capped = (e["node"], e["run"]), e["error"], case.options.cap and e["node"] in CAPPED
+        tight = case.options.tight and e["node"] in TIGHT  # check_drains.py says when it may be unready.
         if e["via"] == "origin":
             h = case.of(e)
             exists = case.lasting or h.saved[0] < e["t0"] and e["t1"] < max(h.sent.values(), default=0)
@@ -139,7 +140,7 @@ def right_refusals(case: Case) -> None:
             continue
         elif error == "not_held" and all(holds(part, key) for part in case.parts(e) for key in e.get("keys") or []):
             case.broken("right_slice", e, "refused keys that it holds")
-        elif e["via"] == "attached-java-scan":
+        elif e["via"] == "attached-java-scan" or tight and error in ("not_ready", "expired"):
             continue
         elif error == "not_ready" and ready.get(who, inf) < e["t0"] and "reloading after" not in e.get("message", ""):
             case.broken("note unready at the cap" if capped else "stays_ready", e, "no longer ready")

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from ..record import Events
-from . import check_fleet, check_reads, check_versions, check_watches, check_writes
+from . import check_drains, check_fleet, check_reads, check_versions, check_watches, check_writes
 from .case import Case, load
 
 # Each may rely on what those before it noted in the case's histories.
@@ -25,6 +25,8 @@ CHECKS = (
     check_reads.keeps_up,
     check_reads.right_switches,
     check_reads.right_refusals,
+    check_drains.gives_notice,
+    check_drains.one_at_a_time,
     check_watches.watches,
     check_watches.heard_once,
     check_fleet.honest_statuses,

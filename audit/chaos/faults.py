@@ -12,6 +12,7 @@ from .fleet import Fleet
 from .node import Node
 from .members import change_members, exit_of
 from .network import Flow, blocked
+from .options import DRAIN_NOTICE_SECONDS
 from .run import until
 
 DATA = "ip length > 64"  # Bare acknowledgements pass, so that the other direction goes on.
@@ -74,6 +75,12 @@ class Nemesis:
             self.calm.wait(dice.uniform(0, 8))
         if fault == "reslice":
             node = dice.choice(fleet.sliced)
+        if fault == "ambush":  # It strikes a host that is being drained.
+            drained = until(
+                lambda: [n for n in fleet.tight if "drain" in str(n.ask("GET /v1/status")) and not n.ready()], 8
+            )
+            fault, node = dice.choice(["kill", "kill", "term", "pause", "cut", "cut_restart"]), (drained or [node])[0]
+            time.sleep(dice.uniform(0, DRAIN_NOTICE_SECONDS + 0.7))
         everyone = fault.endswith("all") or fault in ("rewind", "move")
         return fault, [] if fault == "members" else group if everyone else [node], seconds
 

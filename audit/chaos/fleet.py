@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from ..record import now
-from .node import Node
+from .node import TIGHT, Node
 from .run import Run, parsed, until
 
 
@@ -19,6 +19,7 @@ class Fleet:
         self.relays, self.sidecars, self.hosts = self.nodes[:2], self.nodes[2:5], self.nodes[2:6]
         self.agents = [node for node in self.hosts if node.share]
         self.sliced = [node for node in self.hosts if node.name in ("s2", "j1")]
+        self.tight = [node for node in self.hosts if run.options.tight and node.name in TIGHT]
         self.possible_origins = [node for node in self.nodes if node.role == "origin"]
         self.members_changed: bool = False
         for origin in self.possible_origins[: run.options.origins]:

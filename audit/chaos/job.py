@@ -13,6 +13,8 @@ from .readers import whole
 from .run import lines_of
 from .traffic import NAMES, Traffic
 
+BALLAST_BYTES = 10_000
+
 
 def line_of(key: str, row: Row) -> str:
     if row is None:
@@ -55,6 +57,11 @@ class Job:
         keys = [f"u{i}" for i in range(self.rows)] + [f"e{i}" for i in range(300)]
         self.edits = {key: self._fresh() for key in keys}
         self.edits["w0"] = {f"d{i}": [self.traffic.value(wide=True), 0] for i in range(1200)}
+        self._rewrite_ballast()
+
+    def _rewrite_ballast(self) -> None:
+        for i in range((self.fleet.run.options.tight << 20) // BALLAST_BYTES if self.table == "default" else 0):
+            self.edits[f"L{i}"] = {"v": [self.dice.randbytes(50).hex() * (BALLAST_BYTES // 100), 0]}
 
     def export(self) -> bool:
         run, at = self.fleet.run, self.stamp["position"]
@@ -102,6 +109,8 @@ class Job:
                 self.edits[key] = self._edited(key, self._row(key) or {})
             elif not self.deadlines and key[0] not in "ef" and (row := self.copied[key]) is not None:
                 self.edits[key] = self._corrected(row, 0)
+        if self.kind == "whole":
+            self._rewrite_ballast()
 
     def _row(self, key: str) -> Row:
         if key not in self.lines:

@@ -4,6 +4,7 @@ import dataclasses
 import multiprocessing
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -57,6 +58,7 @@ def _clients(fleet: Fleet) -> dict[str, Jobs]:
         "read": [
             *(partial(readers.read_http, fleet, node) for node in [*sidecars, None, None]),
             *(partial(readers.read_redis, node) for node in sidecars),
+            *(partial(readers.poll_readiness, node) for node in fleet.tight),
             partial(readers.read_statuses, fleet),
         ],
     }
@@ -105,6 +107,12 @@ def _start(fleet: Fleet) -> "subprocess.Popen[bytes]":
     with (folder / "record/attached.java.jsonl").open("w") as out, (folder / "attached.log").open("w") as log:
         java = run.spawn(["nice", "-n8", *run.java("Attached", run.options.tables, *shares)], stdout=out, stderr=log)
     assert until(lambda: all(node.ready() for node in fleet.sidecars), 90)
+    for node in fleet.tight:
+        node.cap = int(1.2 * sum(table["memory_bytes"] for table in node.ask("GET /v1/status")["tables"].values()))
+        node.kill()
+        shutil.rmtree(node.share or folder / "none", ignore_errors=True)
+        node.start()
+        assert until(node.ready, 90)
     for i in range(run.options.crowd):
         port = FIRST_PORT + 200 + 2 * i
         words = ["--dir", folder / f"crowd/{i}", "--name", f"c{i}", "--origin", fleet.urls()]

@@ -9,6 +9,7 @@ import threading
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from .options import DRAIN_NOTICE_SECONDS
 from .run import JVM, parsed, shared
 
 if TYPE_CHECKING:
@@ -16,6 +17,7 @@ if TYPE_CHECKING:
 
 FIRST_PORT = 13000  # The run has a network namespace of its own.
 CAPPED = ("s3", "j1")
+TIGHT = ("s1", "s3")  # They hold the whole table in one zone, so only one may be drained at a time.
 SKEWS = {"o1": "+1h", "o2": "-1h", "r1": "-2h", "s1": "-1h"}
 _connections = threading.local()
 
@@ -28,6 +30,7 @@ class Node:
         self.dir = self.run.folder / name / "data"
         self.share = self.run.folder / "shm" / name if name in ("s2", "s3") else None
         self.process: subprocess.Popen[bytes] | None = None
+        self.cap = self.run.options.cap << 20 if name in CAPPED else 0
         self.busy = False  # A fault has claimed it.
         self.starts, self.member, self.former = shared(), shared(), shared()
         self.slices: dict[str, Any] = {table: multiprocessing.RawArray("i", [0, 1]) for table in self.run.tables}
@@ -52,17 +55,18 @@ class Node:
             self.dir.parent.mkdir()
             if "full" in options.origin + options.host + options.relay:
                 mount_tmpfs(self.dir.parent)
-        cap = options.cap << 20 if self.name in CAPPED else 0
         tables = ",".join(table + (f":{i}/{n}" if n > 1 else "") for table, (i, n) in self.slices.items())
         slices = {table: list(part) for table, part in self.slices.items()}
         number = self.starts.value
-        run.add("start", former=self.former.value, node=self.name, run=number, role=self.role, cap=cap, slices=slices)
+        run.add(
+            "start", former=self.former.value, node=self.name, run=number, role=self.role, cap=self.cap, slices=slices
+        )
         log = (run.folder / f"{self.name}.log").open("ab", 0)
         log.write(f"=== start {number} at {run.age():.1f} {tables}\n".encode())
         out = (run.folder / f"record/{self.name}.{number}.jsonl").open("wb") if self.role == "java" else log
         with log, out:
             how = dict(stdin=subprocess.DEVNULL, stdout=out, stderr=log, group=self.gid, start_new_session=True)
-            self.process = run.spawn(self._command(tables, cap), env=self._env(), **how)
+            self.process = run.spawn(self._command(tables), env=self._env(), **how)
 
     def _env(self) -> dict[str, str]:
         env = dict(self.run.env)
@@ -73,12 +77,12 @@ class Node:
             env.update(FAKETIME=SKEWS[self.name], FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_FORCE_MONOTONIC_FIX="0")
         return env
 
-    def _command(self, tables: str, cap: int) -> list[object]:
+    def _command(self, tables: str) -> list[object]:
         fleet, options = self.fleet, self.run.options
         relays = ",".join(relay.url for relay in fleet.relays)
         if self.role == "java":
             place = [self.name, self.zone, self.address, self.dir]
-            return self.run.java("Host", fleet.urls(), relays, *place, self.starts.value, tables, cap)
+            return self.run.java("Host", fleet.urls(), relays, *place, self.starts.value, tables, self.cap)
         words: list[object] = [self.run.tidemark(self.former.value), self.role, "--dir", self.dir, "--name", self.name]
         words += ["--zone", self.zone, "--listen", self.address, "--http", f"127.0.0.1:{self.port + 2}"]
         if self.role == "origin":
@@ -96,7 +100,8 @@ class Node:
         words += ["--origin", fleet.urls(), "--relay", relays]
         if self.role == "subscriber":
             words += ["--resp", f"127.0.0.1:{self.port + 3}", "--table", tables]
-            for flag, value in (("--share", self.share), ("--memory-cap", cap), ("--bulk-budget", options.budget)):
+            words += [f"--drain-notice={DRAIN_NOTICE_SECONDS}s"] if options.tight else []
+            for flag, value in (("--share", self.share), ("--memory-cap", self.cap), ("--bulk-budget", options.budget)):
                 words += [flag, value] if value else []
         return words
 

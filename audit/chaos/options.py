@@ -9,6 +9,7 @@ RELAY_FAULTS = "kill,term,pause,cut,deaf,mute,upcut,lossy,reset,wipe,old,killall
 HOST_FAULTS = (
     "kill,kill,term,pause,cut,deaf,mute,lossy,reset,wipe,old,old,reslice,reslice,cut_restart,quick_kills,unshare"
 )
+DRAIN_NOTICE_SECONDS = 1
 
 
 @dataclass(frozen=True)
@@ -18,7 +19,7 @@ class Options:
 
     origin: str = ORIGIN_FAULTS  # Also members, move, full and rewind.
     relay: str = RELAY_FAULTS  # Also full and loseall.
-    host: str = HOST_FAULTS  # Also full and lonely.
+    host: str = HOST_FAULTS  # Also full, lonely and, with --tight, ambush.
     second: int = 1  # Whether a second, short fault may strike the origins during another.
     gap: float = 3  # The most seconds between two faults of a host.
     longest: float = 8  # The seconds that the longest faults last.
@@ -27,6 +28,7 @@ class Options:
     retention: str = "48h"
     wave: str = "500ms"
     cap: int = 0  # The memory cap of two hosts, in MiB.
+    tight: int = 0  # MiB of ballast in `default`, which whole builds rewrite. Two hosts get room for only 1.2 tables.
     budget: str = ""  # The sidecars' --bulk-budget.
     skew: int = 0  # Whether four nodes' wall clocks are hours off. It needs libfaketime.
     crowd: int = 0  # Further hosts, which nobody reads. With a narrow link they bring out stand-ins.

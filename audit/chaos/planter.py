@@ -1,6 +1,7 @@
 """Ways to spoil a sound record. One raises IndexError or StopIteration if the record has no place for it."""
 
 from collections.abc import Callable
+from itertools import product
 from math import inf
 from operator import itemgetter
 from typing import Any
@@ -179,6 +180,14 @@ class Planter:
         self.events["begin"][0]["options"]["seconds"] = LONG_RUN_SECONDS
         for e in self.events["any_rollback"] + self.events["rollback"]:
             e["code"] = 503
+
+    def drain(self, *nodes: str, notice: float = 2) -> None:
+        """Adds looks by which the hosts were ready, and then were not, with a refused read after the notice."""
+        last = self.events["read"][-1]["t1"]
+        for node, (after, ready) in product(nodes, ((9, True), (9.1, False), (12, False))):
+            look = {"k": "readiness", "node": node, "run": 99, "t0": last, "t1": last + 0.01, "ready": ready}
+            self.later(look, after)
+        self.later(look | {"k": "refusal", "via": "http", "error": "not_ready"}, 9 + notice)
 
     def uncount_host(self) -> None:
         self.events["healed"].clear()

@@ -80,6 +80,8 @@ PLANTS: dict[str, dict[str, Plant]] = {
     "stays_ready": {
         "a host that is no longer ready": lambda p: p.later(p.read("http") | {"k": "refusal"}, 0.01, error="not_ready")
     },
+    "gives_notice": {"a read that is refused too soon": lambda p: p.drain("s1", notice=0.5)},
+    "one_at_a_time": {"two hosts that are drained together": lambda p: p.drain("s1", "s3")},
     "right_lineage": {
         "a kept build that the reported base skips": Planter.skip_kept,
         "a live build whose kept build was halted": lambda p: p.list_last(

@@ -38,7 +38,9 @@ def dump(node: Node, table: str) -> None:
 
 def take_dumps(fleet: Fleet) -> None:
     run = fleet.run
-    while not until(lambda: run.stage >= Stage.NO_READS, random.random() * 3 * run.options.lazy):
+    while not until(
+        lambda: run.stage >= Stage.NO_READS, random.random() * (3 * run.options.lazy + run.options.tight / 5)
+    ):
         dump(random.choice(fleet.sidecars), random.choice(run.tables))
 
 
@@ -85,6 +87,15 @@ def read_statuses(fleet: Fleet) -> None:
         if "subscribers" in (answer := origin.ask("GET /v1/fleet?current=true", table, timeout=0.3)):
             hosts = {x["name"]: [x["state"], x["position"], x["staleness_ms"]] for x in answer["subscribers"]}
             run.add("fleet", table=table, node=origin.name, t0=t0, hosts=hosts)
+
+
+def poll_readiness(node: Node) -> None:
+    """As a load balancer does."""
+    while node.run.stage < Stage.NO_READS:
+        time.sleep(0.05)
+        start, t0 = node.starts.value, now()
+        if (code := node.call("GET /readyz", timeout=0.5)[0]) and start == node.starts.value:
+            node.run.add("readiness", table="default", node=node.name, run=start, t0=t0, ready=code == 200)
 
 
 def _reply(stream: BinaryIO) -> Any:

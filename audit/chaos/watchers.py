@@ -24,7 +24,10 @@ def watch(node: Node, table: str) -> None:
 
 def _watch_once(node: Node, table: str, connection: http.client.HTTPConnection, dice: Random) -> None:
     run, start, end, slow = node.run, node.starts.value, now() + dice.uniform(5, 90), dice.random() < 0.3
-    prefix, only = dice.choice(["u1", "u2", "e"] + [""] * (table != "ids") * 3), dice.random() < 0.25
+    prefix, only = (
+        dice.choice(["u1", "u2", "e"] + [""] * (table != "ids" and not run.options.tight) * 3),
+        dice.random() < 0.25,
+    )
     who: Event = {"via": "http-watch", "table": table, "node": node.name, "run": start, "id": dice.random()}
     who |= {"prefix": prefix, "only": only, "t0": now()}
     connection.request("GET", f"/v1/watch?table={table}&prefix={prefix}&changes_only={str(only).lower()}")

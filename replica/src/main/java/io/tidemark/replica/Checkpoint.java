@@ -18,8 +18,6 @@ import java.util.List;
  * </pre>
  */
 sealed interface Checkpoint {
-  Checkpoint NONE = new None();
-
   record None() implements Checkpoint {}
 
   /** One whose chunks are kept. */

@@ -69,7 +69,7 @@ final class Checkpoints implements Keeper {
 
   private Set<ChunkId> retained = Set.of();
   private Activity activity = Activity.READING;
-  private Checkpoint checkpoint = Checkpoint.NONE;
+  private Checkpoint checkpoint = new Checkpoint.None();
   private @Nullable FormerCheckpoint former;
   private Optional<Saved> found = Optional.empty();
 
@@ -134,7 +134,7 @@ final class Checkpoints implements Keeper {
                       .map(step -> Step.checkpoint(step.manifests()).committedIn(step.commit()))
                       .findFirst();
               Optional<Step> kept = saved.map(Saved::step).or(() -> first);
-              checkpoint = kept.<Checkpoint>map(Unplaced::new).orElse(Checkpoint.NONE);
+              checkpoint = kept.<Checkpoint>map(Unplaced::new).orElse(new Checkpoint.None());
               activity = Activity.IDLE;
               return kept;
             });
@@ -442,7 +442,7 @@ final class Checkpoints implements Keeper {
 
   private void giveUp(Catalog catalog) {
     if (checkpoint instanceof OnDisk) {
-      checkpoint = Checkpoint.NONE;
+      checkpoint = new Checkpoint.None();
       var _ = dropAfter(CompletableFuture.completedFuture(null));
     }
     lastServed.checkpointed(catalog.logId(), Long.MAX_VALUE);

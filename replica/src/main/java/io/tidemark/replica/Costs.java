@@ -46,7 +46,7 @@ final class Costs {
   private static double wallNanos(long workerNanos) {
     long loopNanos = workerNanos / PLACING_SHARE;
     int cores = Math.min(Runtime.getRuntime().availableProcessors(), ChunkUnpacker.MOST_AHEAD);
-    return Math.max(loopNanos, (double) (loopNanos + workerNanos) / cores);
+    return Math.max((double) loopNanos, (double) (loopNanos + workerNanos) / cores);
   }
 
   /** A snapshot or checkpoint of rows of this size took so much of the disk. */

@@ -87,7 +87,7 @@ final class HeadStart {
       workedUntilNanos = now;
     }
     double loadNanos =
-        Math.max(workedUntilNanos - begunNanos, Costs.downloadNanos(bytesOf(present)));
+        Math.max((double) (workedUntilNanos - begunNanos), Costs.downloadNanos(bytesOf(present)));
     abandoned = now - workedUntilNanos > loadNanos ? coming : abandoned;
     return abandoned == coming;
   }

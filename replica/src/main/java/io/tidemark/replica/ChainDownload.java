@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 /** The downloads of all that one step loads. They run side by side. */
 final class ChainDownload {
   private final Chunks bulk;
+  private final boolean local;
   private final Groups groups;
   private final List<Transfer> links;
   private final List<Download> downloads;
@@ -25,6 +26,7 @@ final class ChainDownload {
   /** {@code adopts} says that the step continues no table. */
   ChainDownload(ReplicaParts parts, Step step, Chunks.Fetch how, Groups groups, boolean adopts) {
     this.bulk = parts.chunks();
+    this.local = how == Chunks.Fetch.LOCAL;
     this.groups = groups;
     links = step.links();
     Predicate<Manifest.Chunk> wanted = chunk -> step.wants(chunk) && groups.overlaps(chunk);
@@ -133,6 +135,14 @@ final class ChainDownload {
 
   /** As {@link Download#stored}. */
   CompletableFuture<Void> stored() {
+    // An image was durable before any file named it. To make sure would read and write it again.
+    return local
+        ? manifests.thenCompose(
+            _ -> isImage(0) ? CompletableFuture.completedFuture(null) : allStored())
+        : allStored();
+  }
+
+  private CompletableFuture<Void> allStored() {
     return all(downloads.stream().map(Download::stored).toList());
   }
 

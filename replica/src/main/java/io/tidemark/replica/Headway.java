@@ -28,7 +28,7 @@ final class Headway {
         || parts.damage().lacksGroups()
         || catalog == null
         || !catalog.logId().equals(to.logId())
-        || catalog.hasLost(to.version(), step.commit())
+        || (parts.served().goesByCatalog() && catalog.hasLost(to.version(), step.commit()))
         || lastServed.steps().stream().anyMatch(noted -> noted.isLostIn(catalog))) {
       return position;
     }

@@ -231,6 +231,10 @@ final class ReplayPass {
     return result;
   }
 
+  boolean isReading() {
+    return phase == Phase.READING;
+  }
+
   Replay replay() {
     return replay;
   }

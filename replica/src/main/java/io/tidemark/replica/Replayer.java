@@ -10,6 +10,8 @@ import io.tidemark.store.Stage;
 import java.util.ArrayList;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replays the log on a stage. A backlog goes in {@linkplain ReplayPass passes}, on workers. The
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * pass.
  */
 final class Replayer implements ReplayPass.Witness {
+  private static final Logger log = LoggerFactory.getLogger(Replayer.class);
+
   /** A step on the loop has about so many changes that concern the stage. */
   private static final int STEP_CHANGES = 300;
 
@@ -41,7 +45,7 @@ final class Replayer implements ReplayPass.Witness {
   private boolean closing;
   private int passesToGoal;
 
-  /** A pass that started here took nothing. */
+  /** A pass that started here took nothing, though the log could be read. */
   private long barrenAt = -1;
 
   private long chain;
@@ -115,7 +119,8 @@ final class Replayer implements ReplayPass.Witness {
       pass = null;
       closing = current.reachedGoal();
       passesToGoal += closing ? 1 : 0;
-      barrenAt = staged.position() == from ? from : -1;
+      barrenAt = staged.position() == from && !reader.failing() ? from : -1;
+      log.debug("replayed from position {} to {} in one pass", from, staged.position());
       parts.served().costs().replayedOnWorkers(current.replay().changes(), current.workerNanos());
     }
     return loaded;
@@ -178,6 +183,11 @@ final class Replayer implements ReplayPass.Witness {
   /** The stage's position, or one that moves steadily from there while a pass is under way. */
   long progress(Stage staged) {
     return pass == null ? staged.position() : pass.progress();
+  }
+
+  /** Whether a pass is under way that no goal can alter any more. */
+  boolean hasAllItsLog() {
+    return pass != null && !pass.isReading();
   }
 
   boolean hasPass() {

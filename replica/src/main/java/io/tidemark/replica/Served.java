@@ -65,7 +65,6 @@ final class Served {
   private final Trail trail = new Trail();
   private LogTime time = new LogTime();
 
-  /** An origin holds versions that no catalog lists yet. */
   private final boolean goesByCatalog;
 
   private @Nullable UUID logId;
@@ -473,6 +472,11 @@ final class Served {
   /** Whether the origins offer another history than the one that is served. */
   boolean foreign() {
     return logId != null && feed.catalog() != null && (!onOfferedLog() || block() == Block.FORKED);
+  }
+
+  /** False at an origin, which holds versions that no catalog lists yet. */
+  boolean goesByCatalog() {
+    return goesByCatalog;
   }
 
   /** Whether the offered catalog lacks the served version. */

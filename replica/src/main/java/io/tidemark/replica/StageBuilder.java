@@ -14,6 +14,7 @@ import io.tidemark.store.Stage;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,10 +100,11 @@ final class StageBuilder {
    *
    * @param goal how far the whole stage is to be replayed, as far as is known yet
    */
-  boolean load(Stage staged, long goal) {
+  boolean load(Stage staged, LongSupplier goal) {
     boolean replayed = false;
     if (link == 0 && step.whole() && download.groups().equals(parts.table().groups())) {
-      long until = step.deltas().isEmpty() ? goal : firstDeltaAt();
+      long until =
+          replayer.hasAllItsLog() ? 0 : step.deltas().isEmpty() ? goal.getAsLong() : firstDeltaAt();
       if (replayer.hasPass() || replayer.isInPass(staged, until, comingBytes())) {
         replayed = replayer.advancePass(staged, until, false);
       }

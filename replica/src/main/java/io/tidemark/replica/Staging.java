@@ -288,7 +288,7 @@ final class Staging implements StageBuilder.Owner {
         return false;
       }
       return builder.load(
-          staged, Math.max(sameHistory ? table.position() : 0, headway(staged, to)));
+          staged, () -> Math.max(sameHistory ? table.position() : 0, headway(staged, to)));
     }
     if (sameHistory && staged.position() < table.position()) {
       return catchUp(staged);

@@ -1,4 +1,5 @@
 # A pattern to copy: a bidder that reads from a sidecar, with any Redis client, at 127.0.0.1:6379.
+# Every new pod downloads the whole table. With agent.yaml and attached-bidder.yaml, a deploy loads nothing.
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: bidder}

@@ -17,6 +17,8 @@ spec:
   serviceName: tidemark-origin
   # A member that starts waits to hear from both of the others, or from three of four.
   podManagementPolicy: Parallel
+  # A rolling update would take a second origin down while one is away, which stops writes. Use roll-origins.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: tidemark-origin}
   template:

@@ -5,6 +5,7 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -32,11 +33,17 @@ import org.jspecify.annotations.Nullable;
 public final class Metrics {
   private static final String PREFIX = "tidemark_";
 
-  private record Family(String name, String help, boolean counts) {}
+  private enum Kind {
+    GAUGE,
+    COUNTER,
+    HISTOGRAM
+  }
 
-  /** Its table is null if it is the whole node's. */
+  private record Family(String name, String help, Kind kind) {}
+
+  /** Its table is null if it is the whole node's. A value is a number, or a histogram's timings. */
   private record Source(
-      Family family, @Nullable TableName table, Supplier<Map<Labels, Double>> values) {}
+      Family family, @Nullable TableName table, Supplier<Map<Labels, ?>> values) {}
 
   private final List<Source> sources;
   private final @Nullable TableName table;
@@ -62,15 +69,15 @@ public final class Metrics {
 
   /** NaN means unknown. */
   public void gauge(String name, String help, DoubleSupplier value) {
-    add(new Family(name, help, false), () -> Map.of(Labels.EMPTY, value.getAsDouble()));
+    add(new Family(name, help, Kind.GAUGE), () -> Map.of(Labels.EMPTY, value.getAsDouble()));
   }
 
   /** A count since the process started. The name ends in {@code _total}. */
   public void counter(String name, String help, DoubleSupplier value) {
-    add(new Family(name, help, true), () -> Map.of(Labels.EMPTY, value.getAsDouble()));
+    add(new Family(name, help, Kind.COUNTER), () -> Map.of(Labels.EMPTY, value.getAsDouble()));
   }
 
-  private void add(Family family, Supplier<Map<Labels, Double>> values) {
+  private void add(Family family, Supplier<Map<Labels, ?>> values) {
     sources.add(new Source(family, table, values));
   }
 
@@ -92,14 +99,22 @@ public final class Metrics {
   /** One series for each entry, whose key is the label's value and may be any text. */
   public void gauge(
       String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
-    add(
-        new Family(name, help, false),
-        () ->
-            values.get().entrySet().stream()
-                .collect(
-                    Collectors.toMap(
-                        each -> Labels.of(label, each.getKey()),
-                        each -> each.getValue().doubleValue())));
+    add(new Family(name, help, Kind.GAUGE), () -> labelled(label, values.get()));
+  }
+
+  /** The same for counts. */
+  public void counter(
+      String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
+    add(new Family(name, help, Kind.COUNTER), () -> labelled(label, values.get()));
+  }
+
+  public void histogram(String name, String help, Timings timings) {
+    add(new Family(name, help, Kind.HISTOGRAM), () -> Map.of(Labels.EMPTY, timings));
+  }
+
+  private static Map<Labels, ?> labelled(String label, Map<String, ? extends Number> values) {
+    return values.entrySet().stream()
+        .collect(Collectors.toMap(each -> Labels.of(label, each.getKey()), Map.Entry::getValue));
   }
 
   public Response scrape() throws IOException {
@@ -108,11 +123,11 @@ public final class Metrics {
 
   /** The answer to {@code GET /metrics}, for a caller who may see these tables. */
   Response scrape(Predicate<TableName> visible) throws IOException {
-    var families = new HashMap<Family, Map<Labels, Double>>();
+    var families = new HashMap<Family, Map<Labels, Object>>();
     for (Source source : sources) {
       TableName of = source.table;
       if (of == null || visible.test(of)) {
-        Map<Labels, Double> series = families.computeIfAbsent(source.family, _ -> new HashMap<>());
+        Map<Labels, Object> series = families.computeIfAbsent(source.family, _ -> new HashMap<>());
         source
             .values
             .get()
@@ -129,19 +144,35 @@ public final class Metrics {
     return Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
   }
 
-  private static MetricSnapshot snapshot(Family family, Map<Labels, Double> series) {
+  private static MetricSnapshot snapshot(Family family, Map<Labels, Object> series) {
     String name = PREFIX + family.name;
-    if (family.counts) {
-      var counter =
-          CounterSnapshot.builder().name(name.replaceFirst("_total$", "")).help(family.help);
-      series.forEach((labels, value) ->
-          counter.dataPoint(
-              CounterDataPointSnapshot.builder().labels(labels).value(value).build()));
-      return counter.build();
-    }
-    var gauge = GaugeSnapshot.builder().name(name).help(family.help);
-    series.forEach((labels, value) ->
-        gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
-    return gauge.build();
+    return switch (family.kind) {
+      case GAUGE -> {
+        var gauge = GaugeSnapshot.builder().name(name).help(family.help);
+        series.forEach((labels, value) ->
+            gauge.dataPoint(
+                GaugeDataPointSnapshot.builder()
+                    .labels(labels)
+                    .value(((Number) value).doubleValue())
+                    .build()));
+        yield gauge.build();
+      }
+      case COUNTER -> {
+        var counter =
+            CounterSnapshot.builder().name(name.replaceFirst("_total$", "")).help(family.help);
+        series.forEach((labels, value) ->
+            counter.dataPoint(
+                CounterDataPointSnapshot.builder()
+                    .labels(labels)
+                    .value(((Number) value).doubleValue())
+                    .build()));
+        yield counter.build();
+      }
+      case HISTOGRAM -> {
+        var histogram = HistogramSnapshot.builder().name(name).help(family.help);
+        series.forEach((labels, value) -> histogram.dataPoint(((Timings) value).snapshot(labels)));
+        yield histogram.build();
+      }
+    };
   }
 }

@@ -1,10 +1,14 @@
 package io.tidemark.node.http;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tidemark.core.Failures;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import tools.jackson.core.JacksonException;
 
 /** An error for the caller: {@code {"error": code, "message": ...}} and any further fields. */
 public final class ApiException extends RuntimeException {
@@ -20,6 +24,22 @@ public final class ApiException extends RuntimeException {
     super(message);
     this.status = status;
     this.code = code;
+  }
+
+  /** What a caller is told of a request that failed so. */
+  public static ApiException of(Throwable failure) {
+    if (failure instanceof JacksonException e) {
+      return badRequest("bad JSON: " + e.getOriginalMessage());
+    } else if (failure instanceof IllegalArgumentException
+        || failure instanceof MalformedException) {
+      return badRequest(String.valueOf(failure.getMessage()));
+    }
+    // A future's failure may come after work was done, so it is never the caller's fault.
+    return switch (Failures.cause(failure)) {
+      case ApiException error -> error;
+      case TimeoutException _ -> unavailable("this took too long, and its outcome is unknown");
+      default -> new ApiException(500, "internal", "the node failed: its log says why");
+    };
   }
 
   public static ApiException badRequest(String message) {

@@ -4,15 +4,11 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.tidemark.core.Failures;
-import io.tidemark.core.MalformedException;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.http.HttpConnection;
 import java.net.ProtocolException;
-import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
 
 /** Serves one connection's requests in turn, on a virtual thread. */
 record Conversation(
@@ -109,18 +105,10 @@ record Conversation(
     if (bodyBroke) {
       return new ApiException(408, "body_cut_off", "the body did not arrive whole: send it again");
     }
-    return switch (failure) {
-      case JacksonException e -> ApiException.badRequest("bad JSON: " + e.getOriginalMessage());
-      case IllegalArgumentException _, MalformedException _ ->
-          ApiException.badRequest(String.valueOf(failure.getMessage()));
-      default -> {
-        // A future's failure may come after work was done, so it is never the caller's fault.
-        if (Failures.cause(failure) instanceof TimeoutException) {
-          yield ApiException.unavailable("this took too long, and its outcome is unknown");
-        }
-        LOG.error("a request failed", failure);
-        yield new ApiException(500, "internal", "the node failed: its log says why");
-      }
-    };
+    ApiException error = ApiException.of(failure);
+    if (error.status() == 500) {
+      LOG.error("a request failed", failure);
+    }
+    return error;
   }
 }

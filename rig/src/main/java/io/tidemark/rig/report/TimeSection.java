@@ -82,7 +82,8 @@ final class TimeSection {
   private void printUses(long untilMicros) {
     var micros = new EnumMap<Use, Double>(Use.class);
     for (HostRefresh host : hosts) {
-      micros.merge(Use.SERVING, Math.max(0.0, untilMicros - host.servedMicros()), Double::sum);
+      micros.merge(
+          Use.SERVING, (double) Math.max(0, untilMicros - host.servedMicros()), Double::sum);
       for (int i = 1; i < host.samples().size(); i++) {
         Usage before = host.samples().get(i - 1);
         Usage after = host.samples().get(i);

@@ -85,6 +85,7 @@ final class ServedTable {
   private final Rollbacks rollbacks;
   private final StatusAssembler observer;
   private final OriginStatus status;
+  private final WriteRoutes writes;
   private final Job firstVersion = new Job();
 
   /**
@@ -180,7 +181,8 @@ final class ServedTable {
     seeds.register(http);
     var spellings = new SpellingScreen(consensus, new TimestampTexts(publisher.site()));
     // With no version there is no table to check an increment against.
-    new WriteRoutes(
+    writes =
+        new WriteRoutes(
             consensus,
             () ->
                 lacksEmptyVersion.getAsBoolean()
@@ -191,8 +193,8 @@ final class ServedTable {
             backlogs::pass,
             proposal -> withholder.filter(spellings.filter(proposal)),
             () -> state.control().adoptStep() > 0,
-            () -> state.features().contains(Features.RELEASE_5))
-        .addTo(http);
+            () -> state.features().contains(Features.RELEASE_5));
+    writes.addTo(http);
     new FeedRoutes(consensus).addTo(http);
     publishes.register(http, consensus::isLeader, consensus::standby);
     new CutRoutes(publisher.site()).register(http, seeds::awaited, proposer);
@@ -338,6 +340,7 @@ final class ServedTable {
 
   void register(Metrics metrics) {
     status.register(metrics);
+    writes.register(metrics);
     new FleetMetrics(observer).register(metrics);
   }
 

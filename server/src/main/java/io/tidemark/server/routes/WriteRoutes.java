@@ -16,6 +16,7 @@ import io.tidemark.core.Point;
 import io.tidemark.core.SourcePast;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
+import io.tidemark.node.Metrics;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.LineService;
@@ -56,6 +57,7 @@ public final class WriteRoutes {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final WriteIntake intake = new WriteIntake(this::submit);
+  private final WriteMetrics metrics = new WriteMetrics();
   private final Consensus member;
   private final BooleanSupplier isAdopting;
   private final BooleanSupplier hasRelease5;
@@ -73,17 +75,17 @@ public final class WriteRoutes {
   private final Map<String, Kind> kinds =
       Map.of(
           "/v1/changes",
-          this::changes,
+          measured(this::changes),
           BookmarkedWrite.PATH,
-          (caller, _, body, hold) ->
+          measured((caller, _, body, hold) ->
               intake
                   .submit(body, false, hold, bytes -> WriteBody.fromBookmarked(bytes).by(caller))
-                  .thenApply(WriteRoutes::bookmarked),
+                  .thenApply(WriteRoutes::bookmarked)),
           "/v1/copies",
-          (caller, _, body, hold) ->
+          measured((caller, _, body, hold) ->
               intake
                   .submit(body, false, hold, bytes -> CopyBody.fromBytes(bytes).by(caller))
-                  .thenApply(WriteRoutes::positions),
+                  .thenApply(WriteRoutes::positions)),
           "/v1/writers",
           (_, type, body, _) -> openWriter(type, body));
 
@@ -120,6 +122,15 @@ public final class WriteRoutes {
     this.screen = screen;
     this.awaited = awaited;
     this.member = member;
+  }
+
+  private Kind measured(Kind kind) {
+    return (caller, type, body, hold) ->
+        metrics.measure(() -> kind.answer(caller, type, body, hold));
+  }
+
+  public void register(Metrics all) {
+    metrics.register(all);
   }
 
   public void addTo(HttpServer server) {

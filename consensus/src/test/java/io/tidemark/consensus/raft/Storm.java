@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -409,12 +411,23 @@ public final class Storm implements LongFunction<Map<String, Long>> {
             throw new AssertionError("the members never settled, %s".formatted(sim));
           }
           long commit = invariants.commit();
+          // A new leader commits nothing until a majority's disks have worked through the backlog.
+          long terms = sumOf(Raft::term);
+          long synced = sumOf(raft -> raft.self().storage.synced());
           await(
               "a leader whose members are settled",
-              () -> hasSettledLeader() || invariants.commit() > commit);
+              () ->
+                  hasSettledLeader()
+                      || invariants.commit() > commit
+                      || (sumOf(Raft::term) == terms
+                          && sumOf(raft -> raft.self().storage.synced()) > synced));
         }
         awaitProgress(members());
       }
+    }
+
+    private long sumOf(ToLongFunction<Raft> count) {
+      return sites.stream().map(site -> site.raft).filter(Objects::nonNull).mapToLong(count).sum();
     }
 
     private boolean hasSettledLeader() {

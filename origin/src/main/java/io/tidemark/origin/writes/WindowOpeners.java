@@ -129,6 +129,7 @@ final class WindowOpeners {
     reading = null;
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // The next growth closes it, or forgetting does.
   private void grow() {
     MemorySegment old = slots;
     try (Arena _ = arena) {

@@ -95,7 +95,8 @@ final class LateLines implements Closeable {
     }
     for (Held each : List.copyOf(held.values())) {
       if (!each.listed.equals(old.get(each.listed.id()))) {
-        held.remove(each.listed.id()).content.close();
+        held.remove(each.listed.id());
+        each.content.close();
       }
     }
     old.keySet().removeAll(held.keySet());

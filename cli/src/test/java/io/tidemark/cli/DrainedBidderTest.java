@@ -70,12 +70,12 @@ class DrainedBidderTest {
   }
 
   private void publish(OneOrigin origin, String letter) throws IOException {
-    String row = "{\"key\":\"k%d\",\"tags\":{\"v\":\"%s\"}}";
     Path file =
         Files.write(
             dir.resolve(letter + ".jsonl"),
             IntStream.range(0, 12_000)
-                .mapToObj(i -> row.formatted(i, letter.repeat(1000)))
+                .mapToObj(i ->
+                    "{\"key\":\"k%d\",\"tags\":{\"v\":\"%s\"}}".formatted(i, letter.repeat(1000)))
                 .toList());
     assertThat(origin.run("publish", file, "--at", 0, "--force").code()).isZero();
   }

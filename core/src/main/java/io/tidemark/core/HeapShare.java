@@ -33,7 +33,7 @@ public enum HeapShare {
   FILES(0, 0, 0, 50);
 
   /** Who divides a heap. A table server is an origin in this. */
-  public enum Process {
+  public enum Owner {
     ORIGIN,
     RELAY,
     HOST,
@@ -43,8 +43,8 @@ public enum HeapShare {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** Set with each role's JVM flags, in {@code conf/jvm}. */
-  private static final Process OWN =
-      Process.valueOf(System.getProperty("tidemark.heap", "host").toUpperCase(Locale.ROOT));
+  private static final Owner OWN =
+      Owner.valueOf(System.getProperty("tidemark.heap", "host").toUpperCase(Locale.ROOT));
 
   private final double origin;
   private final double relay;
@@ -78,8 +78,8 @@ public enum HeapShare {
     return (long) (heapBytes * percent / 100);
   }
 
-  double percent(Process process) {
-    return switch (process) {
+  double percent(Owner owner) {
+    return switch (owner) {
       case ORIGIN -> origin;
       case RELAY -> relay;
       case HOST -> host;

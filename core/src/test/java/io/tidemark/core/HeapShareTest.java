@@ -9,8 +9,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class HeapShareTest {
   @ParameterizedTest
   @EnumSource
-  void theSharesOfAProcessFitItsHeap(HeapShare.Process process) {
-    assertThat(Stream.of(HeapShare.values()).mapToDouble(share -> share.percent(process)).sum())
+  void theSharesOfAProcessFitItsHeap(HeapShare.Owner owner) {
+    assertThat(Stream.of(HeapShare.values()).mapToDouble(share -> share.percent(owner)).sum())
         .isLessThanOrEqualTo(100);
   }
 }

@@ -22,6 +22,7 @@ VERDICTS = {
     "lossy": "numgen random mod 100 < 20 drop",
     "reset": f"{DATA} numgen random mod 100 < 15 reject with tcp reset",
 }
+KEEPERS = ("origin", "server")  # One of these loses its disk only while all of its role are ready.
 SLICES = [[0, 1], [0, 2], [1, 2], [1, 3], [2, 4], [33, 64]]
 
 
@@ -36,7 +37,7 @@ def _signal(nodes: list[Node], number: int) -> None:
 
 
 class Nemesis:
-    """The origins' second nemesis strikes briefly, and never at a disk."""
+    """The keepers' second nemesis strikes briefly, and never at a disk."""
 
     def __init__(self, fleet: Fleet, role: str, number: int, turn: int, calm: threading.Event) -> None:
         self.fleet, self.run, self.role, self.second, self.calm = fleet, fleet.run, role, number > 0, calm
@@ -48,16 +49,16 @@ class Nemesis:
             fault, nodes, seconds = self._draw()
             if self.calm.is_set() or not fleet.claim(nodes):
                 continue
-            loses_disk = role == "origin" and fault in ("wipe", "old", "move", "rewind")
-            if loses_disk and not fleet.origins_ready():
+            loses_disk = role in KEEPERS and fault in ("wipe", "old", "move", "rewind")
+            if loses_disk and not fleet.all_ready(role):
                 fault = "pause"
             t0, names = now(), [node.name for node in nodes]
             self.run.note(fault, *names, seconds)
             self.run.add("fault", what=fault, nodes=names, role=role)
             self._strike(fault, nodes, seconds)
             self.run.add("healed", what=fault, nodes=names, role=role, t0=t0)
-            if role == "origin" and not self.second and (loses_disk or dice.random() < 0.7):
-                fleet.origins_ready()
+            if role in KEEPERS and not self.second and (loses_disk or dice.random() < 0.7):
+                fleet.all_ready(role)
             if role == "host":
                 time.sleep(dice.choice([0, 2, 4]))
             for node in nodes if fault != "rewind" else []:
@@ -65,12 +66,12 @@ class Nemesis:
 
     def _draw(self) -> tuple[str, list[Node], float]:
         fleet, dice, options = self.fleet, self.dice, self.run.options
-        group = {"origin": fleet.origins(), "relay": fleet.relays, "host": fleet.hosts}[self.role]
+        group = fleet.group(self.role)
         fault, node = dice.choice(getattr(options, self.role).split(",")), dice.choice(group)
         seconds = dice.choice([0.3, 1, 3, options.longest])
         if self.role == "origin" and dice.random() < 0.5:
             node = next((o for o in group if o.ask("GET /v1/status", timeout=0.3).get("leader")), node)
-        if self.role == "origin" and self.second:
+        if self.role in KEEPERS and self.second:
             fault, seconds = dice.choice(["pause", "cut", "pair", "kill", "reset"]), seconds / 3
             self.calm.wait(dice.uniform(0, 8))
         if fault == "reslice":
@@ -163,7 +164,10 @@ class Nemesis:
         if node in self.fleet.sliced and (fault == "reslice" or dice.random() < 0.15):
             for part in node.slices.values():
                 part[:] = dice.choice([*SLICES, list(part)])
-        self.calm.wait(45) if fault == "loseall" else time.sleep(seconds * dice.choice([0, 0.3, 1]))
+        if fault == "loseall":
+            self.calm.wait(45)
+        else:
+            time.sleep(75 if fault == "outlast" else seconds * dice.choice([0, 0.3, 1]))
         for each in nodes:
             each.start()
 
@@ -187,7 +191,7 @@ class Nemesis:
         run.note("REWOUND")
         for origin in origins:
             origin.start()
-        self.fleet.origins_ready()
+        self.fleet.all_ready()
         run.held.value = 0
         for origin in origins:
             origin.busy = False

@@ -2,6 +2,7 @@
 
 import random
 import subprocess
+import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -15,12 +16,14 @@ class Fleet:
         self.run = run
         roles = [("r1", "relay"), ("r2", "relay"), *((f"s{i}", "subscriber") for i in (1, 2, 3)), ("j1", "java")]
         roles += [(f"o{i}", "origin") for i in range(1, 15)]
+        roles += [(f"t{i + 1}", "table-server") for i in range(run.options.servers)]
         self.nodes = [Node(self, name, role, index) for index, (name, role) in enumerate(roles)]
         self.relays, self.sidecars, self.hosts = self.nodes[:2], self.nodes[2:5], self.nodes[2:6]
         self.agents = [node for node in self.hosts if node.share]
         self.sliced = [node for node in self.hosts if node.name in ("s2", "j1")]
         self.tight = [node for node in self.hosts if run.options.tight and node.name in TIGHT]
         self.possible_origins = [node for node in self.nodes if node.role == "origin"]
+        self.servers = [node for node in self.nodes if node.role == "table-server"]
         self.members_changed: bool = False
         for origin in self.possible_origins[: run.options.origins]:
             origin.member.value = 1
@@ -51,12 +54,20 @@ class Fleet:
                 node.restart()
                 node.busy = False
 
-    def origins_ready(self) -> bool:
-        if until(lambda: all(origin.ready() for origin in self.origins()), 60):
+    def group(self, role: str) -> list[Node]:
+        return {"origin": self.origins(), "relay": self.relays, "host": self.hosts, "server": self.servers}[role]
+
+    def all_ready(self, role: str = "origin") -> bool:
+        if until(lambda: all(node.ready() for node in self.group(role)), 60):
             return True
-        self.run.add("stuck", what="origins", status=[origin.ask("GET /v1/status") for origin in self.origins()])
-        self.run.note("STUCK origins")
+        self.run.add("stuck", what=role, status=[node.ask("GET /v1/status") for node in self.group(role)])
+        self.run.note("STUCK", role)
         return False
+
+    def creation(self, table: str) -> str:
+        """The request that creates a table, which is safe to repeat."""
+        kind = "builds=true" if table in self.run.built else "builds=false" + "&placed=true" * bool(self.servers)
+        return f"POST /v1/tables/{table}?{kind}&id={uuid.uuid4()}"
 
     def command(self, *words: str) -> tuple[int, str]:
         line = [self.run.tidemark(), *words, "--origin", self.urls()]

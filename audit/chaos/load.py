@@ -10,7 +10,6 @@ import subprocess
 import sys
 import threading
 import time
-import uuid
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -23,7 +22,7 @@ from .faults import Nemesis, adopt
 from .fleet import Fleet
 from .node import CAPPED, FIRST_PORT, mount_tmpfs
 from .java_writer import write_in_java
-from .pipeline import Pipeline
+from .pipeline import Pipeline, export_placed
 from .run import Run, Stage, until
 from .tail import Tail
 from .watchers import watch
@@ -48,12 +47,13 @@ def _writers(fleet: Fleet, table: str) -> Jobs:
 def _clients(fleet: Fleet) -> dict[str, Jobs]:
     """The threads of each process."""
     run, sidecars = fleet.run, fleet.sidecars
+    placed = [table for table in run.lasting if fleet.servers and table not in run.built]
     return {
         **{f"write.{table}": _writers(fleet, table) for table in run.tables},
         **{f"build.{t}": [Pipeline(fleet, t, n).go for n in range(run.options.rivals)] for t in run.built},
         **{f"attached.{agent.name}": [partial(read_attached, agent)] for agent in fleet.agents},
         "jwriter": [partial(write_in_java, fleet)],
-        "dumps": [partial(readers.take_dumps, fleet)],
+        "dumps": [partial(readers.take_dumps, fleet), *(partial(export_placed, fleet, t) for t in placed)],
         "watch": [partial(watch, node, table) for node in sidecars for table in run.tables],
         "read": [
             *(partial(readers.read_http, fleet, node) for node in [*sidecars, None, None]),
@@ -94,9 +94,11 @@ def _start(fleet: Fleet) -> "subprocess.Popen[bytes]":
     subprocess.run(["make", "-s", "-j4", "-C", run.home / "clients/c", *library], check=True)
     javac = [f"{run.jdk}/bin/javac", "-proc:none", "-cp", run.class_path, "-d", str(folder / "app")]
     subprocess.run([*javac, *Path(__file__).parent.glob("java/*.java")], check=True)
-    assert fleet.origins_ready()
+    assert fleet.all_ready()
+    for server in fleet.servers:
+        server.start()
     for table in run.lasting[1:]:
-        create = f"POST /v1/tables/{table}?builds={str(table in run.built).lower()}&id={uuid.uuid4()}"
+        create = fleet.creation(table)
         assert until(lambda: fleet.origin().call(create, timeout=5)[0] == 200, 30)
     for table in run.built:  # The first build is stamped with position 0.
         assert until(lambda: fleet.origin().call("POST /v1/cuts?lifetime_ms=30000", table, timeout=5)[0] == 200, 30)
@@ -129,6 +131,7 @@ def _start(fleet: Fleet) -> "subprocess.Popen[bytes]":
 def _strike(fleet: Fleet, turn: int, end: float) -> None:
     run, calm = fleet.run, threading.Event()
     nemeses = [("origin", 0), ("relay", 0), ("host", 0), ("host", 1)] + [("origin", 1)] * run.options.second
+    nemeses += [("server", n) for n in range(1 + run.options.second) if fleet.servers]
     threads = [run.thread(Nemesis(fleet, role, n, turn, calm).go) for role, n in nemeses if getattr(run.options, role)]
     while now() < end:
         time.sleep(0.5)
@@ -141,7 +144,7 @@ def _strike(fleet: Fleet, turn: int, end: float) -> None:
 def _upgrade_the_rest(fleet: Fleet) -> None:
     for node in fleet.origins() + fleet.relays + fleet.sidecars:
         if node.former.value and node.process:
-            fleet.origins_ready()
+            fleet.all_ready()
             t0, role = now(), "host" if node in fleet.hosts else node.role
             fleet.run.note("upgrade", node.name)
             node.process.terminate()
@@ -195,6 +198,7 @@ def _finish(fleet: Fleet) -> None:
     run.enter(Stage.NO_WRITES)
     time.sleep(2)
     _require_recovery(fleet, final=True)
+    fleet.all_ready("server")
     run.add("end")
     for node in fleet.sidecars:
         for table in run.tables:

@@ -97,7 +97,7 @@ class Node:
                 options.retention,
                 "--disk-reserve=16MiB",
             ]
-        words += ["--origin", fleet.urls(), "--relay", relays]
+        words += ["--origin", fleet.urls()] + ([] if self.role == "table-server" else ["--relay", relays])
         if self.role == "subscriber":
             words += ["--resp", f"127.0.0.1:{self.port + 3}", "--table", tables]
             words += [f"--drain-notice={DRAIN_NOTICE_SECONDS}s"] if options.tight else []

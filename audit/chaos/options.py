@@ -9,6 +9,7 @@ RELAY_FAULTS = "kill,term,pause,cut,deaf,mute,upcut,lossy,reset,wipe,old,killall
 HOST_FAULTS = (
     "kill,kill,term,pause,cut,deaf,mute,lossy,reset,wipe,old,old,reslice,reslice,cut_restart,quick_kills,unshare"
 )
+SERVER_FAULTS = "kill,kill,term,pause,pause,cut,deaf,mute,pair,lossy,reset,wipe,wipe,old,old,killall,cut_restart"
 DRAIN_NOTICE_SECONDS = 1
 
 
@@ -20,11 +21,13 @@ class Options:
     origin: str = ORIGIN_FAULTS  # Also members, move, full and rewind.
     relay: str = RELAY_FAULTS  # Also full and loseall.
     host: str = HOST_FAULTS  # Also full, lonely and, with --tight, ambush.
-    second: int = 1  # Whether a second, short fault may strike the origins during another.
+    server: str = SERVER_FAULTS  # Also outlast, after which its parts have moved.
+    second: int = 1  # Whether a second, short fault may strike the origins, or the table servers, during another.
     gap: float = 3  # The most seconds between two faults of a host.
     longest: float = 8  # The seconds that the longest faults last.
 
     origins: int = 3
+    servers: int = 0  # Table servers. With three or more, `spend` and `temp` are placed.
     retention: str = "48h"
     wave: str = "500ms"
     cap: int = 0  # The memory cap of two hosts, in MiB.

@@ -154,3 +154,13 @@ class Pipeline:
             listed = any(each["id"] == job.name for each in versions)
             run.add("after_publish", table=table, id=job.name, listed=listed, signal=stop)
         return code
+
+
+def export_placed(fleet: Fleet, table: str) -> None:
+    """No job reads a table that takes no builds, but a backup does."""
+    while not until(lambda: fleet.run.stage >= Stage.NO_WRITES, 10):
+        with fleet.run.in_one_era():
+            if cut := fleet.origin().ask("POST /v1/cuts?lifetime_ms=20000", table).get("position"):
+                job = Job(fleet, table, Random(), "", "export")
+                job.stamp["position"] = cut
+                job.export()

@@ -2,7 +2,6 @@
 
 import itertools
 import time
-import uuid
 from random import Random
 from typing import Any
 
@@ -222,7 +221,7 @@ def create_and_drop(fleet: Fleet, table: str) -> None:
 
     for n in itertools.count():
         run.add("era", table=table, first=not n)
-        create = f"POST /v1/tables/{table}?builds=false&id={uuid.uuid4()}"
+        create = fleet.creation(table)
         assert until(lambda: fleet.origin().call(create)[0] == 200, 200)
         log = sender.log = until(log_id, 200)
         assert log

@@ -6,8 +6,8 @@ import java.util.Locale;
  * A process's one budget of heap. Whatever sizes itself by the heap takes its share from here, and
  * the shares of each kind of process add up to less than the whole.
  *
- * <p>Each user of a share also keeps room for the largest single input. On an origin with under 1
- * GiB, that can be more than its share.
+ * <p>Each user of a share also keeps room for the largest single input. On an origin with 2 GiB or
+ * less, that can be more than its share.
  */
 public enum HeapShare {
   /** The recent log of all tables. */

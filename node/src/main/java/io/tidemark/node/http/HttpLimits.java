@@ -14,12 +14,17 @@ import java.time.Duration;
  */
 public record HttpLimits(
     int connections, Duration head, Duration progress, Duration wholeBody, long memoryBytes) {
+  /** The largest write, as JSON and parsed. A small heap gives it a quarter. */
+  private static final long LARGEST_REQUEST_BYTES = 16L * Limits.WRITE_BYTES;
+
   public static HttpLimits defaults() {
+    long least =
+        Math.clamp(HeapShare.heapBytes() / 4, 2L * Limits.WRITE_BYTES, LARGEST_REQUEST_BYTES);
     return new HttpLimits(
         10_000,
         Duration.ofSeconds(60),
         Duration.ofSeconds(60),
         Duration.ofMinutes(2),
-        Math.clamp(HeapShare.HTTP_BODIES.bytes(), 2L * Limits.WRITE_BYTES, 1L << 30));
+        Math.clamp(HeapShare.HTTP_BODIES.bytes(), least, 1L << 30));
   }
 }

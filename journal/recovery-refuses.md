@@ -32,6 +32,7 @@ The check is at the origins, so that HTTP callers get it too. With no subscriber
 
 That count missed a host that was away or loading, and ahead of all others. So the invitation now names the restored state, and each host compares its own with it, by the code that makes the count (`HeldState`).
 A host decides only once it has replayed its own files, so loading needs no case of its own. `RecoveryRefusalsTest` starts one during an open adoption, ahead by a write or by a build.
+An independent test gave two builds one number, by a return to old disks, with no write between them. A backup therefore also has the epochs that led to its version, and a host on a fork of those counts as having another build.
 Counting loading hosts at the origins would have left those that are away. The invitation needs only origins that know it, so it does not wait for the fleet's features. The command refuses origins of 0.4.1.
 
 The refusal advised restoring a subscriber's backup into empty origins, which loses what the restored table has taken since. No command can stop an operator from emptying a disk, and the two histories cannot be merged:

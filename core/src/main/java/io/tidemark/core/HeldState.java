@@ -7,9 +7,16 @@ import java.util.UUID;
 /**
  * Where a table stands, at a subscriber or in a backup.
  *
+ * @param history leads at least to its last change
  * @param version 0 if it is not known
+ * @param latest leads to its version too, as far as that is known
  */
-public record HeldState(UUID logId, EpochHistory history, long version, long position) {
+public record HeldState(
+    UUID logId, EpochHistory history, long version, long position, EpochHistory latest) {
+  public HeldState(UUID logId, EpochHistory history, long version, long position) {
+    this(logId, history, version, position, history);
+  }
+
   /** Stands for the backup of a log that was restored from none. */
   public static final HeldState NONE = new HeldState(new UUID(0, 0), EpochHistory.NONE, 0, 0);
 
@@ -30,8 +37,10 @@ public record HeldState(UUID logId, EpochHistory history, long version, long pos
         : OptionalLong.of(Math.max(0, position - shared.orElse(0)));
   }
 
+  /** After a return to old disks, two builds can have one number. */
   public boolean hasBuildBeyond(HeldState other) {
-    return logId.equals(other.logId) && other.version > 0 && version > other.version;
+    return logId.equals(other.logId)
+        && ((other.version > 0 && version > other.version) || other.latest.forksFrom(latest));
   }
 
   /** Whether the other is known to have all of its changes and builds. */
@@ -40,10 +49,19 @@ public record HeldState(UUID logId, EpochHistory history, long version, long pos
   }
 
   public void write(FieldWriter out) {
-    out.uuid(1, logId).message(2, history::write).uint(3, version).uint(4, position);
+    out.uuid(1, logId)
+        .message(2, history::write)
+        .uint(3, version)
+        .uint(4, position)
+        .message(5, latest::write);
   }
 
   public static HeldState read(FieldReader in) {
-    return new HeldState(in.uuid(1), in.message(2, EpochHistory::read), in.uint(3), in.uint(4));
+    return new HeldState(
+        in.uuid(1),
+        in.message(2, EpochHistory::read),
+        in.uint(3),
+        in.uint(4),
+        in.message(5, EpochHistory::read));
   }
 }

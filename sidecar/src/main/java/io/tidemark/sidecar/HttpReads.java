@@ -88,6 +88,7 @@ final class HttpReads {
       header.put("log_id", capture.logId().toString());
       header.put("age_ms", built == null ? null : Math.max(0, System.currentTimeMillis() - built));
       header.put("cursors", capture.cursors());
+      header.put("history", subscriber.status().health().history());
     }
     return Response.streaming(
         Response.JSON_LINES,

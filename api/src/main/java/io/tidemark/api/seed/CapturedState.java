@@ -1,6 +1,7 @@
 package io.tidemark.api.seed;
 
 import io.tidemark.core.Cursors;
+import io.tidemark.core.EpochHistory;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param chain the log's at that position; null from a subscriber
  * @param ageMs how long ago the version's table was built; null if that is unknown
+ * @param history leads to both its version and its last change; null before release 0.5.0
  */
 public record CapturedState(
-    UUID logId, long version, Cursors cursors, @Nullable String chain, @Nullable Long ageMs) {
+    UUID logId,
+    long version,
+    Cursors cursors,
+    @Nullable String chain,
+    @Nullable Long ageMs,
+    @Nullable EpochHistory history) {
   /** As {@link #version}: none is live yet. */
   public static final long NO_VERSION = 0;
 
@@ -22,6 +29,6 @@ public record CapturedState(
   }
 
   public CapturedState with(Cursors others) {
-    return new CapturedState(logId, version, others, chain, ageMs);
+    return new CapturedState(logId, version, others, chain, ageMs, history);
   }
 }

@@ -288,6 +288,7 @@ public final class BackupCommand extends TablesAction {
         erased,
         state.ageMs(),
         table,
-        features);
+        features,
+        state.history());
   }
 }

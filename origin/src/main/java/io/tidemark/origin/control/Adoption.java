@@ -82,7 +82,8 @@ public final class Adoption {
             seed.formerLog(),
             EpochHistory.ofChange(seed.formerEpochs(), seed.formerPosition()),
             seed.formerVersion(),
-            seed.formerPosition());
+            seed.formerPosition(),
+            seed.formerHistory());
   }
 
   private static boolean hasTable(Health health) {

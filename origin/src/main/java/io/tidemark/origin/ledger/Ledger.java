@@ -752,7 +752,8 @@ public final class Ledger {
         control.liveVersion(),
         cursors(Integer.MAX_VALUE),
         HexFormat.of().toHexDigits(chain),
-        control.liveAgeMillis(wallMillis));
+        control.liveAgeMillis(wallMillis),
+        epochs.history());
   }
 
   /**

@@ -6,6 +6,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
@@ -193,8 +194,13 @@ public sealed interface Proposal {
    * Starts a {@link RestorePoint} in an empty log, or adds more of its cursors. Once it is
    * finished, only their epochs count.
    */
-  record StartRestore(String id, UUID formerLog, Cursors cursors, long version)
+  record StartRestore(
+      String id, UUID formerLog, Cursors cursors, long version, EpochHistory history)
       implements Proposal {
+    public StartRestore(String id, UUID formerLog, Cursors cursors, long version) {
+      this(id, formerLog, cursors, version, EpochHistory.NONE);
+    }
+
     /** With rows of an unknown version. */
     public StartRestore(String id, UUID formerLog, Cursors cursors) {
       this(id, formerLog, cursors, 0);
@@ -300,6 +306,7 @@ public sealed interface Proposal {
               to -> {
                 to.string(1, p.id).uuid(2, p.formerLog).message(3, p.cursors, Cursors::write);
                 to.uint(4, p.version);
+                RestorePoint.writeHistory(to, 20, p.history);
               });
       case FinishRestore p -> out.message(11, to -> to.string(1, p.id));
       case AllowHeldTime _ -> out.message(30, _ -> {});
@@ -352,7 +359,12 @@ public sealed interface Proposal {
       case 8 -> new Redact(in.uints(1));
       case 9 -> new OnlyErasures(in.uint(1), in.uint(2));
       case 10 ->
-          new StartRestore(in.string(1), in.uuid(2), in.message(3, Cursors::read), in.uint(4));
+          new StartRestore(
+              in.string(1),
+              in.uuid(2),
+              in.message(3, Cursors::read),
+              in.uint(4),
+              RestorePoint.readHistory(in, 20));
       case 11 -> new FinishRestore(in.string(1));
       case 12 -> new Command(in.bytes(1));
       case 13 -> new Ticketed(in.string(1), in.message(2, Proposal::read));

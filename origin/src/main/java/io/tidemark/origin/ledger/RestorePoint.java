@@ -10,6 +10,7 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Write;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastDirectErasure the same for a write with an erasure, whatever its source
  * @param formerEpochs those that led to the former position, or to as far as a standby has copied
  * @param hasOwnChanges whether any change was not copied. Release 0.4.0 did not note that
+ * @param formerHistory what led to the former version as well, if its backup said
  */
 public record RestorePoint(
     String id,
@@ -34,7 +36,8 @@ public record RestorePoint(
     long lastDirectWrite,
     long lastDirectErasure,
     List<Epoch> formerEpochs,
-    boolean hasOwnChanges) {
+    boolean hasOwnChanges,
+    EpochHistory formerHistory) {
   public RestorePoint(
       String id,
       UUID formerLog,
@@ -53,7 +56,8 @@ public record RestorePoint(
         lastDirectWrite,
         lastDirectErasure,
         formerEpochs,
-        false);
+        false,
+        EpochHistory.NONE);
   }
 
   static final Outcome UNFINISHED =
@@ -90,7 +94,9 @@ public record RestorePoint(
         false,
         0,
         0,
-        List.of());
+        List.of(),
+        false,
+        startRestore.history());
   }
 
   /** A standby goes on past its seed, so only a restore's says what came from the former log. */
@@ -113,7 +119,8 @@ public record RestorePoint(
         lastDirectWrite,
         lastDirectErasure,
         formerEpochs,
-        hasOwnChanges);
+        hasOwnChanges,
+        formerHistory);
   }
 
   /** With these epochs of the former log, in place of any that were said to begin as late. */
@@ -132,7 +139,8 @@ public record RestorePoint(
         lastDirectWrite,
         lastDirectErasure,
         EpochHistory.append(earlier, former.epochs()),
-        hasOwnChanges);
+        hasOwnChanges,
+        formerHistory);
   }
 
   /** After a write that was not copied, and ends at this position. */
@@ -148,7 +156,8 @@ public record RestorePoint(
         direct ? head : lastDirectWrite,
         erasure,
         formerEpochs,
-        true);
+        true,
+        formerHistory);
   }
 
   RestorePoint withDirect(long write, long erasure) {
@@ -161,13 +170,25 @@ public record RestorePoint(
         write,
         erasure,
         formerEpochs,
-        hasOwnChanges);
+        hasOwnChanges,
+        formerHistory);
   }
 
   void write(FieldWriter out, boolean strict) {
     out.string(1, id).uuid(2, formerLog).uint(3, formerPosition).uint(4, formerVersion);
     out.bool(5, finished).uint(6, lastDirectWrite).uint(7, lastDirectErasure);
     out.messages(8, formerEpochs, Epoch::write).bool(9, strict && hasOwnChanges);
+    writeHistory(out, 20, formerHistory);
+  }
+
+  /** With none, the record stays as release 0.4.1 wrote it. */
+  static void writeHistory(FieldWriter out, int field, EpochHistory history) {
+    out.message(field, history.epochs().isEmpty() ? null : history, EpochHistory::write);
+  }
+
+  static EpochHistory readHistory(FieldReader in, int field) {
+    return Objects.requireNonNullElse(
+        in.optionalMessage(field, EpochHistory::read), EpochHistory.NONE);
   }
 
   static RestorePoint read(FieldReader in) {
@@ -180,7 +201,8 @@ public record RestorePoint(
         in.uint(6),
         in.uint(7),
         in.messages(8, Epoch::read),
-        in.bool(9));
+        in.bool(9),
+        readHistory(in, 20));
   }
 
   /**

@@ -90,6 +90,19 @@ class AdoptionTest {
   }
 
   @Test
+  void aBuildOfAnAbandonedHistoryCountsThoughTheBackupsHasItsNumber() {
+    EpochHistory lost = EpochHistory.ofChange(List.of(FIRST), 5).reaching(50, 5);
+    EpochHistory kept = lost.begin(new Epoch(2, 40, 5)).reaching(60, 5);
+    for (EpochHistory backup : List.of(lost, kept)) {
+      for (EpochHistory host : List.of(lost, kept)) {
+        heard("a", LOST, 2, host, 9_000, false);
+        var seed = new RestorePoint("id", LOST, 5, 2, true, 0, 0, List.of(FIRST), false, backup);
+        assertThat(cost(seed).givesUpData()).isEqualTo(!host.equals(backup));
+      }
+    }
+  }
+
+  @Test
   void itIsNeverTheHostOfASlice() {
     slice = new Slice(1, 4);
     heard("quarter", LOST, 2, 101, 9_000, false);

@@ -3,6 +3,7 @@ package io.tidemark.origin.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Copy;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Span;
@@ -13,7 +14,9 @@ import org.junit.jupiter.api.Test;
 class UnnotedOwnChangesTest {
   @Test
   void aStandbyWithRecordsOfItsOwnDoesNotSeemUnusedAfterAnOldSnapshot() {
-    var used = new RestorePoint(Copy.SEED, new UUID(1, 2), 5, 1, true, 0, 0, List.of(), true);
+    var used =
+        new RestorePoint(
+            Copy.SEED, new UUID(1, 2), 5, 1, true, 0, 0, List.of(), true, EpochHistory.NONE);
     byte[] old = FieldWriter.toBytes(out -> used.write(out, /* strict= */ false));
     RestorePoint read = RestorePoint.read(FieldReader.of(old));
     var sources = new Sources();

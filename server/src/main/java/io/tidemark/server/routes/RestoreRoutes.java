@@ -6,8 +6,11 @@ import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.DeclaredFeed;
+import io.tidemark.core.EpochHistory;
+import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.Standing;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
@@ -25,6 +28,7 @@ import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.erasure.CleanCursors;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -116,7 +120,8 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
     JsonNode body = Json.mapper().readValue(request.bytes(REQUEST_BYTES), JsonNode.class);
     if (body instanceof ObjectNode fields) {
       fields.remove(
-          List.of("version", "age_ms")); // The answer of /v1/cursors may be sent as it is.
+          List.of(
+              "version", "age_ms", "history")); // The answer of /v1/cursors may be sent as it is.
     }
     LogCursors part = Json.mapper().treeToValue(body, LogCursors.class);
     if (id.isEmpty() || part == null || part.logId() == null || part.cursors() == null) {
@@ -134,7 +139,16 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
           cursors.withSources(
               cursors.sources().stream().filter(each -> !known.contains(each.name())).toList());
     }
-    return commit(new Proposal.StartRestore(id, part.logId(), cursors, version));
+    return commit(new Proposal.StartRestore(id, part.logId(), cursors, version, history(request)));
+  }
+
+  private static EpochHistory history(Request request) {
+    String hex = Objects.requireNonNullElse(request.query("history"), "");
+    try {
+      return EpochHistory.read(FieldReader.of(HexFormat.of().parseHex(hex)));
+    } catch (IllegalArgumentException | MalformedException _) {
+      throw ApiException.badRequest("history is not as `tidemark restore` gives it");
+    }
   }
 
   /** What the ledger could not encode, or would later trip over, must not reach it. */

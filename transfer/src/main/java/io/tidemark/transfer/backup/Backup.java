@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param ageMs how old its table was when it was taken; null if that is unknown
  * @param table null in those of earlier releases, which had only the default one
  * @param features those that its cluster had enabled; null before release 0.5.0
+ * @param stateHistory see {@link io.tidemark.api.seed.CapturedState#history}
  */
 public record Backup(
     int format,
@@ -35,13 +36,26 @@ public record Backup(
     @Nullable Integer erasures,
     @Nullable Long ageMs,
     @Nullable TableSpec table,
-    @Nullable List<String> features) {
+    @Nullable List<String> features,
+    @Nullable EpochHistory stateHistory) {
   static final int OLDEST_FORMAT = 1;
   public static final int FORMAT = 3;
 
   public Backup withErasures(int keys) {
     return new Backup(
-        format, logId, version, position, rows, taken, from, cursors, keys, ageMs, table, features);
+        format,
+        logId,
+        version,
+        position,
+        rows,
+        taken,
+        from,
+        cursors,
+        keys,
+        ageMs,
+        table,
+        features,
+        stateHistory);
   }
 
   public TableSpec spec() {

@@ -8,6 +8,8 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Cursors;
+import io.tidemark.core.EpochHistory;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
@@ -16,11 +18,13 @@ import io.tidemark.transfer.TableSpec;
 import io.tidemark.transfer.upload.Upload;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts an empty cluster from one state of a former log: the cursors and erasures, then the table,
@@ -33,6 +37,8 @@ public final class Seeding {
 
   /** Rides out a cluster that is still starting. */
   private static final Duration RETRY = Duration.ofSeconds(30);
+
+  private static final int EPOCHS_IN_A_QUERY = 32;
 
   private Seeding() {}
 
@@ -59,7 +65,13 @@ public final class Seeding {
               .retryFor(RETRY));
     }
     for (Cursors part : plan.cursors().split(CURSORS_A_CALL)) {
-      if (!startRestore(origins, id, backup.logId(), backup.version(), SeedPart.fitting(part))) {
+      if (!startRestore(
+          origins,
+          id,
+          backup.logId(),
+          backup.version(),
+          SeedPart.fitting(part),
+          backup.stateHistory())) {
         return false;
       }
     }
@@ -135,7 +147,25 @@ public final class Seeding {
   /** The first step alone, for one part of the cursors. False if the seed is finished already. */
   public static boolean startRestore(
       Origins origins, String id, UUID formerLog, long version, Cursors part) {
+    return startRestore(origins, id, formerLog, version, part, null);
+  }
+
+  private static boolean startRestore(
+      Origins origins,
+      String id,
+      UUID formerLog,
+      long version,
+      Cursors part,
+      @Nullable EpochHistory history) {
     Call seed = Call.post("/v1/seed").query("id", id).query("version", version).retryFor(RETRY);
+    if (history != null) {
+      // Origins of release 0.4.1 would refuse it in the body.
+      seed =
+          seed.query(
+              "history",
+              HexFormat.of()
+                  .formatHex(FieldWriter.toBytes(history.latest(EPOCHS_IN_A_QUERY)::write)));
+    }
     byte[] answer = origins.call(seed.json(Json.bytes(new LogCursors(formerLog, part))));
     return !Replies.tree(answer).path("seed").path("finished").asBoolean();
   }

@@ -75,7 +75,7 @@ final class GroupTree {
 
   /** The largest subtree with none of the groups that comes next after this one; 0 is none. */
   private static int nextNeighbour(Groups groups, int previous) {
-    long passed = previous == 0 ? 0 : groupsUnder(previous) | groupsUnder(previous) - 1;
+    long passed = previous == 0 ? 0 : groupsUnder(previous) | (groupsUnder(previous) - 1);
     long others = ~(groups.bits() | passed);
     if (others == 0) {
       return 0;
@@ -90,6 +90,6 @@ final class GroupTree {
   private static long groupsUnder(int node) {
     int depth = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(node);
     int width = Groups.COUNT >> depth;
-    return -1L >>> (Groups.COUNT - width) << (node - (1 << depth)) * width;
+    return (-1L >>> (Groups.COUNT - width)) << ((node - (1 << depth)) * width);
   }
 }

@@ -3,15 +3,14 @@ package io.tidemark.consensus.raft;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -412,22 +411,41 @@ public final class Storm implements LongFunction<Map<String, Long>> {
           }
           long commit = invariants.commit();
           // A new leader commits nothing until a majority's disks have worked through the backlog.
-          long terms = sumOf(Raft::term);
-          long synced = sumOf(raft -> raft.self().storage.synced());
+          Site elected = elected();
+          long term = elected == null ? 0 : elected.raft.term();
+          long synced = elected == null ? 0 : syncedByMajority(elected);
           await(
               "a leader whose members are settled",
               () ->
                   hasSettledLeader()
                       || invariants.commit() > commit
-                      || (sumOf(Raft::term) == terms
-                          && sumOf(raft -> raft.self().storage.synced()) > synced));
+                      || (elected != null
+                          && elected.equals(elected())
+                          && elected.raft.term() == term
+                          && syncedByMajority(elected) > synced));
         }
         awaitProgress(members());
       }
     }
 
-    private long sumOf(ToLongFunction<Raft> count) {
-      return sites.stream().map(site -> site.raft).filter(Objects::nonNull).mapToLong(count).sum();
+    /** The leader of the latest term, even if it has committed nothing yet; null if none. */
+    private Site elected() {
+      return sites.stream()
+          .filter(site -> site.raft != null && site.name.equals(site.raft.leader()))
+          .max(Comparator.comparingLong(site -> site.raft.term()))
+          .orElse(null);
+    }
+
+    private long syncedByMajority(Site leader) {
+      return leader
+          .raft
+          .members()
+          .reachedByMajority(name ->
+              sites.stream()
+                  .filter(site -> site.name.equals(name) && site.raft != null)
+                  .mapToLong(site -> site.raft.self().storage.synced())
+                  .findAny()
+                  .orElse(-1));
     }
 
     private boolean hasSettledLeader() {

@@ -53,7 +53,7 @@ It decides nothing. The origins ask it questions, and put the answers together. 
 5. **A snapshot is one state.** All its parts are at one position, and each part's digest there was given by a majority of its servers before its chunks were written.
 6. **A manifest is committed only once its chunks are durable on a majority of each part's servers,** and it is itself durable on a majority of origins. The hold that carries it is taken before they are counted.
 7. **A part changes one server at a time, and only to one that has everything.** The command that swaps names the manifests that the newcomer has stored, and is refused unless those cover all that is retained, holds included. So a count under 6 cannot be undone by a swap.
-8. **A server deletes nothing on an old word.** It deletes only what its control state does not retain and is older than that state's live snapshot. No later state names that, and an earlier one lets less go.
+8. **A server deletes nothing on an old word.** It deletes only what its control state does not retain and is older than that state's live snapshot or its retained log. No later state names that, and an earlier one lets less go.
 9. **A check sees the head.** A row must be of the leader's live version. At position p it counts only if the leader still has every write after p, and has noted where every write up to p was saved. Otherwise it asks again.
 10. **Silence costs time alone.** With no answer from a part, only writes with an `increment` or `set_tags` in that part are refused, as `table_behind`. With no majority in some part, no digest is agreed and no snapshot is cut, hosts go on following the log, and `check` says so.
 11. **A read at an origin is one state, at or past the head when it was asked.**

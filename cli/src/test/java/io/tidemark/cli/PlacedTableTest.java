@@ -11,9 +11,11 @@ import io.tidemark.net.FileTrees;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.server.tables.TableServerNode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -100,23 +102,80 @@ class PlacedTableTest extends TableStory {
   }
 
   @Test
-  void whatDoesNotWorkIsRefused() throws Exception {
-    assertThat(origin.run("table", "create", "users", "--placed").err()).contains("--no-builds");
-    assertThat(
-            origin
-                .run("table", "create", "users", "--placed", "--no-builds", "--await-restore")
-                .err())
-        .contains("no restore");
+  void itWaitsForThreeServersAndRefusesARestore() throws Exception {
+    assertThat(origin.run("table", "create", "users", "--placed", "--await-restore").err())
+        .contains("cannot be filled");
     start("s1", "s2");
     run("table", "create", "caps", "--placed", "--no-builds");
     awaitCheck("until three table servers answer, and 2 do");
     start("s3");
     put("caps", "1");
-    assertThat(origin.run("rollback", "--table", "caps").err()).contains("placed on table servers");
-    assertThat(origin.run("publish", build("2"), "--at", 0, "--table", "caps").code()).isEqualTo(1);
     run("backup", "--table", "caps", "--to", dir.resolve("backup"));
     assertThat(origin.run("restore", "--table", "caps", "--from", dir.resolve("backup")).code())
         .isEqualTo(1);
     assertThat(value(origin, "caps")).isEqualTo("1");
+  }
+
+  /** Some rows with this value of the tag v, and their counters as they stood at a cut. */
+  private Path rows(int count, String value, int counted) throws IOException {
+    return lines(
+        IntStream.range(0, count)
+            .mapToObj(row ->
+                "{'key': 'k%d', 'tags': {'v': '%s', 'n': '%d'}}".formatted(row, value, counted))
+            .collect(Collectors.joining("\n")));
+  }
+
+  private void assertServes(
+      Subscriber host,
+      long version,
+      long head,
+      int changed,
+      String value,
+      String rest,
+      int counted) {
+    await()
+        .atMost(LIMIT)
+        .untilAsserted(() -> {
+          try (View view = host.table("caps").view()) {
+            assertThat(List.of(view.version(), view.position())).containsExactly(version, head);
+            for (int row = 0; row < ROWS; row++) {
+              assertThat(view.get("k" + row).tags().toMap())
+                  .isEqualTo(Map.of("v", row < changed ? value : rest, "n", "" + counted));
+            }
+          }
+        });
+  }
+
+  @Test
+  void itTakesWholeBuildsDeltasAndRollbacksWithAServerAway() throws Exception {
+    start("s1", "s2", "s3");
+    run("table", "create", "caps", "--placed");
+    countEveryRow();
+    run("publish", rows(ROWS, "a", 0), "--at", 0, "--table", "caps");
+    try (Subscriber host = ready(holding("caps"))) {
+      Path stamp = dir.resolve("stamp.json");
+      run("cut", "--stamp", stamp, "--table", "caps");
+      long head = countEveryRow();
+      run("publish", rows(ROWS, "b", 1), "--stamp", stamp, "--table", "caps", "--wait");
+      assertServes(host, 2, head, 0, "", "b", 2);
+
+      servers.remove("s1").close();
+      run("cut", "--stamp", stamp, "--table", "caps");
+      head = countEveryRow();
+      run(
+          "publish",
+          rows(5, "c", 2),
+          "--changed-only",
+          "--stamp",
+          stamp,
+          "--table",
+          "caps",
+          "--wait");
+      assertServes(host, 3, head, 5, "c", "b", 3);
+
+      head = countEveryRow();
+      run("rollback", "--table", "caps", "--wait");
+      assertServes(host, 4, head, 0, "", "b", 4);
+    }
   }
 }

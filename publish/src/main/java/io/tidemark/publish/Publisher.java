@@ -15,15 +15,14 @@ import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.ErasureLedger;
 import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.OffsetIndex;
 import io.tidemark.publish.build.Rollback;
 import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.publish.build.SourceLedger;
-import io.tidemark.publish.build.ViewedRows;
 import io.tidemark.publish.build.Workers;
-import io.tidemark.store.TableView;
 import io.tidemark.stream.OriginFeed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,7 +31,6 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +43,6 @@ public final class Publisher implements Rebuilder, AutoCloseable {
   /**
    * Starts with an empty scratch folder.
    *
-   * @param liveView an unopened view of the live version's table; null before the first publish
    * @param lastChanges each source's latest change's offset; under the empty name, the latest
    *     position with no source
    * @param scratch a folder for this class alone
@@ -54,7 +51,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
       Versions versions,
       OriginFeed feed,
       Chunks chunks,
-      Supplier<@Nullable TableView> liveView,
+      LiveRows live,
       SourceLedger sources,
       ErasureLedger erasures,
       Supplier<Map<String, Long>> lastChanges,
@@ -67,7 +64,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
             versions,
             new FeedLog(feed, workers),
             chunks,
-            new ViewedRows(liveView),
+            live,
             sources,
             erasures,
             lastChanges,

@@ -96,9 +96,7 @@ public final class TableCommand extends Action {
         description = "It takes no writes until `restore` or `follow` has filled it.")
     boolean awaitRestore;
 
-    @Option(
-        names = "--placed",
-        description = "Table servers hold its rows, and the origins none. It needs --no-builds.")
+    @Option(names = "--placed", description = "Table servers hold its rows, and the origins none.")
     boolean placed;
 
     @Override
@@ -114,7 +112,8 @@ public final class TableCommand extends Action {
           awaitRestore
               ? "It waits for `restore` or `follow`."
               : noBuilds
-                  ? "It is live and empty."
+                  ? "It is live and empty%s."
+                      .formatted(placed ? " once three table servers have taken it" : "")
                   : "Subscribers serve it after its first `tidemark publish --table %s`."
                       .formatted(name);
       try (Origins origins = cluster.connectToCluster()) {
@@ -124,14 +123,7 @@ public final class TableCommand extends Action {
               "an origin of an earlier release created %s, and did not place it: drop it, and upgrade the origins"
                   .formatted(name));
         }
-        return result(
-            created,
-            "Created the table %s. %s"
-                .formatted(
-                    name,
-                    placed
-                        ? "It is live and empty once three table servers have taken it."
-                        : next));
+        return result(created, "Created the table %s. %s".formatted(name, next));
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.tidemark.origin.parts;
 
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Decoder;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
@@ -35,8 +37,23 @@ public sealed interface Ask {
   /** Has a part stand still for a moment, and say where. */
   record Pause(long pin, int part, long version) implements OfPin {}
 
-  /** Has it go to exactly this position, pin its state there, and go on. */
-  record Reach(long pin, int part, long position, long seconds) implements OfPin {}
+  /**
+   * Has it go to exactly this position, pin its state there, and go on.
+   *
+   * @param seconds by which a {@link Read} hides expired tags, or {@link #NO_READS}
+   * @param staged the last link of a build whose digest there is wanted too
+   */
+  record Reach(long pin, int part, long position, long seconds, @Nullable ChunkId staged)
+      implements OfPin {
+    public static final long NO_READS = -1;
+  }
+
+  /**
+   * The pinned rows of some shards of one part, for a build. Each shard is given whole only once.
+   *
+   * @param keys in the order of their shards; none for all rows
+   */
+  record Hold(long pin, int firstShard, int endShard, List<byte[]> keys) implements OfPin {}
 
   /** As {@link Find}, in the pinned state. */
   record Read(long pin, int part, List<WantedRow> rows) implements OfPin {}
@@ -90,7 +107,21 @@ public sealed interface Ask {
       case Pause m -> out.message(5, to -> to.uint(1, m.pin).uint(2, m.part).uint(3, m.version));
       case Reach m ->
           out.message(
-              6, to -> to.uint(1, m.pin).uint(2, m.part).uint(3, m.position).uint(4, m.seconds));
+              6,
+              to ->
+                  to.uint(1, m.pin)
+                      .uint(2, m.part)
+                      .uint(3, m.position)
+                      .uint(4, m.seconds)
+                      .value(5, m.staged, ChunkId::encode));
+      case Hold m ->
+          out.message(
+              12,
+              to ->
+                  to.uint(1, m.pin)
+                      .uint(2, m.firstShard)
+                      .uint(3, m.endShard)
+                      .values(4, m.keys, (key, bytes) -> bytes.bytes(key)));
       case Read m ->
           out.message(
               7, to -> to.uint(1, m.pin).uint(2, m.part).messages(3, m.rows, WantedRow::write));
@@ -108,12 +139,20 @@ public sealed interface Ask {
       case 3 -> new Find(part(in), in.uint(1), in.uint(3), in.messages(4, WantedRow::read));
       case 4 -> new NextSweep(in.upTo(1, Shards.COUNT - 1), in.uint(2));
       case 5 -> new Pause(in.uint(1), part(in), in.uint(3));
-      case 6 -> new Reach(in.uint(1), part(in), in.uint(3), in.uint(4));
+      case 6 ->
+          new Reach(
+              in.uint(1), part(in), in.uint(3), in.uint(4), in.optionalValue(5, ChunkId::decode));
       case 7 -> new Read(in.uint(1), part(in), in.messages(3, WantedRow::read));
       case 8 -> new DigestShards(in.uint(1), part(in));
       case 9 -> new Write(in.uint(1), in.uints(2));
       case 10 -> new Seal(in.uint(1), in.bytes(2));
       case 11 -> new End(in.uint(1));
+      case 12 ->
+          new Hold(
+              in.uint(1),
+              in.upTo(2, Shards.COUNT - 1),
+              in.upTo(3, Shards.COUNT),
+              in.values(4, Decoder::bytes));
       default -> null;
     };
   }

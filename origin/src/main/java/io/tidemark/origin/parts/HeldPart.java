@@ -65,7 +65,7 @@ final class HeldPart {
   /** Says nothing of its rows unless they are {@code vouched} for. */
   PartStanding standing(boolean vouched, long head, List<Long> marks) {
     if (!vouched) {
-      return new PartStanding(index, false, 0, stored(), List.of(), Map.of(), List.of());
+      return new PartStanding(index, false, 0, stored(), List.of(), Map.of(), List.of(), null);
     }
     var anomalies = new TreeMap<Long, Long>();
     for (Published version : control.get().history().inService()) {
@@ -85,7 +85,8 @@ final class HeldPart {
         marks.stream()
             .flatMap(mark -> tables.digestsAt(mark, GroupDigests.ZERO.ends()).stream())
             .flatMap(this::vote)
-            .toList());
+            .toList(),
+        tables.stagedLink().orElse(null));
   }
 
   private Stream<PartStanding.Vote> vote(StateDigest digest) {
@@ -100,8 +101,26 @@ final class HeldPart {
 
   /** Empty unless the live version is this one, and has come that far. Safe on any thread. */
   Optional<Reply> find(Ask.Find ask) {
+    if (ask.version() == 0) {
+      return findUnpublished(ask);
+    }
     try (TableView view = tables.openLive(ask.atLeast()).orElse(null)) {
       return view == null || view.version() != ask.version()
+          ? Optional.empty()
+          : Optional.of(find(view, ask.rows()));
+    }
+  }
+
+  /** As at an origin: in the rows that the log alone makes, or in none if it has given those up. */
+  private Optional<Reply> findUnpublished(Ask.Find ask) {
+    try (TableView view = tables.viewForWrites()) {
+      if (view == null) {
+        return Optional.of(
+            new Reply.Found(
+                Collections.nCopies(
+                    ask.rows().size(), new FoundRow(ask.atLeast(), 0, 0, false, null))));
+      }
+      return view.open().position() < ask.atLeast()
           ? Optional.empty()
           : Optional.of(find(view, ask.rows()));
     }

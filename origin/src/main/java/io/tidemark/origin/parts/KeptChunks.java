@@ -6,18 +6,20 @@ import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.tables.EndedTables;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says what a table server may delete: only what its control state does not retain and is older
- * than the live snapshot. No later state names that. So a state that is old, or of origins that
- * have gone back, never costs the last copy of a part. On the control loop.
+ * Says what a table server may delete: only what its control state does not retain, and is older
+ * than the live snapshot or than the retained log. No later state names that. So a state that is
+ * old, or of origins that have gone back, never costs the last copy of a part. On the control loop.
  */
 final class KeptChunks {
   private final Env env;
   private final Bulk bulk;
   private @Nullable Set<ChunkId> retained;
+  private long logAfter;
   private boolean listing;
 
   KeptChunks(Env env, Bulk bulk) {
@@ -27,7 +29,7 @@ final class KeptChunks {
 
   void follow(Control control) {
     Set<ChunkId> named = control.retainedManifests();
-    if (listing || named.equals(retained)) {
+    if (listing || (named.equals(retained) && logAfter == control.logAfter())) {
       return;
     }
     listing = true;
@@ -37,8 +39,10 @@ final class KeptChunks {
               listing = false;
               if (failure == null) {
                 retained = named;
+                logAfter = control.logAfter();
                 var kept = new HashSet<>(onDisk.keySet());
                 kept.removeAll(EndedTables.among(onDisk, control));
+                kept.removeIf(id -> Objects.requireNonNull(onDisk.get(id)).position() < logAfter);
                 kept.addAll(named);
                 bulk.retain(Bulk.VERSIONS_OWNER, kept);
               }

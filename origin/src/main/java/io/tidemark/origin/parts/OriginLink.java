@@ -107,6 +107,7 @@ final class OriginLink implements Link.Receiver {
       case Ask.Reach m -> pin.reach(m).whenComplete((_, _) -> part(m.part(), epoch));
       case Ask.Read m -> CompletableFuture.completedFuture(pin.read(m));
       case Ask.DigestShards m -> CompletableFuture.completedFuture(pin.digestShards(m.part()));
+      case Ask.Hold m -> pin.hold(m);
       case Ask.Write m -> pin.write(m.parts());
       case Ask.Seal m -> pin.seal(m.manifest());
       case Ask.End _ -> {

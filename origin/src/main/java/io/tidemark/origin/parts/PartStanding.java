@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one part stands on one table server.
@@ -20,6 +21,7 @@ import java.util.TreeMap;
  * @param position that of the live version's rows
  * @param stored the manifests whose chunks of this part are all durable there
  * @param anomalies by version, for each that it has loaded
+ * @param staged the last link of the build that it has staged before its commit
  */
 public record PartStanding(
     int part,
@@ -28,7 +30,8 @@ public record PartStanding(
     Set<ChunkId> stored,
     List<TableFigures> figures,
     Map<Long, Long> anomalies,
-    List<Vote> votes) {
+    List<Vote> votes,
+    @Nullable ChunkId staged) {
   /** The digests of the part's groups, in order, in one state. */
   public record Vote(long version, long position, List<Digest> groups) {
     private void write(FieldWriter out) {
@@ -45,7 +48,9 @@ public record PartStanding(
 
   void write(FieldWriter out) {
     out.uint(1, part).bool(2, level).uint(3, position).values(4, stored, ChunkId::encode);
-    out.messages(5, figures, TableFigures::write).messages(6, votes, Vote::write);
+    out.messages(5, figures, TableFigures::write)
+        .messages(6, votes, Vote::write)
+        .value(8, staged, ChunkId::encode);
     out.messages(
         7, anomalies.entrySet(), (each, to) -> to.uint(1, each.getKey()).uint(2, each.getValue()));
   }
@@ -60,6 +65,7 @@ public record PartStanding(
         Set.copyOf(in.values(4, ChunkId::decode)),
         in.messages(5, TableFigures::read),
         anomalies,
-        in.messages(6, Vote::read));
+        in.messages(6, Vote::read),
+        in.optionalValue(8, ChunkId::decode));
   }
 }

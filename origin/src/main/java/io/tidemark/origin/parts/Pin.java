@@ -2,6 +2,8 @@ package io.tidemark.origin.parts;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Digest;
+import io.tidemark.core.HeldChunk;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
@@ -10,6 +12,7 @@ import io.tidemark.replica.ExactState;
 import io.tidemark.replica.OriginReplica;
 import io.tidemark.replica.SnapshotWriter;
 import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Scan;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
 import java.time.Duration;
@@ -31,7 +34,7 @@ final class Pin {
 
   private static final Duration LONGEST_REACH = Duration.ofSeconds(3);
 
-  /** The view is null unless the state is of the served version. */
+  /** The view is null unless the state is to be read, and is of the served version. */
   private record State(ExactState exact, @Nullable TableView view) {
     void close() {
       exact.scan().close();
@@ -93,8 +96,17 @@ final class Pin {
     states.put(
         part.index,
         new State(
-            exact, table.version() == version ? table.newView().openAt(ask.seconds()) : null));
-    return Optional.of(new Reply.Reached(exact.scan().digest(), exact.chain()));
+            exact,
+            ask.seconds() != Ask.Reach.NO_READS && table.version() == version
+                ? table.newView().openAt(ask.seconds())
+                : null));
+    Digest staged =
+        ask.staged() == null
+            ? null
+            : part.tables
+                .stagedDigest(ask.staged(), ask.position())
+                .orElseThrow(() -> new NotReadyException("it has not staged the build there"));
+    return Optional.of(new Reply.Reached(exact.scan().digest(), exact.chain(), staged));
   }
 
   private State state(int part) {
@@ -111,18 +123,27 @@ final class Pin {
   }
 
   Reply digestShards(int part) {
+    Scan scan = state(part).exact().scan();
     return new Reply.ShardsDigested(
-        state(part)
-            .exact()
-            .scan()
-            .shardDigests()
-            .subList(Placement.firstShardOf(part), Placement.firstShardOf(part + 1)));
+        scan.shardDigests().subList(Placement.firstShardOf(part), Placement.firstShardOf(part + 1)),
+        scan.rows(),
+        scan.rowBytes());
+  }
+
+  CompletableFuture<Reply> hold(Ask.Hold ask) {
+    Scan scan = state(Placement.partOfShard(ask.firstShard())).exact().scan();
+    return env.compute(() -> {
+      HeldChunk rows =
+          ask.keys().isEmpty()
+              ? scan.hold(ask.firstShard(), ask.endShard())
+              : new HeldChunk(ask.firstShard(), ask.endShard(), scan.find(ask.keys()));
+      return new Reply.Held(rows.pack());
+    });
   }
 
   /** One part after another, so that a server spends one core on it, as an origin does. */
   CompletableFuture<Reply> write(List<Long> parts) {
     states.forEach((part, state) -> {
-      Optional.ofNullable(state.view()).ifPresent(TableView::close);
       if (!parts.contains((long) part)) {
         state.close();
       }

@@ -32,11 +32,16 @@ public sealed interface Reply {
   /** {@code seconds} is no earlier than any change that the part shows. */
   record Paused(long position, long seconds) implements Reply {}
 
-  /** The part's digest, and the log's hash chain. */
-  record Reached(Digest digest, long chain) implements Reply {}
+  /**
+   * The part's digest, the log's hash chain, and the digest of the staged build if that was wanted.
+   */
+  record Reached(Digest digest, long chain, @Nullable Digest staged) implements Reply {}
 
-  /** Those of the part's own shards. */
-  record ShardsDigested(List<Digest> shards) implements Reply {}
+  /** Those of the part's own shards, and its totals. */
+  record ShardsDigested(List<Digest> shards, long rows, long rowBytes) implements Reply {}
+
+  /** Rows, as a snapshot's chunk has them. */
+  record Held(byte[] chunk) implements Reply {}
 
   /** For each part, a manifest that has its chunks and totals alone. */
   record Written(List<Manifest> parts) implements Reply {}
@@ -72,8 +77,16 @@ public sealed interface Reply {
       case Swept m -> out.message(6, to -> to.uint(1, m.step.endShard()).bool(2, m.step.frees()));
       case Paused m -> out.message(7, to -> to.uint(1, m.position).uint(2, m.seconds));
       case Reached m ->
-          out.message(8, to -> to.value(1, m.digest, Digest::encode).fixed(2, m.chain));
-      case ShardsDigested m -> out.message(9, to -> to.values(1, m.shards, Digest::encode));
+          out.message(
+              8,
+              to ->
+                  to.value(1, m.digest, Digest::encode)
+                      .fixed(2, m.chain)
+                      .value(3, m.staged, Digest::encode));
+      case ShardsDigested m ->
+          out.message(
+              9, to -> to.values(1, m.shards, Digest::encode).uint(2, m.rows).uint(3, m.rowBytes));
+      case Held m -> out.message(12, to -> to.bytes(1, m.chunk));
       case Written m ->
           out.message(
               10, to -> to.values(1, m.parts, (part, bytes) -> bytes.bytes(part.toBytes())));
@@ -90,10 +103,13 @@ public sealed interface Reply {
       case 5 -> new Found(in.messages(1, FoundRow::read));
       case 6 -> new Swept(new SweepStep(in.upTo(1, Shards.COUNT), in.bool(2)));
       case 7 -> new Paused(in.uint(1), in.uint(2));
-      case 8 -> new Reached(in.value(1, Digest::decode), in.fixed(2));
-      case 9 -> new ShardsDigested(in.values(1, Digest::decode));
+      case 8 ->
+          new Reached(
+              in.value(1, Digest::decode), in.fixed(2), in.optionalValue(3, Digest::decode));
+      case 9 -> new ShardsDigested(in.values(1, Digest::decode), in.uint(2), in.uint(3));
       case 10 -> new Written(in.values(1, bytes -> Manifest.fromBytes(bytes.bytes())));
       case 11 -> new Sealed(in.value(1, ChunkId::decode));
+      case 12 -> new Held(in.bytes(1));
       default -> null;
     };
   }

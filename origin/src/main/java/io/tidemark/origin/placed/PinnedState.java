@@ -1,9 +1,14 @@
 package io.tidemark.origin.placed;
 
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Decoder;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Majority;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.parts.Ask;
+import io.tidemark.origin.parts.PartStanding;
 import io.tidemark.origin.parts.Reply;
 import io.tidemark.store.NotReadyException;
 import java.time.Duration;
@@ -14,8 +19,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One state of some parts, which their servers hold for this origin. They pause, the highest of
@@ -28,47 +36,64 @@ final class PinnedState {
   /** A part's state, and the servers that have said so. */
   record Agreed(Reply.Reached state, List<ServerLink> servers) {}
 
+  /**
+   * What to pin.
+   *
+   * @param atLeast the end of a batch
+   * @param toRead whether it is for a read, for which one server of each part will do
+   * @param staged see {@link Ask.Reach}
+   */
+  record Wish(
+      long version, Set<Integer> parts, long atLeast, boolean toRead, @Nullable ChunkId staged) {
+    /** All parts, each as a majority of its servers has it. */
+    static Wish whole(long version, long atLeast, @Nullable ChunkId staged) {
+      return new Wish(
+          version,
+          new TreeSet<>(IntStream.range(0, Placement.PARTS).boxed().toList()),
+          atLeast,
+          false,
+          staged);
+    }
+
+    int quorum() {
+      return toRead ? 1 : Majority.of(Placement.COPIES);
+    }
+
+    boolean suits(PartStanding part) {
+      return part.level()
+          && part.anomalies().containsKey(version)
+          && (staged == null || staged.equals(part.staged()));
+    }
+  }
+
   final long id;
   final long version;
   private final Env env;
-  private final int quorum;
+  private final Wish wish;
   private final Map<Integer, List<ServerLink>> asked = new TreeMap<>();
   private final Map<Integer, Agreed> agreed = new TreeMap<>();
   private long position;
   private long seconds;
 
-  private PinnedState(Env env, long version, int quorum, long atLeast) {
+  private PinnedState(Env env, Wish wish) {
     this.env = env;
-    this.version = version;
-    this.quorum = quorum;
+    this.wish = wish;
+    version = wish.version;
     id = env.random().nextLong();
-    position = atLeast;
+    position = wish.atLeast;
   }
 
-  /**
-   * Pins a state, has it used, and lets go of it.
-   *
-   * @param quorum how many servers of each part must have the same digest there
-   * @param atLeast the end of a batch
-   */
+  /** Pins a state, has it used, and lets go of it. */
   static <T> CompletableFuture<T> use(
-      Env env,
-      Servers servers,
-      long version,
-      Set<Integer> parts,
-      int quorum,
-      long atLeast,
-      Function<PinnedState, CompletableFuture<T>> user) {
-    var pin = new PinnedState(env, version, quorum, atLeast);
-    for (int part : parts) {
-      List<ServerLink> loaded =
-          servers.those(
-              part, standing -> standing.level() && standing.anomalies().containsKey(version));
-      if (loaded.size() < quorum) {
+      Env env, Servers servers, Wish wish, Function<PinnedState, CompletableFuture<T>> user) {
+    var pin = new PinnedState(env, wish);
+    for (int part : wish.parts) {
+      List<ServerLink> loaded = servers.those(part, wish::suits);
+      if (loaded.size() < wish.quorum()) {
         return CompletableFuture.failedFuture(
             new NotReadyException(
                 "too few table servers have groups %s of version %d"
-                    .formatted(Placement.groupsOf(part), version)));
+                    .formatted(Placement.groupsOf(part), wish.version)));
       }
       pin.asked.put(part, loaded);
     }
@@ -102,7 +127,11 @@ final class PinnedState {
 
   private CompletableFuture<?> reach(int part) {
     return quorumOf(
-            part, new Ask.Reach(id, part, position, seconds), Reply.Reached.class, state -> state)
+            part,
+            new Ask.Reach(
+                id, part, position, wish.toRead ? seconds : Ask.Reach.NO_READS, wish.staged),
+            Reply.Reached.class,
+            state -> state)
         .thenAccept(same ->
             agreed.put(
                 part, new Agreed(same.values().iterator().next(), List.copyOf(same.keySet()))));
@@ -122,7 +151,7 @@ final class PinnedState {
                           Map<ServerLink, R> same =
                               alike.computeIfAbsent(gist.apply(answer), _ -> new LinkedHashMap<>());
                           same.put(server, answer);
-                          if (same.size() == quorum) {
+                          if (same.size() == wish.quorum()) {
                             result.complete(same);
                           }
                         }))
@@ -160,6 +189,33 @@ final class PinnedState {
 
   <R extends Reply> CompletableFuture<R> ask(int part, Ask ask, Class<R> kind) {
     return within(ANSWERING, of(part).servers().getFirst().ask(ask, kind));
+  }
+
+  /** Every part's, which must add up to what its servers agreed on. */
+  CompletableFuture<List<Reply.ShardsDigested>> digestShards() {
+    List<CompletableFuture<Reply.ShardsDigested>> parts =
+        agreed.keySet().stream()
+            .map(part ->
+                ask(part, new Ask.DigestShards(id, part), Reply.ShardsDigested.class)
+                    .thenApply(own -> {
+                      Decoder.require(
+                          own.shards().stream()
+                              .reduce(Digest.ZERO, Digest::plus)
+                              .equals(of(part).state().digest()),
+                          "a table server's shards do not add up");
+                      return own;
+                    }))
+            .toList();
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> parts.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** The sum of a digest that each part's servers agreed on. */
+  Digest sum(Function<Reply.Reached, Digest> digest) {
+    return agreed.values().stream()
+        .map(Agreed::state)
+        .map(digest)
+        .reduce(Digest.ZERO, Digest::plus);
   }
 
   long position() {

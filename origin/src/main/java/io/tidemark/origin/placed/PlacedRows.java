@@ -31,35 +31,26 @@ import io.tidemark.store.NotReadyException;
 import io.tidemark.store.TableView;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a placed table, none of which are at the origin. Safe on any thread. */
 public final class PlacedRows implements TableRows, RemoteRows {
-  /** The code of the refusal of what does not work for a placed table. */
-  public static final String TABLE_PLACED = "table_placed";
-
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration WHEN_IDLE = Duration.ofSeconds(1);
 
   /** The servers' reports come together, and are added up once. */
   private static final Duration TALLY_AFTER = Duration.ofMillis(5);
-
-  private static final int MAJORITY = Placement.COPIES / 2 + 1;
-  private static final Set<Integer> ALL_PARTS =
-      new TreeSet<>(IntStream.range(0, Placement.PARTS).boxed().toList());
 
   private final Env env;
   private final ControlState state;
@@ -145,7 +136,8 @@ public final class PlacedRows implements TableRows, RemoteRows {
   }
 
   <T> CompletableFuture<T> pinAll(long version, Function<PinnedState, CompletableFuture<T>> user) {
-    return onLoop(() -> PinnedState.use(env, servers, version, ALL_PARTS, MAJORITY, head(), user));
+    return onLoop(
+        () -> PinnedState.use(env, servers, PinnedState.Wish.whole(version, head(), null), user));
   }
 
   @Override
@@ -174,7 +166,9 @@ public final class PlacedRows implements TableRows, RemoteRows {
 
   @Override
   public boolean hasLoaded(long version) {
-    return anomalies(version).isPresent();
+    return version == state.control().history().next()
+        ? sum(part -> Stream.ofNullable(part.staged()), (one, _) -> one).isPresent()
+        : anomalies(version).isPresent();
   }
 
   @Override
@@ -229,20 +223,13 @@ public final class PlacedRows implements TableRows, RemoteRows {
     return ifAnswered(() ->
         pinAll(
             version,
-            pin -> {
-              List<CompletableFuture<Reply.ShardsDigested>> parts =
-                  ALL_PARTS.stream()
-                      .map(part ->
-                          pin.ask(
-                              part, new Ask.DigestShards(pin.id, part), Reply.ShardsDigested.class))
-                      .toList();
-              return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-                  .thenApply(_ ->
-                      new ShardDigests(
-                          version,
-                          pin.position(),
-                          parts.stream().flatMap(part -> part.join().shards().stream()).toList()));
-            }));
+            pin ->
+                pin.digestShards()
+                    .thenApply(parts ->
+                        new ShardDigests(
+                            version,
+                            pin.position(),
+                            parts.stream().flatMap(part -> part.shards().stream()).toList()))));
   }
 
   /** A part whose servers do not answer is passed over, so that the others are swept. */
@@ -270,7 +257,10 @@ public final class PlacedRows implements TableRows, RemoteRows {
             : wanted.stream().map(RowFinder::partOf).collect(Collectors.toSet());
     return ifAnswered(() ->
         PinnedState.use(
-            env, servers, live(), parts, 1, atLeast, pin -> PinnedRows.read(pin, wanted)));
+            env,
+            servers,
+            new PinnedState.Wish(live(), parts, atLeast, true, null),
+            pin -> PinnedRows.read(pin, wanted)));
   }
 
   @Override
@@ -283,37 +273,62 @@ public final class PlacedRows implements TableRows, RemoteRows {
     return live() == 0 ? Long.MAX_VALUE : tally.position();
   }
 
-  /** Before the first version there are no rows. */
   @Override
   public CompletableFuture<List<FoundRow>> find(List<WantedRow> wanted, long atLeast) {
-    long live = live();
-    return live == 0 || wanted.isEmpty()
-        ? CompletableFuture.completedFuture(
-            Collections.nCopies(wanted.size(), new FoundRow(atLeast, 0, 0, false, null)))
-        : onLoop(() -> finder.find(wanted, live, atLeast));
+    return wanted.isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : onLoop(() -> finder.find(wanted, live(), atLeast));
   }
 
   @Override
   public @Nullable TableView liveView() {
-    if (live() == 0) {
-      return null;
-    }
-    throw refusal("a build");
+    throw new NotReadyException("its rows are on table servers");
   }
 
+  /** The servers let go of the state once the scan is closed. */
   @Override
   public CompletableFuture<Optional<ExactState>> scan(long version) {
-    return CompletableFuture.failedFuture(refusal("a build"));
+    var pinned = new CompletableFuture<ExactState>();
+    pinAll(
+            version,
+            pin ->
+                pin.digestShards()
+                    .thenCompose(parts -> {
+                      var scan = new PinnedScan(env, pin, parts);
+                      pinned.complete(
+                          new ExactState(
+                              scan,
+                              Objects.requireNonNull(state.applied().catalog()).logId(),
+                              pin.of(0).state().chain()));
+                      return scan.closed;
+                    }))
+        .whenComplete(
+            (_, failure) -> Optional.ofNullable(failure).ifPresent(pinned::completeExceptionally));
+    return ifAnswered(() -> pinned);
   }
 
   @Override
   public CompletableFuture<Optional<Staged>> staged(long number, Transfer delta) {
-    return CompletableFuture.failedFuture(refusal("a build"));
+    return ifAnswered(() ->
+        PinnedState.use(
+            env,
+            servers,
+            PinnedState.Wish.whole(delta.base(), head(), delta.manifest()),
+            pin ->
+                CompletableFuture.completedFuture(
+                    new Staged(
+                        new StateDigest(
+                            number,
+                            pin.position(),
+                            pin.sum(part -> Objects.requireNonNull(part.staged()))),
+                        pin.sum(Reply.Reached::digest)))));
   }
 
-  public static RefusedException refusal(String what) {
+  /** While a restored table's time is held, its checks need more of a row than servers give. */
+  public static RefusedException noRestore() {
     return new RefusedException(
-        TABLE_PLACED, what + " does not work for a table that is placed on table servers");
+        "table_placed",
+        "a placed table cannot be filled by `restore` or `follow`: use one that the origins hold");
   }
 
   @Override

@@ -96,7 +96,7 @@ public record PlacedSnapshots(PlacedRows rows, Bulk bulk, LongFunction<Cursors> 
     var tables = new ArrayList<Manifest.Table>();
     for (int part = 0; part < parts.size(); part++) {
       Manifest.Table table = Objects.requireNonNull(parts.get(part).table());
-      var written = new Reply.Reached(table.digest(), table.chain());
+      var written = new Reply.Reached(table.digest(), table.chain(), null);
       if (!written.equals(pin.of(part).state()) || table.chain() != pin.of(0).state().chain()) {
         throw new NotReadyException(
             "groups %s were written in another state".formatted(Placement.groupsOf(part)));

@@ -2,7 +2,6 @@ package io.tidemark.origin.tables;
 
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Env;
-import io.tidemark.origin.fleet.Peers;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Confirmation<T> {
   private static final Duration BETWEEN_QUESTIONS = Duration.ofMillis(50);
-  private static final Duration OPEN_FOR = Duration.ofSeconds(3);
+  static final Duration OPEN_FOR = Duration.ofSeconds(3);
 
-  private final Peers peers;
-  private final Supplier<Peers.Quorum> quorum;
+  private final Function<StateDigest, CompletableFuture<Boolean>> question;
   private final Env env;
   private final Consumer<T> discard;
   private long nextNanos;
@@ -29,9 +27,9 @@ final class Confirmation<T> {
   private boolean closed;
 
   /** {@code discard} gets each state that is not handed out. */
-  Confirmation(Peers peers, Supplier<Peers.Quorum> quorum, Env env, Consumer<T> discard) {
-    this.peers = peers;
-    this.quorum = quorum;
+  Confirmation(
+      Function<StateDigest, CompletableFuture<Boolean>> question, Env env, Consumer<T> discard) {
+    this.question = question;
     this.env = env;
     this.discard = discard;
     nextNanos = env.clock().nanos();
@@ -62,7 +60,7 @@ final class Confirmation<T> {
 
   private synchronized void ask(T state, StateDigest digest) {
     nextNanos = env.clock().nanos() + BETWEEN_QUESTIONS.toNanos();
-    peers.confirm(digest, quorum.get(), OPEN_FOR).thenAccept(shared -> answered(state, shared));
+    question.apply(digest).thenAccept(shared -> answered(state, shared));
   }
 
   private synchronized void answered(T state, boolean shared) {

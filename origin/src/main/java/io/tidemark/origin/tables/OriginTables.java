@@ -4,6 +4,7 @@ import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Digest;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.Point;
@@ -95,7 +96,7 @@ public final class OriginTables implements TableRows {
           table.holdGroups(held);
           return new OriginReplica(env, feed, chunks, table, version);
         };
-    unpublished = new UnpublishedRows(env, feed);
+    unpublished = new UnpublishedRows(env, feed, held);
     replicas = new Replicas(this::replicaOf);
     env.loop().execute(this::startAhead);
   }
@@ -299,6 +300,31 @@ public final class OriginTables implements TableRows {
                     .flatMap(state -> beside(state, delta.base()))
                 : Optional.empty(),
         env.loop());
+  }
+
+  /** The last link of the candidate, once that has loaded. */
+  public Optional<ChunkId> stagedLink() {
+    return Optional.ofNullable(candidate)
+        .filter(version -> hasLoaded(version.number()))
+        .map(Version::chain)
+        .map(chain -> chain.last().manifest());
+  }
+
+  /**
+   * The digest of the candidate that this link ends, if it stands at this position. On the loop
+   * only.
+   */
+  public Optional<Digest> stagedDigest(ChunkId link, long position) {
+    Version version = candidate;
+    if (version == null || !stagedLink().equals(Optional.of(link))) {
+      return Optional.empty();
+    }
+    return fromAny(replica -> replica.scan(version.number()))
+        .flatMap(state -> {
+          try (Scan scan = state.scan()) {
+            return Optional.of(scan.digest()).filter(_ -> scan.position() == position);
+          }
+        });
   }
 
   private Optional<Staged> beside(ExactState state, long base) {

@@ -187,8 +187,9 @@ public record OriginVersions(
   CompletableFuture<ExactState> exactState(long version, long atLeast) {
     var confirmation =
         new Confirmation<ExactState>(
-            peers,
-            () -> hasLostChain(version) ? Peers.Quorum.UNOPPOSED : Peers.Quorum.MAJORITY,
+            digest ->
+                confirm(
+                    digest, hasLostChain(version) ? Peers.Quorum.UNOPPOSED : Peers.Quorum.MAJORITY),
             env,
             exact -> exact.scan().close());
     long keptDeadline = nanos() + KEPT_PATIENCE.toNanos();
@@ -205,6 +206,13 @@ public record OriginVersions(
                       Optional.of(digestOf(exact)).filter(digest -> digest.position() >= atLeast));
             })
         .whenComplete((_, _) -> confirmation.close());
+  }
+
+  /** Table servers have agreed on a state before it gets here. */
+  private CompletableFuture<Boolean> confirm(StateDigest digest, Peers.Quorum quorum) {
+    return tables.held().isAll()
+        ? peers.confirm(digest, quorum, Confirmation.OPEN_FOR)
+        : completedFuture(true);
   }
 
   private CompletableFuture<Optional<ExactState>> pinned(long version) {
@@ -237,7 +245,8 @@ public record OriginVersions(
 
   @Override
   public CompletableFuture<Staged> staged(long number, Transfer delta) {
-    var confirmation = new Confirmation<Staged>(peers, () -> Peers.Quorum.MAJORITY, env, _ -> {});
+    var confirmation =
+        new Confirmation<Staged>(digest -> confirm(digest, Peers.Quorum.MAJORITY), env, _ -> {});
     long start = nanos();
     var renewAt = new AtomicLong(start + FIRST_TURN.toNanos());
     CompletableFuture<Staged> result =
@@ -273,6 +282,10 @@ public record OriginVersions(
 
   @Override
   public CompletableFuture<?> sendAhead(Shipment shipment, List<ChunkId> instalments) {
+    if (!tables.held().isAll()) {
+      // An instalment does not say which groups it has, so every table server would fetch all.
+      return completedFuture(null);
+    }
     String name = shipment.holdOf(instalments.size());
     CompletableFuture<?> taken =
         instalments.isEmpty()
@@ -370,13 +383,13 @@ public record OriginVersions(
 
   @Override
   public CompletableFuture<?> preload(long number, long position) {
-    if (history().live().isPresent() || !tables.held().isAll()) {
+    if (history().live().isPresent()) {
       return completedFuture(null);
     }
     long deadline = nanos() + FIRST_LOAD.toNanos();
     var confirmation =
         new Confirmation<ExactState>(
-            peers, () -> Peers.Quorum.LEADER, env, exact -> exact.scan().close());
+            digest -> confirm(digest, Peers.Quorum.LEADER), env, exact -> exact.scan().close());
     return sync()
         .thenCompose(head ->
             poll(
@@ -384,6 +397,8 @@ public record OriginVersions(
                 () -> {
                   if (head == position || history().live().isPresent() || nanos() > deadline) {
                     return completedFuture(Optional.of(number));
+                  } else if (!tables.held().isAll()) {
+                    return completedFuture(Optional.of(number).filter(tables::hasLoaded));
                   }
                   return confirmation
                       .attempt(() -> pinned(number), exact -> Optional.of(digestOf(exact)))

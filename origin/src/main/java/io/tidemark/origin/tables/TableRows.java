@@ -41,6 +41,7 @@ public interface TableRows extends TableChecks {
   /** What is wrong with rows in this process; null if nothing is. */
   @Nullable String problem();
 
+  /** For a number not yet taken, whether the candidate has. */
   boolean hasLoaded(long version);
 
   /** How many logged changes did not fit their rows in a version; empty until it has loaded. */
@@ -64,7 +65,10 @@ public interface TableRows extends TableChecks {
    */
   CompletableFuture<Optional<ReadState>> read(List<byte[]> keys, long atLeast);
 
-  /** Pins a version's state for a build. For a number not yet taken, the candidate's. */
+  /**
+   * Pins a version's state for a build. Rows that are not {@link #held} here come already agreed on
+   * by a majority, as they do from {@link #staged}.
+   */
   CompletableFuture<Optional<ExactState>> scan(long version);
 
   /** The candidate's digest beside its base's, once it has been reached by this very delta. */

@@ -2,6 +2,7 @@ package io.tidemark.origin.tables;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Groups;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tick;
@@ -27,12 +28,14 @@ final class UnpublishedRows {
 
   private final Env env;
   private final Feed feed;
+  private final Groups held;
   private @Nullable Table table;
   private volatile boolean closed;
   private Runnable stopListening = () -> {};
   private boolean reading;
 
-  UnpublishedRows(Env env, Feed feed) {
+  UnpublishedRows(Env env, Feed feed, Groups held) {
+    this.held = held;
     this.env = env;
     this.feed = feed;
   }
@@ -44,6 +47,7 @@ final class UnpublishedRows {
     }
     if (table == null) {
       var rows = new Table(TableSettings.defaults(), env.clock());
+      rows.holdGroups(held);
       Stage stage = rows.stage(1, 0);
       stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
       stage.switchOver();
@@ -91,7 +95,7 @@ final class UnpublishedRows {
   private void apply(Table rows, List<Batch> batches) {
     try {
       for (Batch batch : batches) {
-        rows.apply(batch.changes(), batch.through());
+        rows.apply(feed.index(batch).changes(held), batch.through());
         rows.work(2 * batch.count());
       }
       follow(rows);

@@ -40,7 +40,9 @@ class MessagesTest {
           new Ask.Find(15, 2, 3, WANTED),
           new Ask.NextSweep(4095, 5),
           new Ask.Pause(-1, 2, 3),
-          new Ask.Reach(1, 2, 3, 4),
+          new Ask.Reach(1, 2, 3, 4, null),
+          new Ask.Reach(1, 2, 3, Ask.Reach.NO_READS, ID),
+          new Ask.Hold(1, 2, 4096, List.of(KEY)),
           new Ask.Read(1, 2, WANTED),
           new Ask.DigestShards(1, 2),
           new Ask.Write(1, List.of(0L, 3L)),
@@ -61,7 +63,8 @@ class MessagesTest {
                       Set.of(ID),
                       List.of(new TableFigures(1, 2, 3, 4, 5, 6)),
                       Map.of(1L, 0L),
-                      List.of(new PartStanding.Vote(1, 4, Collections.nCopies(4, DIGEST))))),
+                      List.of(new PartStanding.Vote(1, 4, Collections.nCopies(4, DIGEST))),
+                      ID)),
               "full"),
           new Reply.Found(
               List.of(
@@ -70,8 +73,10 @@ class MessagesTest {
                   new FoundRow(1, 2, 0, false, null))),
           new Reply.Swept(new SweepStep(4096, true)),
           new Reply.Paused(1, 2),
-          new Reply.Reached(DIGEST, -5),
-          new Reply.ShardsDigested(List.of(DIGEST)),
+          new Reply.Reached(DIGEST, -5, null),
+          new Reply.Reached(DIGEST, 5, DIGEST),
+          new Reply.Held(KEY),
+          new Reply.ShardsDigested(List.of(DIGEST), 1, 2),
           new Reply.Written(
               List.of(new Manifest(null, List.of(new Manifest.Chunk(ID, 1, 2, 0, 256))))),
           new Reply.Sealed(ID));

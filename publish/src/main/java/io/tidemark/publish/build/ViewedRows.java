@@ -11,13 +11,14 @@ import java.util.HashMap;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Looks rows up in this origin's own copy of the live table. */
 public record ViewedRows(Supplier<@Nullable TableView> views) implements LiveRows {
-  private static final Duration PAUSE = Duration.ofMillis(20);
-  private static final int ATTEMPTS = 250;
+  static final Duration PAUSE = Duration.ofMillis(20);
+  static final int ATTEMPTS = 250;
 
   @Override
   public @Nullable State read(
@@ -44,15 +45,19 @@ public record ViewedRows(Supplier<@Nullable TableView> views) implements LiveRow
     for (EncodedRow key : keys) {
       var row = view.get(key.key());
       if (row != null) {
-        var kept = new Tags.Builder();
-        for (TagCursor tag = row.tags().cursor(); tag.next(); ) {
-          if (wanted.test(key, tag)) {
-            kept.put(tag.name(), tag.value(), tag.deadline());
-          }
-        }
-        rows.put(key, kept.build());
+        rows.put(key, kept(row.tags(), tag -> wanted.test(key, tag)));
       }
     }
     return new State(view.position(), rows);
+  }
+
+  static Tags kept(Tags all, Predicate<TagCursor> wanted) {
+    var kept = new Tags.Builder();
+    for (TagCursor tag = all.cursor(); tag.next(); ) {
+      if (wanted.test(tag)) {
+        kept.put(tag.name(), tag.value(), tag.deadline());
+      }
+    }
+    return kept.build();
   }
 }

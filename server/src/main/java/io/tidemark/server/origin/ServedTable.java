@@ -34,9 +34,11 @@ import io.tidemark.origin.tables.OriginVersions;
 import io.tidemark.publish.DirectWrites;
 import io.tidemark.publish.Publisher;
 import io.tidemark.publish.build.EmptyVersion;
+import io.tidemark.publish.build.FetchedRows;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.publish.build.TimestampTexts;
+import io.tidemark.publish.build.ViewedRows;
 import io.tidemark.publish.erasure.BacklogScreen;
 import io.tidemark.publish.erasure.Withholder;
 import io.tidemark.server.routes.AdminRoutes;
@@ -124,7 +126,9 @@ final class ServedTable {
             versions,
             origin.feed(),
             origin.tableChunks(),
-            origin.rows()::liveView,
+            origin.rows().held().isAll()
+                ? new ViewedRows(origin.rows()::liveView)
+                : new FetchedRows(origin.rows(), versions),
             new ConsensusSources(origin, awaitsRestore, new FeedProgress(consensus, state)),
             new ControlErasures(state, proposer),
             consensus::lastChanges,
@@ -213,7 +217,7 @@ final class ServedTable {
         .register(http);
 
     if (table != null && table.placed()) {
-      TableServerRoutes.refuseWhatNeedsRows(http);
+      TableServerRoutes.refuseRestores(http);
     }
     Chores chores = origin.chores();
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);

@@ -216,7 +216,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     // So that a caller's next request is seldom told to wait.
     boolean startsLive = !create.builds() && !create.awaitsRestore();
     await(
-        create.placed() ? PLACE_WAIT : OPEN_WAIT,
+        create.placed() && startsLive ? PLACE_WAIT : OPEN_WAIT,
         () ->
             named
                 .get(name)
@@ -229,10 +229,8 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
 
   private void requirePlaceable(TableCommand.Create create) {
     try {
-      if (create.builds() || create.awaitsRestore()) {
-        throw new RefusedException(
-            PlacedRows.TABLE_PLACED,
-            "a placed table can take no builds and no restore: create it with --no-builds alone");
+      if (create.awaitsRestore()) {
+        throw PlacedRows.noRestore();
       }
       catchUp();
       defaultTable.features().require(Features.RELEASE_5);

@@ -17,12 +17,9 @@ import io.tidemark.origin.placed.PlacedRows;
 import io.tidemark.origin.placed.PlacedStanding;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
-/**
- * Lists and removes table servers, and keeps from a placed table what needs its rows at an origin.
- */
+/** Lists and removes table servers, and keeps from a placed table a restore. */
 public record TableServerRoutes(Origin defaultTable, NamedTables named) {
   private record Placed(TableName name, Origin origin, PlacedStanding standing) {}
 
@@ -33,23 +30,15 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named) {
   }
 
   /** For a placed table's routes, once they have been added. */
-  public static void refuseWhatNeedsRows(HttpServer table) {
-    Map.of(
-            "/v1/cuts/{cut}/prepare",
-            "a build",
-            "/v1/seed",
-            "a restore or `follow`",
-            "/v1/seed/erasures",
-            "a restore",
-            "/v1/rollback",
-            "a rollback")
-        .forEach((path, what) ->
-            table.require(
-                "POST",
-                path,
-                _ -> {
-                  throw ControlAnswers.refused(PlacedRows.refusal(what));
-                }));
+  public static void refuseRestores(HttpServer table) {
+    for (String path : List.of("/v1/seed", "/v1/seed/erasures")) {
+      table.require(
+          "POST",
+          path,
+          _ -> {
+            throw ControlAnswers.refused(PlacedRows.noRestore());
+          });
+    }
   }
 
   private List<Placed> placed() {

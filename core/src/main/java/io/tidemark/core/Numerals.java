@@ -133,7 +133,7 @@ public final class Numerals {
     if (size >= EIGHT_DIGITS * EIGHT_DIGITS || scale > MAX_SCALE) {
       return 0;
     }
-    int fewest = RowLayout.bits(size) * 1233 >>> 12;
+    int fewest = (RowLayout.bits(size) * 1233) >>> 12; // Times the logarithm of 2.
     int digits = fewest + (fewest < POWERS.length && size >= POWERS[fewest] ? 1 : 0);
     return 1 + (int) (number >>> 63) + Math.max(digits, scale + 1) + Integer.signum(scale);
   }

@@ -411,21 +411,23 @@ public final class Storm implements LongFunction<Map<String, Long>> {
           }
           long commit = invariants.commit();
           // A new leader commits nothing until a majority's disks have worked through the backlog.
-          Site elected = elected();
-          long term = elected == null ? 0 : elected.raft.term();
-          long synced = elected == null ? 0 : syncedByMajority(elected);
+          var firstByTerm = new HashMap<Long, Long>();
           await(
               "a leader whose members are settled",
-              () ->
-                  hasSettledLeader()
-                      || invariants.commit() > commit
-                      || (elected != null
-                          && elected.equals(elected())
-                          && elected.raft.term() == term
-                          && syncedByMajority(elected) > synced));
+              () -> hasSettledLeader() || invariants.commit() > commit || disksMove(firstByTerm));
         }
         awaitProgress(members());
       }
+    }
+
+    /** Whether a majority has synced more than when this leader's term was first seen. */
+    private boolean disksMove(Map<Long, Long> firstByTerm) {
+      Site leader = elected();
+      if (leader == null) {
+        return false;
+      }
+      long synced = syncedByMajority(leader);
+      return synced > firstByTerm.computeIfAbsent(leader.raft.term(), _ -> synced);
     }
 
     /** The leader of the latest term, even if it has committed nothing yet; null if none. */

@@ -68,6 +68,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [The stream's bytes](stream-bytes.md) | Frames are coded with a dictionary learnt from the log, at zstd's level 1. That is about 100 KB/s, the target |
 | [The log by group](log-by-group.md) | The chain covers a hash tree of the groups, so a slice is sent only its own changes, with a proof |
 | [The field code](field-code.md) | It halves the rig's changes, but saves under a fifth on real data, or loses. Frames keep zstd |
+| [An emptied origin's copy of the log](old-log.md) | It keeps many pieces on their way from all its peers, and serves before it has the older log if a majority has that |
 | [Catching up](catch-up.md) | A child goes live first and fills in behind. Long gaps travel as sealed log, through the swarm, and a backlog in small parts |
 | [Ticks across clocks](staleness.md) | The offset between two clocks is bounded on one side, so staleness errs only upwards |
 | [A feed's lag](feed-lag.md) | Feeds prove their lag with a token, and ticks carry it to every read |

@@ -7,4 +7,6 @@
 | `CursorsTest`, where an entry of release 0.1 is applied | It compares with `PlainLayout.batch` | That is the code that `Batch.of` was, so the chain that it expects is the same |
 | `FieldsTest.aManifestOrBatchThatNeedsAMissingFeatureIsRefusedByItsName` | It tries both layouts | The old case is unchanged, and one is added |
 | `PublishCommandTest`, where it reads `log --positions` | The line ends with `"writer":"w"` | It still matches the whole line |
+| `rolling_upgrade.py` | It also rolls a host of a slice, and reads it throughout | Every earlier check stays. The followers come one step later, so each is now ended by the other signal |
+| `CatchUpRoomTest`, `StretchTest`, `EvictedLoadsTest`, `Forger` | They pass one more argument, or share a helper | Only the signatures changed |
 | `CodebookTest`, `SegmentsTest`, `QuestionsTest`, `SealedDownloadTest`, `MessagesTest`, `CursorTrackerTest` | They pass a `Selection` or a `CursorMove` | Only the signatures changed |

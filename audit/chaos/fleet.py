@@ -66,7 +66,7 @@ class Fleet:
 
     def creation(self, table: str) -> str:
         """The request that creates a table, which is safe to repeat."""
-        kind = "builds=true" if table in self.run.built else "builds=false" + "&placed=true" * bool(self.servers)
+        kind = f"builds={str(table in self.run.built).lower()}" + "&placed=true" * bool(self.servers)
         return f"POST /v1/tables/{table}?{kind}&id={uuid.uuid4()}"
 
     def command(self, *words: str) -> tuple[int, str]:

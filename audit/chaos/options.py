@@ -27,7 +27,7 @@ class Options:
     longest: float = 8  # The seconds that the longest faults last.
 
     origins: int = 3
-    servers: int = 0  # Table servers. With three or more, `spend` and `temp` are placed.
+    servers: int = 0  # Table servers. With three or more, all tables but `default` are placed.
     retention: str = "48h"
     wave: str = "500ms"
     cap: int = 0  # The memory cap of two hosts, in MiB.

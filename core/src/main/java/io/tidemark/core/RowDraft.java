@@ -137,7 +137,7 @@ public final class RowDraft {
     TagValue value = change.op() == Change.Op.SET_TAGS ? new TagValue(given) : null;
     if (change.op() == Change.Op.INCREMENT) {
       TagValue live =
-          edit.value == null || edit.value.deadline <= change.time() ? null : edit.value;
+          edit.value == null || edit.value.deadline <= Made.windowTime(change) ? null : edit.value;
       long deadline = live == null ? given.deadline() : live.deadline;
       outcome = live == null || live.isCounter() ? outcome : Outcome.NOT_A_NUMBER;
       try {

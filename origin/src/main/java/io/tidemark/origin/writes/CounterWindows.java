@@ -8,14 +8,13 @@ import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
 import io.tidemark.origin.ledger.Proposal;
-import io.tidemark.store.Row;
-import io.tidemark.store.TableView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -27,7 +26,8 @@ final class CounterWindows {
   /** Stands for the deadline of a counter that the row lacks. */
   private static final long ABSENT = 0;
 
-  private final TableView view;
+  private final CheckedRows rows;
+  private final long heldSeconds;
   private final RecentWrites recent;
   private final WindowOpeners openers;
   private final long nowSeconds;
@@ -37,19 +37,22 @@ final class CounterWindows {
   private final Map<RowWrite, Map<byte[], Long>> deadlines = new HashMap<>();
 
   /**
-   * @param view open at the time that is held
-   * @param recent trimmed to the view's position
+   * @param rows as of the time that is held. Table servers show the present, which will do once
+   *     hosts read when an increment was made, as no window that has ended is ever seen
+   * @param recent trimmed to the rows' position
    * @param hostsReadMade false while subscribers of release 0.4.1 may follow
    */
   CounterWindows(
-      TableView view,
+      CheckedRows rows,
+      long heldSeconds,
       RecentWrites recent,
       WindowOpeners openers,
       long nowSeconds,
       boolean hostsReadMade) {
     this.openers = openers;
     this.hostsReadMade = hostsReadMade;
-    this.view = view;
+    this.rows = rows;
+    this.heldSeconds = heldSeconds;
     this.recent = recent;
     this.nowSeconds = nowSeconds;
   }
@@ -60,12 +63,12 @@ final class CounterWindows {
     grouped.rows().stream()
         .filter(RowWrite::increments)
         .forEach(row -> deadlines.put(row, deadlinesBefore(row)));
-    Iterator<RowWrite> rows = grouped.ofChange().iterator();
+    Iterator<RowWrite> ofChange = grouped.ofChange().iterator();
     var parts = new ArrayList<Write>();
     for (Write part : save.parts()) {
       parts.add(
           part.map(change -> {
-            Map<byte[], Long> counters = deadlines.get(rows.next());
+            Map<byte[], Long> counters = deadlines.get(ofChange.next());
             return counters == null ? change : place(change, part, counters);
           }));
     }
@@ -74,13 +77,14 @@ final class CounterWindows {
 
   private Map<byte[], Long> deadlinesBefore(RowWrite own) {
     var counters = new TreeMap<byte[], Long>(Arrays::compareUnsigned);
-    List<RowWrite> earlier = recent.before(own, view.position());
-    Row live = !earlier.isEmpty() && earlier.getFirst().replaces() ? null : view.get(own.key);
-    for (Change change : own.changes) {
-      if (change.op() == Change.Op.INCREMENT) {
-        counters.computeIfAbsent(
-            counter(change).name(),
-            name -> live == null ? ABSENT : Math.max(ABSENT, live.deadline(name)));
+    List<RowWrite> earlier = recent.before(own, rows.position(own));
+    Set<byte[]> names = own.counters();
+    names.forEach(name -> counters.put(name, ABSENT));
+    byte[] tags =
+        !earlier.isEmpty() && earlier.getFirst().replaces() ? null : rows.tags(own, names);
+    if (tags != null) {
+      for (var tag = new TagCursor().reset(tags, 0, tags.length); tag.next(); ) {
+        counters.replace(tag.name(), tag.deadline());
       }
     }
     earlier.forEach(write -> write.changes.forEach(change -> follow(change, counters)));
@@ -100,10 +104,10 @@ final class CounterWindows {
     long made = Made.of(sent) == 0 ? nowSeconds : Math.min(Made.of(sent), nowSeconds);
     TagCursor counter = counter(sent);
     long ownEnd = counter.deadline();
-    if (windowEnd <= Math.max(made, view.time())) {
+    if (windowEnd <= Math.max(made, heldSeconds)) {
       Change opener = Made.opening(sent, made);
       openers.note(opener, part);
-      if (hostsReadMade || windowEnd <= view.time()) {
+      if (hostsReadMade || windowEnd <= heldSeconds) {
         return opener;
       }
       byte[] amount = Long.toString(sent.by()).getBytes(UTF_8);
@@ -125,7 +129,7 @@ final class CounterWindows {
       boolean adds = change.op() == Change.Op.INCREMENT;
       counters.computeIfPresent(
           tag.name(),
-          (_, old) -> adds && old > Math.max(view.time(), Made.of(change)) ? old : given);
+          (_, old) -> adds && old > Math.max(heldSeconds, Made.of(change)) ? old : given);
     }
   }
 

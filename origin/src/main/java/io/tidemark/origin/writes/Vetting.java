@@ -5,6 +5,7 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
+import io.tidemark.core.io.Loop;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
@@ -54,7 +55,9 @@ final class Vetting {
   private final Clock clock;
   private final WriterQueues.Applied applied;
   private final WindowOpeners openers;
-  private boolean wasHeld;
+  private final Loop loop;
+  private volatile boolean watchesHold;
+  private volatile boolean closed;
 
   /** Those of the writes whose turn has come. The recent writes are kept for their answers. */
   private final Set<RowFetch> awaited = new HashSet<>();
@@ -66,7 +69,9 @@ final class Vetting {
       RecentWrites recent,
       Clock clock,
       WriterQueues.Applied applied,
+      Loop loop,
       Executor workers) {
+    this.loop = loop;
     this.applied = applied;
     this.openers = new WindowOpeners(workers, applied::heldLog);
     this.clock = clock;
@@ -126,7 +131,7 @@ final class Vetting {
   }
 
   /** A check against fetched rows; null while they are awaited. */
-  @Nullable Check prepare(Proposal.Save save, RowFetch fetch) {
+  @Nullable Check prepare(Proposal.Save sent, RowFetch fetch) {
     awaited.add(fetch);
     follow();
     try {
@@ -134,12 +139,18 @@ final class Vetting {
       if (rows == null) {
         return null;
       }
+      long heldSeconds = heldSeconds();
+      Proposal.Save save = heldSeconds == 0 ? sent : noteSets(sent);
+      if (heldSeconds != 0 && isChecked(save)) {
+        save =
+            new CounterWindows(rows, heldSeconds, recent, openers, rows.time(), true).place(save);
+      }
       var check = new RowCheck(WriteSurvey.of(save, rows, recent), rows, recent);
       return !isChecked(save) || fetch.hasWhole(check.readWhole(), rows, recent)
           ? new Check(save, check, null)
           : null;
     } catch (NotReadyException e) {
-      return blind(save, Failures.describe(e));
+      return blind(sent, Failures.describe(e));
     }
   }
 
@@ -149,13 +160,9 @@ final class Vetting {
 
   /** The check must be run, or its rows closed. */
   Check prepare(Proposal.Save sent, @Nullable WriteSurvey ahead) {
-    long heldSeconds = applied.heldSeconds();
-    if (wasHeld && heldSeconds == 0) {
-      openers.forget();
-    }
-    wasHeld = heldSeconds != 0;
-    boolean held = wasHeld && needsRows(sent);
-    Proposal.Save signed = wasHeld ? noteSets(sent) : sent;
+    long heldSeconds = heldSeconds();
+    boolean held = heldSeconds != 0 && needsRows(sent);
+    Proposal.Save signed = heldSeconds != 0 ? noteSets(sent) : sent;
     return unlessTableFails(
         () -> {
           Proposal.Save save = held ? inWindows(signed, heldSeconds) : sent;
@@ -175,6 +182,25 @@ final class Vetting {
           }
         },
         () -> blind(sent, OWN_TABLE_BEHIND));
+  }
+
+  private long heldSeconds() {
+    long seconds = applied.heldSeconds();
+    if (seconds != 0 && !watchesHold) {
+      watchesHold = true;
+      forgetAfterHold();
+    }
+    return seconds;
+  }
+
+  /** A member that has lost the lead checks no more writes, so it takes a timer. */
+  private void forgetAfterHold() {
+    if (applied.heldSeconds() != 0 && !closed) {
+      loop.schedule(Duration.ofMinutes(1), this::forgetAfterHold);
+    } else {
+      openers.forget();
+      watchesHold = false;
+    }
   }
 
   /** Returns the write with its writer named as the log will have it. */
@@ -203,7 +229,13 @@ final class Vetting {
     try (TableView held = open(view -> view.openAt(heldSeconds))) {
       return held == null
           ? save
-          : new CounterWindows(held, recent, openers, nowSeconds, applied.hasRelease5())
+          : new CounterWindows(
+                  new ViewRows(held),
+                  heldSeconds,
+                  recent,
+                  openers,
+                  nowSeconds,
+                  applied.hasRelease5())
               .place(save);
     }
   }
@@ -212,8 +244,8 @@ final class Vetting {
   private @Nullable TableView open(UnaryOperator<TableView> opener) {
     TableView view = null;
     try {
-      TableView closed = tables.viewForWrites();
-      view = closed == null ? null : opener.apply(closed);
+      TableView unopened = tables.viewForWrites();
+      view = unopened == null ? null : opener.apply(unopened);
     } finally {
       if (view == null) {
         recent.trimSaved(clock.nanos());
@@ -273,6 +305,7 @@ final class Vetting {
 
   /** Any thread. */
   void close() {
+    closed = true;
     openers.forget();
   }
 

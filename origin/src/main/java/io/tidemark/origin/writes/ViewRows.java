@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import io.tidemark.core.Deadlines;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.store.Row;
@@ -69,7 +70,7 @@ public record ViewRows(TableView view) implements CheckedRows {
     for (byte[] name : counters) {
       byte[] value = live.tag(name);
       if (value != null) {
-        tags.bytes(name).bytes(value);
+        Deadlines.append(tags.bytes(name), live.deadline(name)).bytes(value);
       }
     }
     return tags.toBytes();

@@ -257,7 +257,7 @@ public final class WriterQueues {
     this.workers = workers;
     this.applied = applied;
     this.proposer = proposer;
-    this.vetting = new Vetting(tables, recent, clock, applied, workers);
+    this.vetting = new Vetting(tables, recent, clock, applied, loop, workers);
   }
 
   /** Safe on any thread. A failure leaves the outcome unknown. */

@@ -105,6 +105,10 @@ class ResentIncrementsTest {
     }
 
     Map<String, Count> afterRestore(List<String> features) {
+      return afterRestore(features, /* placed= */ false);
+    }
+
+    Map<String, Count> afterRestore(List<String> features, boolean placed) {
       try (var former = new WindowSite(List.of(), START)) {
         former.apply(new Proposal.Proof("f", List.of("p0", "p1", "p2"), Moment.NONE));
         for (Event event : events.subList(0, backup)) {
@@ -113,6 +117,7 @@ class ResentIncrementsTest {
           former.catchUp();
         }
         try (WindowSite site = restored(former, END, features)) {
+          site.placed = placed;
           resend(site);
           Map<String, Count> counts = site.read(1, KEYS, NAMES);
           assertThat(site.read(1 + random.nextInt(100), KEYS, NAMES)).isEqualTo(counts);
@@ -172,6 +177,17 @@ class ResentIncrementsTest {
     for (long seed = 0; seed < STORIES; seed++) {
       Story story = Story.of(seed, /* keyed= */ true, /* fixedWindows= */ false);
       assertThat(story.afterRestore(List.of())).as("seed %d", seed).isEqualTo(story.expected());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andOnTableServers(boolean keyed) {
+    for (long seed = 0; seed < STORIES; seed++) {
+      Story story = Story.of(seed, keyed, /* fixedWindows= */ !keyed);
+      assertThat(story.afterRestore(List.of(Features.RELEASE_5), /* placed= */ true))
+          .as("seed %d", seed)
+          .isEqualTo(story.expected());
     }
   }
 

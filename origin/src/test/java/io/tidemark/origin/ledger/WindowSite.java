@@ -13,7 +13,11 @@ import io.tidemark.core.StateDigest;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Loop;
+import io.tidemark.origin.writes.FoundRow;
+import io.tidemark.origin.writes.RemoteRows;
 import io.tidemark.origin.writes.TableChecks;
+import io.tidemark.origin.writes.ViewRows;
+import io.tidemark.origin.writes.WantedRow;
 import io.tidemark.origin.writes.WriterQueues;
 import io.tidemark.store.Row;
 import io.tidemark.store.Stage;
@@ -42,6 +46,10 @@ final class WindowSite implements TableChecks, WriterQueues.Applied, Loop, Clock
   final List<Change> changes = new ArrayList<>();
 
   private final List<Batch> log = new ArrayList<>();
+
+  /** Whether the leader gets its rows as from table servers. */
+  boolean placed;
+
   private final int base;
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> timers = new ArrayList<>();
@@ -232,6 +240,28 @@ final class WindowSite implements TableChecks, WriterQueues.Applied, Loop, Clock
   @Override
   public List<StateDigest> digestsAt(long position) {
     return List.of();
+  }
+
+  @Override
+  public RemoteRows remote() {
+    return !placed
+        ? null
+        : new RemoteRows() {
+          @Override
+          public long position() {
+            return table.position();
+          }
+
+          @Override
+          public CompletableFuture<List<FoundRow>> find(List<WantedRow> wanted, long atLeast) {
+            if (table.position() < atLeast) {
+              catchUp();
+            }
+            try (var rows = new ViewRows(table.newView().open())) {
+              return CompletableFuture.completedFuture(wanted.stream().map(rows::find).toList());
+            }
+          }
+        };
   }
 
   @Override

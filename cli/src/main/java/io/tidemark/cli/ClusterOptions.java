@@ -171,25 +171,28 @@ public final class ClusterOptions {
 
   /** Calls one subscriber. The origins are asked only for the address of one that is named. */
   public Origins connectToSubscriber(String nameOrUrl, TableName table) throws IOException {
-    String url = nameOrUrl.contains(":") ? nameOrUrl : urlOf(nameOrUrl, table);
+    String url = nameOrUrl.contains(":") ? nameOrUrl : urlOf(nameOrUrl);
     return new Origins(List.of(url), credentials(), Set.of(Grant.SUBSCRIBER)).table(table);
   }
 
-  private String urlOf(String name, TableName table) throws IOException {
-    try (Origins origins = connect(table)) {
-      for (JsonNode host : Replies.tree(origins.call(Call.get("/v1/fleet"))).path("subscribers")) {
-        if (host.path("name").asString().equals(name)) {
-          String url = host.path("http").asString("");
-          if (url.isEmpty()) {
-            throw new IOException("the subscriber " + name + " has no HTTP port");
+  /** Each table lists only its own subscribers. */
+  private String urlOf(String name) throws IOException {
+    for (TableList.Table table : listTables()) {
+      try (Origins origins = connect(new TableName(table.name()))) {
+        for (JsonNode host :
+            Replies.tree(origins.call(Call.get("/v1/fleet"))).path("subscribers")) {
+          if (host.path("name").asString().equals(name)) {
+            String url = host.path("http").asString("");
+            if (url.isEmpty()) {
+              throw new IOException("the subscriber " + name + " has no HTTP port");
+            }
+            return url;
           }
-          return url;
         }
       }
     }
     throw new IOException(
-        "no subscriber of the table %s is called %s: see `tidemark status`, or give a URL"
-            .formatted(table.value(), name));
+        "no subscriber is called " + name + ": see `tidemark status`, or give a URL");
   }
 
   /** The cluster's tables, as far as these credentials reach. */

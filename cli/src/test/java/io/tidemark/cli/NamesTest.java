@@ -21,8 +21,10 @@ class NamesTest extends TableStory {
               assertThat(origin.run("get", "k", "--table", "spend", "--subscriber", name).out())
                   .contains("seven"));
 
+      run("backup", "--all-tables", "--subscriber", name, "--to", dir.resolve("backup"));
+
       Outcome unknown = origin.run("get", "k", "--table", "spend", "--subscriber", "nobody");
-      assertThat(unknown.err()).contains("no subscriber of the table spend is called nobody");
+      assertThat(unknown.err()).contains("no subscriber is called nobody");
       assertThat(unknown.code()).isOne();
     }
   }

@@ -10,3 +10,5 @@
 | `rolling_upgrade.py` | It also rolls a host of a slice, and reads it throughout | Every earlier check stays. The followers come one step later, so each is now ended by the other signal |
 | `CatchUpRoomTest`, `StretchTest`, `EvictedLoadsTest`, `Forger` | They pass one more argument, or share a helper | Only the signatures changed |
 | `CodebookTest`, `SegmentsTest`, `QuestionsTest`, `SealedDownloadTest`, `MessagesTest`, `CursorTrackerTest` | They pass a `Selection` or a `CursorMove` | Only the signatures changed |
+
+A second reader compared each row with the diff from 5d53f82f. All are as strict.

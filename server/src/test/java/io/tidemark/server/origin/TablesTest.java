@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.write.Confirmation;
+import io.tidemark.api.write.Submission;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
+import io.tidemark.core.Change;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -165,6 +168,10 @@ class TablesTest {
   }
 
   private Table subscribe(String name, String table) throws IOException {
+    return subscribe(name, table, StreamSettings.defaults());
+  }
+
+  private Table subscribe(String name, String table, StreamSettings stream) throws IOException {
     var transport = new Transport(Address.ANY_LOOPBACK_PORT, null, failures::add);
     TableScope scope = transport.tables().open(new TableName(table));
     var subscription =
@@ -177,7 +184,7 @@ class TablesTest {
             new Subscription.Settings(
                 TableSettings.defaults(),
                 BulkSettings.defaults(),
-                StreamSettings.defaults(),
+                stream,
                 ReplicaSettings.defaults()),
             Observer.NONE);
     opened.push(transport);
@@ -193,6 +200,36 @@ class TablesTest {
 
   private List<String> tablesAt(String node) throws IOException {
     return new FileDisk(dir.resolve(node).resolve("tables")).folders();
+  }
+
+  /** What an origin tells a {@code Writer} of the frames that the table's hosts ask for. */
+  private int askedMillis(int origin, String table) throws Exception {
+    var write = new Submission("w" + UUID.randomUUID(), 1, List.of(List.of(Change.delete("k"))));
+    var request =
+        HttpRequest.newBuilder(URI.create(urls().get(origin) + "/v1/changes?table=" + table))
+            .header("Content-Type", Submission.CONTENT_TYPE)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(write.toBytes()))
+            .build();
+    var response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    return response.statusCode() == 200
+        ? Confirmation.fromBytes(response.body()).askedMillis()
+        : -1;
+  }
+
+  @Test
+  void aHostThatAsksForShortFramesQuickensTheWritersOfItsTableAloneUntilItLeaves()
+      throws Exception {
+    create("ids?builds=false");
+    create("ads?builds=false");
+    subscribe("usual", "ads");
+    // With no relay it follows one origin, and the others must hear that from their peer.
+    subscribe("eager", "ids", StreamSettings.defaults().asking(Duration.ofMillis(1)));
+    until(() ->
+        askedMillis(0, "ids") == 1 && askedMillis(1, "ids") == 1 && askedMillis(2, "ids") == 1);
+    until(() -> askedMillis(0, "ads") == 0);
+
+    opened.pop().close();
+    until(() -> askedMillis(0, "ids") == 0 && askedMillis(1, "ids") == 0);
   }
 
   @Test

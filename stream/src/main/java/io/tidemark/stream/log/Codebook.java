@@ -99,7 +99,9 @@ public final class Codebook {
       bytes += batch.rawLength() + BATCH_HEADER_BYTES;
       largest = Math.max(largest, batch.rawLength());
     }
-    if (dictionary.length == 0 || batches.isEmpty() || bytes > RUN_BYTES || largest > BATCH_BYTES) {
+    // A quiet table's lone change would wait for a cold zstd at each hop, to save some 30 bytes.
+    boolean few = batches.isEmpty() || (batches.size() == 1 && batches.getFirst().count() == 1);
+    if (dictionary.length == 0 || few || bytes > RUN_BYTES || largest > BATCH_BYTES) {
       out.u8(STORED).list(batches, Batch::encode);
       return;
     }

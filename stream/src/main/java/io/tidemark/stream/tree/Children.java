@@ -306,7 +306,7 @@ public final class Children {
         }
       } else {
         backlog.remove(child);
-        frames.sendNews(child, coded && child.lane.isWorthCoding());
+        frames.sendNews(child, coded && child.lane.isWorthCoding() && !isNearRelay(child));
         child.inStep = child.cursor >= live.head();
       }
     }
@@ -317,6 +317,11 @@ public final class Children {
     if (child.node == null) {
       child.onClose("it holds as many idle links as it admits");
     }
+  }
+
+  /** Those are few, and would have to pack every coded batch again before they passed it on. */
+  private boolean isNearRelay(Child child) {
+    return child.isRelay() && child.node != null && child.node.sameRegion(self);
   }
 
   private void dropSilent() {

@@ -31,6 +31,9 @@ public final class HeldRow {
 
   private final int tagsLength;
 
+ /** Kept here, as a pass that asks only this would miss the cache for each row. */
+ private final boolean mayExpire;
+
   /** Two threads may both work it out. */
   @Nullable Digest digest;
 
@@ -52,7 +55,8 @@ public final class HeldRow {
     this.names = plain || from == end ? null : names;
     tagsLength =
         this.names == null ? end - this.from : RowLayout.canonicalBytes(RowLayout.word(tags, from));
-  }
+ mayExpire = this.names == null || (RowLayout.word(tags, from) & RowLayout.TIMED) != 0;
+ }
 
   /**
    * Holds an encoded row.
@@ -86,7 +90,7 @@ public final class HeldRow {
 
   /** False if no tag has a deadline, where that shows without spelling it out. */
   public boolean mayExpire() {
-    return names == null || (RowLayout.word(tags, from) & RowLayout.TIMED) != 0;
+    return mayExpire;
   }
 
   /** The size of the canonical tags. */

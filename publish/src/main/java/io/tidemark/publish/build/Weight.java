@@ -14,9 +14,9 @@ public record Weight(long bytes, long rows) {
     return new Weight(bytes - other.bytes, rows - other.rows);
   }
 
-  /** That of a table, of which this is one partition's. */
-  Weight ofAllPartitions() {
-    return new Weight(bytes * Partitions.COUNT, rows * Partitions.COUNT);
+  /** That of a table, of which this is so many partitions'. */
+ Weight ofAllPartitions(int seen) {
+ return new Weight(bytes * Partitions.COUNT / seen, rows * Partitions.COUNT / seen);
   }
 
   /** With the text held this many times over. */

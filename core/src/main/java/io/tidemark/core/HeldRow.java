@@ -31,8 +31,8 @@ public final class HeldRow {
 
   private final int tagsLength;
 
- /** Kept here, as a pass that asks only this would miss the cache for each row. */
- private final boolean mayExpire;
+  /** Kept here, as a pass that asks only this would miss the cache for each row. */
+  private final boolean mayExpire;
 
   /** Two threads may both work it out. */
   @Nullable Digest digest;
@@ -55,8 +55,8 @@ public final class HeldRow {
     this.names = plain || from == end ? null : names;
     tagsLength =
         this.names == null ? end - this.from : RowLayout.canonicalBytes(RowLayout.word(tags, from));
- mayExpire = this.names == null || (RowLayout.word(tags, from) & RowLayout.TIMED) != 0;
- }
+    mayExpire = this.names == null || (RowLayout.word(tags, from) & RowLayout.TIMED) != 0;
+  }
 
   /**
    * Holds an encoded row.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.RowEditor.Outcome;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -160,5 +161,16 @@ class RowEditorTest {
         .isEqualTo(Outcome.ROW_TOO_LARGE);
     assertThat(editor.apply(Change.removeTags("k", "small"))).isEqualTo(Outcome.APPLIED);
     assertThat(editor.tags().toMap()).containsOnlyKeys("a", "b");
+  }
+
+  @Test
+  void aResentIncrementThatWasMadeAfterItsWindowOpensAnother() {
+    var editor = new RowEditor().loadAbsent(new byte[] {'u'});
+    for (long made : new long[] {1_000, 1_005, 1_020}) {
+      Change one = Change.increment("u", "cap", 1).withDeadline(Instant.ofEpochSecond(made + 10));
+      editor.apply(Made.at(one.exactly(), made).at(1_000));
+    }
+
+    assertThat(editor.tags().toMap()).containsEntry("cap", "1");
   }
 }

@@ -153,7 +153,11 @@ public final class Publication implements Closeable {
       throw new IOException("this origin's disk has too little room for the build");
     }
     take(slice, received.spill()::append);
-    if (received.spill().rawBytes() > Limits.TABLE_BYTES) {
+    checkLimit(received.spill().rawBytes());
+  }
+
+  private static void checkLimit(long rowBytes) {
+    if (rowBytes > Limits.TABLE_BYTES) {
       throw new RefusedException(
           "table_too_large",
           "a table's rows may take at most %d GB: split it into several tables"
@@ -371,6 +375,8 @@ public final class Publication implements Closeable {
       } else if (!rows.addUpTo(Digest.parse(basis.files()))) {
         throw new IOException("the rows that arrived are not those that were read");
       }
+      // The upload does not show the rows that were sent as prints, or left as they are.
+      checkLimit(draft.measures().totals().bytes());
       byte[] overfull = draft.findings().newlyOverfull();
       if (overfull != null && !request.forces(Guess.SIZE)) {
         throw rows.tooLarge(overfull);

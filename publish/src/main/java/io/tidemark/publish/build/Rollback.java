@@ -69,7 +69,7 @@ public final class Rollback {
       Draft built;
       try {
         built = withRows(stored, plan -> SnapshotDraft.build(site, plan, bases, job));
-      } catch (RefusedException | UncheckedIOException e) {
+      } catch (RefusedException | IOException | UncheckedIOException e) {
         if (!extensible || (e instanceof RefusedException own && !own.code().equals("no_room"))) {
           throw e;
         }

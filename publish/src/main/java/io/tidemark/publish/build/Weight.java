@@ -15,8 +15,8 @@ public record Weight(long bytes, long rows) {
   }
 
   /** That of a table, of which this is so many partitions'. */
- Weight ofAllPartitions(int seen) {
- return new Weight(bytes * Partitions.COUNT / seen, rows * Partitions.COUNT / seen);
+  Weight ofAllPartitions(int seen) {
+    return new Weight(bytes * Partitions.COUNT / seen, rows * Partitions.COUNT / seen);
   }
 
   /** With the text held this many times over. */

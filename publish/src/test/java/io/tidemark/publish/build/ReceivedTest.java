@@ -9,10 +9,12 @@ import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
+import io.tidemark.core.Made;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.Tags;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,7 +47,8 @@ class ReceivedTest {
           received.spill().append(slice);
         }
       }
-      var upload = new UploadedRows(new KnownRows(received, null), List.of(""), 500, false, Digest.ZERO);
+      var upload =
+          new UploadedRows(new KnownRows(received, null), List.of(""), 500, false, Digest.ZERO);
 
       models.forEach((key, model) -> {
         Rows rows = upload.read(Partitions.of(key.getBytes(UTF_8)));
@@ -67,11 +70,20 @@ class ReceivedTest {
   }
 
   private Change change(String key) {
-    return switch (random.nextInt(3)) {
+    return switch (random.nextInt(4)) {
       case 0 -> Change.setTags(key, tags(2, 24));
       case 1 -> Change.removeTags(key, name(24), "absent");
+      case 2 -> resent(key);
       default -> Change.increment(key, name(24), random.nextInt(-5, 2_000));
     };
+  }
+
+  /** An increment with a window, which was made later than the log's time says. */
+  private Change resent(String key) {
+    long made = 1_000 + random.nextInt(100);
+    Change increment =
+        Change.increment(key, "cap", 1).withDeadline(Instant.ofEpochSecond(made + 10));
+    return Made.at(increment.exactly(), made).at(1_000);
   }
 
   private String name(int among) {

@@ -102,9 +102,7 @@ class PlacedTableTest extends TableStory {
   }
 
   @Test
-  void itWaitsForThreeServersAndRefusesARestore() throws Exception {
-    assertThat(origin.run("table", "create", "users", "--placed", "--await-restore").err())
-        .contains("cannot be filled");
+  void itWaitsForThreeServersAndIsRestoredOntoThem() throws Exception {
     start("s1", "s2");
     run("table", "create", "caps", "--placed", "--no-builds");
     awaitCheck("until three table servers answer, and 2 do");
@@ -114,6 +112,19 @@ class PlacedTableTest extends TableStory {
     assertThat(origin.run("restore", "--table", "caps", "--from", dir.resolve("backup")).code())
         .isEqualTo(1);
     assertThat(value(origin, "caps")).isEqualTo("1");
+
+run("table", "drop", "caps", "--yes");
+run("table", "create", "caps", "--placed", "--no-builds", "--await-restore");
+run("restore", "--table", "caps", "--from", dir.resolve("backup"));
+assertThat(value(origin, "caps")).isEqualTo("1");
+countEveryRow();
+long head = countEveryRow();
+try (Subscriber host = ready(holding("caps"))) {
+host.table("caps").awaitPosition(head, LIMIT);
+try (View view = host.table("caps").view()) {
+assertThat(IntStream.range(0, ROWS).mapToObj(row -> view.get("k" + row).tag("n"))).containsOnly("2");
+}
+}
   }
 
   /** Some rows with this value of the tag v, and their counters as they stood at a cut. */

@@ -216,9 +216,7 @@ final class ServedTable {
     new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed, origin.features())
         .register(http);
 
-    if (table != null && table.placed()) {
-      TableServerRoutes.refuseRestores(http);
-    }
+    
     Chores chores = origin.chores();
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
     state.listen(withholder::onListChange);

@@ -210,7 +210,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
                 request.queryLong("max_rate", 0), request.queryLong("max_writer_rate", 0)),
             request.queryFlag("placed"));
     if (create.placed()) {
-      requirePlaceable(create);
+      requirePlaceable();
     }
     change(request, create);
     // So that a caller's next request is seldom told to wait.
@@ -227,11 +227,9 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     return Response.json(describe(directory(), name));
   }
 
-  private void requirePlaceable(TableCommand.Create create) {
+  private void requirePlaceable() {
     try {
-      if (create.awaitsRestore()) {
-        throw PlacedRows.noRestore();
-      }
+      
       catchUp();
       defaultTable.features().require(Features.RELEASE_5);
     } catch (RefusedException e) {

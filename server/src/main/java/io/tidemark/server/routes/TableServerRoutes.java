@@ -29,18 +29,6 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named) {
     http.post(TableServerList.PATH + "/remove", Permission.ADMIN, this::remove);
   }
 
-  /** For a placed table's routes, once they have been added. */
-  public static void refuseRestores(HttpServer table) {
-    for (String path : List.of("/v1/seed", "/v1/seed/erasures")) {
-      table.require(
-          "POST",
-          path,
-          _ -> {
-            throw ControlAnswers.refused(PlacedRows.noRestore());
-          });
-    }
-  }
-
   private List<Placed> placed() {
     WriteRoutes.requireCaughtUp(defaultTable.consensus());
     ControlAnswers.await(defaultTable.consensus().group().nextTick());

@@ -113,18 +113,19 @@ class PlacedTableTest extends TableStory {
         .isEqualTo(1);
     assertThat(value(origin, "caps")).isEqualTo("1");
 
-run("table", "drop", "caps", "--yes");
-run("table", "create", "caps", "--placed", "--no-builds", "--await-restore");
-run("restore", "--table", "caps", "--from", dir.resolve("backup"));
-assertThat(value(origin, "caps")).isEqualTo("1");
-countEveryRow();
-long head = countEveryRow();
-try (Subscriber host = ready(holding("caps"))) {
-host.table("caps").awaitPosition(head, LIMIT);
-try (View view = host.table("caps").view()) {
-assertThat(IntStream.range(0, ROWS).mapToObj(row -> view.get("k" + row).tag("n"))).containsOnly("2");
-}
-}
+    run("table", "drop", "caps", "--yes");
+    run("table", "create", "caps", "--placed", "--no-builds", "--await-restore");
+    run("restore", "--table", "caps", "--from", dir.resolve("backup"));
+    assertThat(value(origin, "caps")).isEqualTo("1");
+    countEveryRow();
+    long head = countEveryRow();
+    try (Subscriber host = ready(holding("caps"))) {
+      host.table("caps").awaitPosition(head, LIMIT);
+      try (View view = host.table("caps").view()) {
+        assertThat(IntStream.range(0, ROWS).mapToObj(row -> view.get("k" + row).tag("n")))
+            .containsOnly("2");
+      }
+    }
   }
 
   /** Some rows with this value of the tag v, and their counters as they stood at a cut. */
@@ -187,6 +188,37 @@ assertThat(IntStream.range(0, ROWS).mapToObj(row -> view.get("k" + row).tag("n")
       head = countEveryRow();
       run("rollback", "--table", "caps", "--wait");
       assertServes(host, 4, head, 0, "", "b", 4);
+    }
+  }
+
+  @Test
+  void itFollowsAnotherClusterAndIsFollowed() throws Exception {
+    start("s1", "s2", "s3");
+    run("table", "create", "caps", "--placed", "--no-builds", "--await-restore");
+    try (var other = new OneOrigin(dir.resolve("other"))) {
+      done(other.run("table", "create", "caps", "--no-builds"));
+      for (String value : List.of("first", "later")) {
+        done(
+            other.run(
+                "write",
+                lines("{'op': 'put', 'key': 'k', 'tags': {'v': '%s'}}".formatted(value)),
+                "--table",
+                "caps"));
+        run("follow", "--from", other.url(), "--table", "caps", "--until-end");
+        assertThat(value(origin, "caps")).isEqualTo(value);
+      }
+      done(other.run("table", "create", "copy", "--no-builds", "--await-restore"));
+      done(
+          other.run(
+              "follow",
+              "--from",
+              origin.url(),
+              "--table",
+              "copy",
+              "--from-table",
+              "caps",
+              "--until-end"));
+      assertThat(value(other, "copy")).isEqualTo("later");
     }
   }
 }

@@ -1,9 +1,11 @@
 package io.tidemark.origin.placed;
 
+import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Failures;
 import io.tidemark.core.HeldChunk;
 import io.tidemark.core.HeldRow;
+import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Env;
@@ -23,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A pinned state as a build reads it: a few shards at a time, from a server that has agreed on it,
@@ -63,7 +67,7 @@ final class PinnedScan extends Scan {
 
   @Override
   public Digest digest() {
-    return shards.stream().reduce(Digest.ZERO, Digest::plus);
+    return sum(shards.stream());
   }
 
   @Override
@@ -139,22 +143,47 @@ final class PinnedScan extends Scan {
   }
 
   private List<HeldRow> fetch(Ask.Hold ask) {
-    CompletableFuture<Reply.Held> answer =
-        CompletableFuture.failedFuture(new NotReadyException("no server has it"));
-    for (ServerLink server : pin.of(Placement.partOfShard(ask.firstShard())).servers()) {
-      answer =
-          answer.exceptionallyComposeAsync(
-              _ -> pin.within(PATIENCE, server.ask(ask, Reply.Held.class)), env.loop());
-    }
+    int part = Placement.partOfShard(ask.firstShard());
+    Throwable failure = new NotReadyException("no server has it");
     try {
-      return HeldChunk.unpack(answer.get(3 * PATIENCE.toSeconds(), TimeUnit.SECONDS).chunk())
-          .rows();
+      for (ServerLink server :
+          onLoop(() -> CompletableFuture.completedFuture(pin.of(part).servers()))) {
+        try {
+          return checked(ask, onLoop(() -> server.ask(ask, Reply.Held.class)));
+        } catch (ExecutionException | TimeoutException | MalformedException e) {
+          failure = e;
+        }
+      }
     } catch (ExecutionException | TimeoutException e) {
-      throw new UncheckedIOException(new IOException(Failures.describe(e) + ": try again", e));
+      failure = e;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new UncheckedIOException(new IOException("interrupted", e));
+      failure = e;
     }
+    throw new UncheckedIOException(
+        new IOException(Failures.describe(failure) + ": try again", failure));
+  }
+
+  private <T> T onLoop(Supplier<CompletableFuture<T>> work)
+      throws ExecutionException, TimeoutException, InterruptedException {
+    return CompletableFuture.supplyAsync(work, env.loop())
+        .thenCompose(result -> result)
+        .get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /** A build may copy whole shards into a new version, where nothing else would notice a fault. */
+  private List<HeldRow> checked(Ask.Hold ask, Reply.Held answer) {
+    List<HeldRow> found = HeldChunk.unpack(answer.chunk()).rows();
+    Decoder.require(
+        !ask.keys().isEmpty()
+            || sum(found.stream().map(HeldRow::digest))
+                .equals(sum(shards.subList(ask.firstShard(), ask.endShard()).stream())),
+        "a table server's rows do not add up");
+    return found;
+  }
+
+  private static Digest sum(Stream<Digest> digests) {
+    return digests.reduce(Digest.ZERO, Digest::plus);
   }
 
   @Override

@@ -33,8 +33,14 @@ final class PinnedState {
   private static final Duration PAUSING = Duration.ofMillis(400);
   static final Duration ANSWERING = Duration.ofSeconds(4);
 
-  /** A part's state, and the servers that have said so. */
-  record Agreed(Reply.Reached state, List<ServerLink> servers) {}
+  /** The servers that have given a part the same state. One that does so late is added. */
+  record Agreed(Reply.Reached state, Set<ServerLink> growing) {
+
+    /** On the loop only. */
+    List<ServerLink> servers() {
+      return List.copyOf(growing);
+    }
+  }
 
   /**
    * What to pin.
@@ -132,9 +138,8 @@ final class PinnedState {
                 id, part, position, wish.toRead ? seconds : Ask.Reach.NO_READS, wish.staged),
             Reply.Reached.class,
             state -> state)
-        .thenAccept(same ->
-            agreed.put(
-                part, new Agreed(same.values().iterator().next(), List.copyOf(same.keySet()))));
+        .thenAccept(
+            same -> agreed.put(part, new Agreed(same.values().iterator().next(), same.keySet())));
   }
 
   /** The first answers that are enough, and alike in what {@code gist} gives of them. */

@@ -14,7 +14,6 @@ import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Versions.Staged;
 import io.tidemark.origin.parts.Ask;
 import io.tidemark.origin.parts.PartStanding;
@@ -322,13 +321,6 @@ public final class PlacedRows implements TableRows, RemoteRows {
                             pin.position(),
                             pin.sum(part -> Objects.requireNonNull(part.staged()))),
                         pin.sum(Reply.Reached::digest)))));
-  }
-
-  /** While a restored table's time is held, its checks need more of a row than servers give. */
-  public static RefusedException noRestore() {
-    return new RefusedException(
-        "table_placed",
-        "a placed table cannot be filled by `restore` or `follow`: use one that the origins hold");
   }
 
   @Override

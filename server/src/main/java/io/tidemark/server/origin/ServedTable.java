@@ -52,7 +52,6 @@ import io.tidemark.server.routes.PublishRoutes;
 import io.tidemark.server.routes.RestoreRoutes;
 import io.tidemark.server.routes.SpellingScreen;
 import io.tidemark.server.routes.StatusRoutes;
-import io.tidemark.server.routes.TableServerRoutes;
 import io.tidemark.server.routes.TicketRoutes;
 import io.tidemark.server.routes.WriteRoutes;
 import io.tidemark.server.status.FleetMetrics;
@@ -216,7 +215,6 @@ final class ServedTable {
     new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed, origin.features())
         .register(http);
 
-    
     Chores chores = origin.chores();
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
     state.listen(withholder::onListChange);

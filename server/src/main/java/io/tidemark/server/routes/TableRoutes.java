@@ -19,7 +19,6 @@ import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.directory.TableDirectory;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
-import io.tidemark.origin.placed.PlacedRows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -229,7 +228,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
 
   private void requirePlaceable() {
     try {
-      
+
       catchUp();
       defaultTable.features().require(Features.RELEASE_5);
     } catch (RefusedException e) {

@@ -13,7 +13,6 @@ import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
-import io.tidemark.origin.placed.PlacedRows;
 import io.tidemark.origin.placed.PlacedStanding;
 import java.util.Comparator;
 import java.util.List;

@@ -117,18 +117,31 @@ final class Dictionary implements Names {
     taken.set(id);
   }
 
-  /** Takes all these names under their ids, unless it has any. Says whether it did. */
+  /**
+   * Takes all these names under their ids, unless it has one under another id, or has given one of
+   * the ids to another name. Says whether it did.
+   */
   boolean adopt(NameTable others) {
     lock.lock();
     try {
-      if (!taken.isEmpty()) {
-        return false;
-      }
-      names = others;
-      replace(_ -> true);
+      NameTable merged = names.keeping(_ -> true);
+      var added = new BitSet();
       for (int id = 1; id < others.capacity(); id++) {
-        taken.set(id, others.has(id));
+        if (!others.has(id)) {
+          continue;
+        }
+        int start = others.start(id);
+        int own = merged.find(others.text(), start, others.length(id), (int) others.hashOf(id));
+        if (own == 0 && !taken.get(id)) {
+          merged = merged.withRoomFor(id, others.length(id));
+          merged.add(id, others.text(), start, others.length(id));
+          added.set(id);
+        } else if (own != id) {
+          return false;
+        }
       }
+      taken.or(added);
+      replace(merged);
       return true;
     } finally {
       lock.unlock();
@@ -253,7 +266,11 @@ final class Dictionary implements Names {
   }
 
   private void replace(IntPredicate kept) {
-    names = names.keeping(kept);
+    replace(names.keeping(kept));
+  }
+
+  private void replace(NameTable next) {
+    names = next;
     era = STAMPS.getAndIncrement();
     stamp = STAMPS.getAndIncrement();
   }

@@ -100,6 +100,24 @@ class ImageTest {
     assertShows(other, model);
   }
 
+  @ParameterizedTest(name = "its ids have gone to other names: {0}")
+  @ValueSource(booleans = {false, true})
+  void aTableThatHasDroppedItsRowsTakesItAsItIsIfItsIdsAllow(boolean otherIds) {
+    load(40);
+    Image image = Image.of(table, () -> {});
+    Table emptied = otherIds ? newTable() : table;
+    if (otherIds) {
+      Fixtures.load(emptied, new Model().apply(KEYS.stream().map(key -> Change.put(key, Map.of("other", "12345"))).toList()));
+    }
+    Stage nothing = emptied.stage(1, emptied.position());
+    nothing.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
+    nothing.switchOver();
+
+    assertThat(image.loadInto(emptied)).as("taken as it is").isEqualTo(!otherIds);
+
+    assertShows(emptied, model);
+  }
+
   @Test
   void aSliceTakesOnlyItsGroups() {
     load(2);

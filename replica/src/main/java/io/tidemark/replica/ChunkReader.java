@@ -35,10 +35,10 @@ interface ChunkReader {
   /** A table that has ids of its own, as in a repair, takes an image as it does a snapshot. */
   private static ChunkReader ofImage(Table table, Groups groups, ImageNames names) {
     return table.adopt(names)
-        ? (chunk, entries, _) -> new ImageChunk(chunk, entries)
-        : (chunk, entries, rows) ->
+        ? (chunk, _, _) -> new ImageChunk(chunk)
+        : (chunk, _, rows) ->
             table.plan(
                 table.prepare(
-                    PackedChunk.of(new ImageChunk(chunk, entries).spell(names)), rows, groups));
+                    PackedChunk.of(new ImageChunk(chunk).spell(names)), rows, groups));
   }
 }

@@ -30,6 +30,9 @@ final class StageBuilder {
 
   private static final int MOST_PASSES = 5;
 
+  /** So many of an image's chunks may be with workers at once. */
+  private static final int MOST_COPYING = 6;
+
   /** Whom it works for. */
   interface Owner {
     /** More can be done. */
@@ -146,6 +149,10 @@ final class StageBuilder {
     if (!blanked) {
       blanked = true;
       filling = startBlanking(staged);
+    }
+    int copying = staged.linkCopies();
+    if (!filling && copying >= (intake.exhausted() ? 1 : MOST_COPYING)) {
+      return false;
     }
     Prepared chunk = filling ? null : intake.poll();
     if (chunk != null) {

@@ -12,8 +12,8 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Puts a {@link PreparedChunk} into a stage's shards. */
-final class Filling implements Placing {
+/** One chunk on its way into a stage's shards, a few rows at a time. */
+final class Filling {
 
   private final Engine engine;
   private final Shard[] served;
@@ -57,8 +57,8 @@ final class Filling implements Placing {
     number = prepared.firstShard;
   }
 
-  @Override
-  public boolean advance(int budget) {
+  /** Places about {@code budget} rows, and says whether any are left. */
+  boolean advance(int budget) {
     if (prepared.era != engine.dictionary.era()) {
       throw new DivergedException("the dictionary has changed since the chunk was prepared");
     }
@@ -98,8 +98,8 @@ final class Filling implements Placing {
     return number < prepared.endShard;
   }
 
-  @Override
-  public void clearUnplaced(BitSet shards) {
+  /** Takes the shards that it has yet to finish out of a set. */
+  void clearUnplaced(BitSet shards) {
     shards.clear(number, prepared.endShard);
   }
 

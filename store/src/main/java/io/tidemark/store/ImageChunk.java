@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import java.util.BitSet;
+
 import io.tidemark.core.Compression;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
@@ -28,35 +30,35 @@ public final class ImageChunk implements Prepared {
    * One shard, by offsets into the chunk's bytes.
    *
    * @param buckets the size of each, which lie end to end from {@code bucketsAt}
-   * @param indexed how many rows lie from {@code rowsAt} to {@code end}
+   * @param offsets those of the other rows
+   * @param paged which of those are in pages
+   * @param smallRows how many of those a bucket could take
    */
-  record Part(Totals totals, int[] buckets, int bucketsAt, int indexed, int rowsAt, int end) {}
+  record Part(Totals totals, int[] buckets, int bucketsAt, int[] offsets, int[] lengths, BitSet paged, int smallRows, int end) {}
 
   final int firstShard;
   final int endShard;
   final byte[] bytes;
   private final List<Part> parts = new ArrayList<>();
 
-  /** It is valid until the buffer is used again. */
-  public ImageChunk(byte[] chunk, Encoder buffer) {
+  public ImageChunk(byte[] chunk) {
     var in = new Decoder(chunk).format("an image's chunk", FORMAT);
     firstShard = in.upTo(Shards.COUNT);
     endShard = in.upTo(Shards.COUNT);
     Decoder.require(firstShard <= endShard, "chunk covers no range of shards");
     boolean compressed = in.bool();
+    bytes = compressed ? Compression.unpack(in, Limits.CHUNK_BYTES) : chunk;
     if (compressed) {
-      Compression.unpack(in, Limits.CHUNK_BYTES, buffer);
       Decoder.require(!in.hasMore(), "bytes left over");
-      in = new Decoder(buffer.array(), 0, buffer.length());
+      in = new Decoder(bytes);
     }
-    bytes = compressed ? buffer.array() : chunk;
     for (int shard = firstShard; shard < endShard; shard++) {
       parts.add(readPart(in));
     }
     Decoder.require(!in.hasMore(), "bytes left over");
   }
 
-  private static Part readPart(Decoder in) {
+  private Part readPart(Decoder in) {
     var totals = new Totals(Digest.decode(in), in.upTo(Integer.MAX_VALUE), in.varint());
     var buckets = new int[in.count()];
     long bucketBytes = 0;
@@ -67,9 +69,28 @@ public final class ImageChunk implements Prepared {
     }
     Decoder.require(bucketBytes <= in.remaining(), "the buckets are cut off");
     int bucketsAt = in.skip((int) bucketBytes);
-    int indexed = in.count();
-    int rowsAt = in.skip(in.count());
-    return new Part(totals, buckets, bucketsAt, indexed, rowsAt, in.offset());
+    var offsets = new int[in.count()];
+    var lengths = new int[offsets.length];
+    var paged = new BitSet();
+    int small = 0;
+    Decoder rows = in.nested();
+    for (int row = 0; row < offsets.length; row++) {
+      rows.skip(Long.BYTES);
+      int from = rows.offset();
+      lengths[row] = rows.count();
+      offsets[row] = rows.skip(lengths[row]);
+      int tags = RowLayout.tagsOffset(bytes, offsets[row], lengths[row]);
+      Decoder.require(offsets[row] - from == RowLayout.prefixBytes(lengths[row]), "a length is padded");
+      paged.set(row, tags < rows.offset() && bytes[tags] == RowLayout.PAGED);
+      small += lengths[row] <= Buckets.MAX_ROW_BYTES ? 1 : 0;
+    }
+    Decoder.require(!rows.hasMore(), "a shard has rows left over");
+    return new Part(totals, buckets, bucketsAt, offsets, lengths, paged, small, in.offset());
+  }
+
+  /** That of the row which lies here, outside any bucket. */
+  long sealOf(int offset, int length) {
+    return RowLayout.word(bytes, offset - RowLayout.prefixBytes(length) - Long.BYTES);
   }
 
   Part part(int shard) {
@@ -90,13 +111,13 @@ public final class ImageChunk implements Prepared {
       int at = part.bucketsAt;
       for (int size : part.buckets) {
         for (var in = new Decoder(bytes, at + Long.BYTES, size - Long.BYTES); in.hasMore(); ) {
-          speller.add(in, in.u8());
+          int length = in.u8();
+          speller.add(in.skip(length), length);
         }
         at += size;
       }
-      for (var in = new Decoder(bytes, part.rowsAt, part.end - part.rowsAt); in.hasMore(); ) {
-        in.skip(Long.BYTES);
-        speller.add(in, in.count());
+      for (int row = 0; row < part.offsets.length; row++) {
+        speller.add(part.offsets[row], part.lengths[row]);
       }
     }
     return new RowChunk(firstShard, endShard, speller.entries.array(), speller.entries.length());
@@ -116,8 +137,8 @@ public final class ImageChunk implements Prepared {
       this.names = names;
     }
 
-    void add(Decoder rows, int length) {
-      var in = new Decoder(bytes, rows.skip(length), length);
+    void add(int offset, int length) {
+      var in = new Decoder(bytes, offset, length);
       int keyLength = in.upTo(Limits.KEY_BYTES);
       row.length(0).bytes(bytes, in.skip(keyLength), keyLength);
       if (in.hasMore() && bytes[in.offset()] == RowLayout.PAGED) {

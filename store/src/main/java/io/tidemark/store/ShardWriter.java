@@ -304,8 +304,13 @@ final class ShardWriter {
   }
 
   private long emptyIndex(Shard shard, int keys) {
+    return Index.cleared(newIndex(shard.number, keys));
+  }
+
+  /** One with room for so many keys, which has yet to be {@linkplain Index#cleared cleared}. */
+  long newIndex(int shard, int keys) {
     int capacity = (int) (keys * 100L / REBUILT_PERCENT) + 2;
-    return Index.cleared(Index.of(newBlock(shard.number, capacity * Long.BYTES), capacity));
+    return Index.of(newBlock(shard, capacity * Long.BYTES), capacity);
   }
 
   /**

@@ -57,9 +57,13 @@ public final class Stage {
   private boolean kept;
   private @Nullable KeyFilter overlaidKeys;
   private Digest formerExcess = Digest.ZERO;
-  private @Nullable Placing filling;
+  private @Nullable Filling filling;
   private @Nullable Editing editing;
   private @Nullable Replay replay;
+
+  /** An image's chunks that have their memory, and have yet to be linked. */
+  private final List<ImageFilling> copies = new ArrayList<>();
+
 
   /** What a {@link Replay} has done to the digests. */
   private GroupDigests.Sums replayedSums = new GroupDigests.Sums();
@@ -127,11 +131,11 @@ public final class Stage {
       case ImageChunk image -> {
         requireBetweenChunks();
         Groups held = table.groups();
-        filling =
-            new ImageFilling(engine, served, shards, replaced, image, wanted.and(held::hasShard));
         long tableBytes = image.bytesFor(held.shareOf(Shards.COUNT));
         engine.allocator.expect(tableBytes);
         engine.dictionary.allowFor(tableBytes);
+        copies.add(new ImageFilling(engine, image));
+        alter(Phase.LOADING, () -> copies.getLast().reserve(wanted.and(held::hasShard)));
       }
     }
   }
@@ -234,7 +238,7 @@ public final class Stage {
    *     anything but rows
    */
   public boolean fill(int budget) {
-    Placing rows = filling;
+    Filling rows = filling;
     Editing changed = editing;
     if (rows != null) {
       alter(Phase.LOADING, () -> filling = rows.advance(budget) ? rows : null);
@@ -244,10 +248,27 @@ public final class Stage {
     return filling != null || editing != null;
   }
 
+  /**
+   * Takes the shards of an image that {@linkplain #nextTask tasks} have copied, and says how many of
+   * its chunks are still out. Sealing it finishes those. Throws as {@link #fill} does.
+   */
+  public int linkCopies() {
+    if (!copies.isEmpty()) {
+      copies.stream().filter(ImageFilling::isCopied).toList().forEach(this::link);
+    }
+    return copies.size();
+  }
+
+  private void link(ImageFilling copy) {
+    alter(Phase.LOADING, () -> copy.link(served, shards, replaced));
+    copies.remove(copy);
+  }
+
   /** Says that the last chunk has come. Every call below does so too. */
   public void seal() {
     if (phase != Phase.SEALED) {
       requireBetweenChunks();
+      List.copyOf(copies).forEach(this::link);
       phase = Phase.SEALED;
       table.publish();
     }
@@ -342,6 +363,11 @@ public final class Stage {
    * there is none for now.
    */
   public @Nullable Runnable nextTask() {
+    for (ImageFilling copy : copies) {
+      if (copy.handOut()) {
+        return copy::copy;
+      }
+    }
     LookaheadQueue rows = queue();
     return rows == null ? null : rows.handOut();
   }
@@ -570,6 +596,8 @@ public final class Stage {
         editing.rows.close();
       }
       edits.discard();
+      copies.forEach(ImageFilling::discard);
+      copies.clear();
       end(shards);
       table.dropStage();
     }

@@ -24,9 +24,14 @@ record Image(byte[] names, List<byte[]> chunks) {
     ImageNames listed = ImageNames.open(names);
     boolean adopted = table.adopt(listed);
     for (byte[] bytes : chunks) {
-      var chunk = new ImageChunk(bytes, new Encoder(0));
+      var chunk = new ImageChunk(bytes);
       stage.startReplacing(adopted ? chunk : table.prepare(chunk.spell(listed)), _ -> true);
       while (stage.fill(7)) {}
+      // The rest are left to the writer.
+      if (bytes.length % 2 == 0 && stage.nextTask() instanceof Runnable copy) {
+        copy.run();
+        stage.linkCopies();
+      }
     }
     stage.switchOver();
     return adopted;

@@ -131,7 +131,7 @@ class ImageTest {
     Image image = Image.of(table, () -> {});
     assertThat(slice.adopt(ImageNames.open(image.names()))).isTrue();
     for (byte[] chunk : image.chunks()) {
-      stage.startReplacing(new ImageChunk(chunk, new Encoder(0)), _ -> true);
+      stage.startReplacing(new ImageChunk(chunk), _ -> true);
       while (stage.fill(100)) {}
     }
 
@@ -154,12 +154,32 @@ class ImageTest {
 
     assertThat(ImageNames.open(image.names()).table.find(name, 0, name.length, hash)).isZero();
     for (byte[] chunk : image.chunks()) {
-      assertThat(new String(new ImageChunk(chunk, new Encoder(0)).bytes, ISO_8859_1))
+      assertThat(new String(new ImageChunk(chunk).bytes, ISO_8859_1))
           .doesNotContain(
               "secret",
               (char) erased.get(0).length() + erased.get(0),
               (char) erased.get(1).length() + erased.get(1));
     }
+  }
+
+  @Test
+  void aStageThatIsDroppedFreesWhatItReservedAndNoTaskWritesThereAfterwards() {
+    load(40);
+    Image image = Image.of(table, () -> {});
+    Table loading = newTable();
+    Stage stage = loading.stage(1, 0);
+    assertThat(loading.adopt(ImageNames.open(image.names()))).isTrue();
+    stage.startReplacing(new ImageChunk(image.chunks().getFirst()), _ -> true);
+    Runnable late = stage.nextTask();
+
+    stage.abandon();
+    Fixtures.settle(loading);
+
+    assertThat(loading.engine().allocator.usedBytes()).isZero();
+    Model other = new Model().apply(KEYS.stream().map(key -> Change.put(key, Map.of("v", "x".repeat(200)))).toList());
+    Fixtures.load(loading, other);
+    late.run();
+    assertShows(loading, other);
   }
 
   @Test

@@ -67,6 +67,10 @@ class Site:
             return json.loads(call((f"http://{self.host_at}:{PORT + 2}" if of_host else self.url) + "/v1/status"))
         return {}
 
+    def is_ready(self) -> bool:
+        time.sleep(0.03)  # Asking more often would take the host's cores.
+        return bool(self.status(True).get("ready"))
+
     def elsewhere(self, words: str) -> str:
         return f"taskset -c {','.join(self.cores[:-4] or self.cores)} {words}"
 
@@ -126,7 +130,7 @@ class Site:
         with ExitStack() as stack:
             stack.enter_context(network.capped({"host": self.mbit} if self.mbit else {}))
             pid = stack.enter_context(self.host("--table default:0/8" if kind == "slice" else ""))
-            seconds = seconds_until(lambda: self.status(True).get("ready") or time.sleep(0.04))
+            seconds = seconds_until(self.is_ready)
             spent, ready = processor_seconds(pid), self.status(True)
             seconds_until(lambda: self.status(True)["verified_position"] >= ready["position"])
         megabytes = ready["bulk_bytes_received"] / 1e6

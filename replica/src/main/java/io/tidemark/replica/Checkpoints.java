@@ -5,6 +5,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Features;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.MalformedException;
@@ -382,21 +383,29 @@ final class Checkpoints implements Keeper {
     expire();
     gap.review(checkpoint.position());
     if (parts.served().logId() != null && due()) {
-      writeImage();
+      write();
     }
   }
 
-  private void writeImage() {
+  private void write() {
+    // Until then the host may go back to release 0.4.1, which reads no image.
+    Catalog catalog = parts.feed().catalog();
+    boolean asImage = catalog != null && catalog.features().contains(Features.RELEASE_5);
     var writer = parts.chunks().write();
     var state = parts.served().capture();
     var written =
         SnapshotWriter.checkpoint(
-            parts.budget().paced(parts.env()), state, table.groups(), writer, schedule.cores());
+            parts.budget().paced(parts.env()),
+            state,
+            table.groups(),
+            asImage,
+            writer,
+            schedule.cores());
     var _ =
         written.thenAcceptAsync(
             image -> parts.served().costs().stored(state.scan().rowBytes(), image.bytes()),
             parts.env().loop());
-    schedule.kept(false);
+    schedule.kept(!asImage);
     keep(
         written.thenApply(image -> List.of(image.manifest())),
         table.position(),

@@ -38,7 +38,6 @@ interface ChunkReader {
         ? (chunk, _, _) -> new ImageChunk(chunk)
         : (chunk, _, rows) ->
             table.plan(
-                table.prepare(
-                    PackedChunk.of(new ImageChunk(chunk).spell(names)), rows, groups));
+                table.prepare(PackedChunk.of(new ImageChunk(chunk).spell(names)), rows, groups));
   }
 }

@@ -249,7 +249,7 @@ final class Served {
     }
     reader.turn().release();
     if (backlog) {
-      costs.replayed(table.position() - from, env.clock().threadNanos() - ranBefore);
+      costs.replayed(applied.size(), env.clock().threadNanos() - ranBefore);
     }
     if (reader.foundInsideBatch(table.position())) {
       block = Block.FORKED;

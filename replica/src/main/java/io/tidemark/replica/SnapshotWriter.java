@@ -68,10 +68,10 @@ public final class SnapshotWriter {
     return new SnapshotWriter(state, Groups.ALL, null, writer, paced, allowance).start();
   }
 
-  /** As {@link #write}, for an image of memory, which stays on its machine. */
+  /** As {@link #write}, for a snapshot that stays on its machine, or an image of memory. */
   static CompletableFuture<Catalog.Transfer> checkpoint(
-      Env env, ExactState state, Groups held, Chunks.Writer writer, double cores) {
-    var image = new ImageWriter(state.scan());
+      Env env, ExactState state, Groups held, boolean asImage, Chunks.Writer writer, double cores) {
+    ImageWriter image = asImage ? new ImageWriter(state.scan()) : null;
     return new SnapshotWriter(
             state, held, image, writer, new Pacer(env, cores).paced(env), _ -> true)
         .start();

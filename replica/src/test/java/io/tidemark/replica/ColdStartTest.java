@@ -8,6 +8,7 @@ import io.tidemark.core.Catalog.Rollout;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.Change;
+import io.tidemark.core.Features;
 import io.tidemark.simkit.Simulation;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -109,6 +110,28 @@ class ColdStartTest {
     host.launch();
 
     assertServes(1, 1);
+  }
+
+  @ParameterizedTest(name = "release-5 is enabled: {0}")
+  @ValueSource(booleans = {false, true})
+  void itsCheckpointIsAnImageOnlyOnceNoEarlierReleaseCanComeBack(boolean enabled) {
+    versions.features = enabled ? Features.supported() : Features.BASELINE;
+    host.start();
+    versions.publish();
+    versions.feed.onDisk = true;
+    host.assertLevel();
+    sim.runFor(ofSeconds(30));
+    sim.runUntil(host.replica.close()::isDone, ofSeconds(5));
+
+    host.launch();
+    sim.runUntil(
+        () ->
+            host.replica.planner().staging() != null
+                && host.replica.planner().staging().chunksStaged() > 0,
+        ofSeconds(5));
+
+    assertThat(host.replica.planner().staging().download().isImage(0)).isEqualTo(enabled);
+    assertServes(2, 0);
   }
 
   @ParameterizedTest(name = "from its own disk: {0}")

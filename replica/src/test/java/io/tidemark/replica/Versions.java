@@ -14,6 +14,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Features;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Point;
@@ -44,6 +45,7 @@ import java.util.stream.Stream;
 /** Stands in for the origins: versions as plain maps that follow one log, stored as chains. */
 final class Versions {
   final WholeLog feed = new WholeLog();
+  List<String> features = Features.supported();
   final Env env;
   final Chunks chunks;
   private final RandomGenerator random;
@@ -165,14 +167,15 @@ final class Versions {
     published.put(version.number(), version);
     feed.catalog =
         new Catalog(
-            WholeLog.ID,
-            feed.catalog.revision() + 1,
-            List.of(),
-            List.of(version),
-            version.number(),
-            null,
-            0,
-            0);
+                WholeLog.ID,
+                feed.catalog.revision() + 1,
+                List.of(),
+                List.of(version),
+                version.number(),
+                null,
+                0,
+                0)
+            .withFeatures(features);
     agree();
     return version;
   }

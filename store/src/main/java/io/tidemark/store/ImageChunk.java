@@ -1,7 +1,5 @@
 package io.tidemark.store;
 
-import java.util.BitSet;
-
 import io.tidemark.core.Compression;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
@@ -13,6 +11,7 @@ import io.tidemark.core.RowLayout;
 import io.tidemark.core.RowUnpacker;
 import io.tidemark.core.Shards;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -34,7 +33,15 @@ public final class ImageChunk implements Prepared {
    * @param paged which of those are in pages
    * @param smallRows how many of those a bucket could take
    */
-  record Part(Totals totals, int[] buckets, int bucketsAt, int[] offsets, int[] lengths, BitSet paged, int smallRows, int end) {}
+  record Part(
+      Totals totals,
+      int[] buckets,
+      int bucketsAt,
+      int[] offsets,
+      int[] lengths,
+      BitSet paged,
+      int smallRows,
+      int end) {}
 
   final int firstShard;
   final int endShard;
@@ -80,7 +87,8 @@ public final class ImageChunk implements Prepared {
       lengths[row] = rows.count();
       offsets[row] = rows.skip(lengths[row]);
       int tags = RowLayout.tagsOffset(bytes, offsets[row], lengths[row]);
-      Decoder.require(offsets[row] - from == RowLayout.prefixBytes(lengths[row]), "a length is padded");
+      Decoder.require(
+          offsets[row] - from == RowLayout.prefixBytes(lengths[row]), "a length is padded");
       paged.set(row, tags < rows.offset() && bytes[tags] == RowLayout.PAGED);
       small += lengths[row] <= Buckets.MAX_ROW_BYTES ? 1 : 0;
     }

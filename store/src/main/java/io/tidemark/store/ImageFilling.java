@@ -10,8 +10,8 @@ import java.util.function.IntPredicate;
 
 /**
  * Puts an {@link ImageChunk} into a stage's shards. The writer only {@linkplain #reserve allocates}
- * the blocks, and later {@linkplain #link links} each shard's index. In between any thread {@linkplain
- * #copy fills} them, as nothing else leads to them yet.
+ * the blocks, and later {@linkplain #link links} each shard's index. In between any thread
+ * {@linkplain #copy fills} them, as nothing else leads to them yet.
  */
 final class ImageFilling {
   /**
@@ -145,7 +145,8 @@ final class ImageFilling {
   private void placePages(Shard shard, int offset, int length) {
     long keyHash = keyHash(shard.number, offset, length);
     engine.requireRoomToStage(length);
-    engine.shards.link(shard, 0, engine.shards.newImage(keyHash, 0, true, chunk.bytes, offset, length, 0));
+    engine.shards.link(
+        shard, 0, engine.shards.newImage(keyHash, 0, true, chunk.bytes, offset, length, 0));
   }
 
   /** Gives up what it has not linked, once no thread is filling that. */

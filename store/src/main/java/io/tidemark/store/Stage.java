@@ -64,7 +64,6 @@ public final class Stage {
   /** An image's chunks that have their memory, and have yet to be linked. */
   private final List<ImageFilling> copies = new ArrayList<>();
 
-
   /** What a {@link Replay} has done to the digests. */
   private GroupDigests.Sums replayedSums = new GroupDigests.Sums();
 
@@ -249,8 +248,8 @@ public final class Stage {
   }
 
   /**
-   * Takes the shards of an image that {@linkplain #nextTask tasks} have copied, and says how many of
-   * its chunks are still out. Sealing it finishes those. Throws as {@link #fill} does.
+   * Takes the shards of an image that {@linkplain #nextTask tasks} have copied, and says how many
+   * of its chunks are still out. Sealing it finishes those. Throws as {@link #fill} does.
    */
   public int linkCopies() {
     if (!copies.isEmpty()) {

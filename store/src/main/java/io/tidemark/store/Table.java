@@ -156,7 +156,8 @@ public final class Table implements AutoCloseable {
 
   /**
    * Gives the table an image's names under their ids, so that its stage can take that image's
-   * chunks as they are. Returns false if they must be spelled out, as it has given those ids to other names, or has rows that the stage could share.
+   * chunks as they are. Returns false if they must be spelled out, as it has given those ids to
+   * other names, or has rows that the stage could share.
    */
   public boolean adopt(ImageNames names) {
     return rows() == 0 && engine.dictionary.adopt(names.table);

@@ -1,6 +1,5 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.UnpackedChunk;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.NameTable;
@@ -107,7 +106,10 @@ class ImageTest {
     Image image = Image.of(table, () -> {});
     Table emptied = otherIds ? newTable() : table;
     if (otherIds) {
-      Fixtures.load(emptied, new Model().apply(KEYS.stream().map(key -> Change.put(key, Map.of("other", "12345"))).toList()));
+      Fixtures.load(
+          emptied,
+          new Model()
+              .apply(KEYS.stream().map(key -> Change.put(key, Map.of("other", "12345"))).toList()));
     }
     Stage nothing = emptied.stage(1, emptied.position());
     nothing.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
@@ -176,7 +178,10 @@ class ImageTest {
     Fixtures.settle(loading);
 
     assertThat(loading.engine().allocator.usedBytes()).isZero();
-    Model other = new Model().apply(KEYS.stream().map(key -> Change.put(key, Map.of("v", "x".repeat(200)))).toList());
+    Model other =
+        new Model()
+            .apply(
+                KEYS.stream().map(key -> Change.put(key, Map.of("v", "x".repeat(200)))).toList());
     Fixtures.load(loading, other);
     late.run();
     assertShows(loading, other);

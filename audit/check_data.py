@@ -28,6 +28,16 @@ def saved_once(history: History) -> Iterator[str]:
             yield f"the head is {end['position']}, but the saved writes end at {len(history.log)}"
 
 
+def right_writers(history: History) -> Iterator[str]:
+    """The Java `Writer` has a generated id, which names nobody. Nor does a write from before an upgrade's end."""
+    upgrades = history.events["run"][0]["scenario"].startswith("upgrade")
+    for log in history.events["log"]:
+        senders = history.senders[log["after"] : log["through"]]
+        for position, (sender, named) in enumerate(zip(senders, log["writers"]), log["after"] + 1):
+            if named != (sender if sender in NAMED + SOURCES else None) and not (upgrades and named is None):
+                yield f"{sender} sent change {position}, but the log names {named}: {brief(log)}"
+
+
 def right_answers(history: History) -> Iterator[str]:
     for answer in history.events["answer"]:
         expected = None if history.writes[answer["id"]]["valid"] else "not_a_number"

@@ -16,7 +16,7 @@ CHECKS: list[Check] = [
     *(data.saved_once, data.right_answers, data.in_order, data.whole_states, data.never_back, data.heard_once),
     *(data.published_once, time.honest_staleness, time.honest_readiness, time.stays_counted, time.goes_on),
     *(time.wait_reaches_all, time.no_reloads, time.recovers, time.honest_feed_lag, time.serves_cut_off),
-    *(time.honest_old_version, data.exact_backups, data.keeps_stored),
+    *(time.honest_old_version, data.exact_backups, data.keeps_stored, data.right_writers),
     *stories.CHECKS,
     *cluster.CHECKS,
 ]
@@ -85,6 +85,8 @@ def plants(events: Events) -> Iterator[tuple[str, Check, Events]]:
     yield "two writes at one position", data.saved_once, alter(ack, first=ack["first"] - 1, last=ack["last"] - 1)
     yield "a lost last write", data.saved_once, alter(end, position=end["position"] - 2)
     yield "another log at one origin", data.saved_once, alter(log, digest=log["digest"] + 1)
+    yield "another's name on a change", data.right_writers, alter(log, writers=["http-1"] * len(log["writers"]))
+    yield "a log with no names", data.right_writers, alter(log, writers=[None] * len(log["writers"]))
     yield "a reused number accepted", data.right_answers, alter(pick("probe", expected="reused_number"), error=None)
     yield "an invalid write saved", data.right_answers, alter(write, valid=False)
     yield "a call with no answer", data.right_answers, alter(ack)

@@ -19,6 +19,7 @@ class History:
         for write_id, first in [(ack["id"], ack["first"]) for ack in self.acks] + marks:
             self.firsts.setdefault(write_id, set()).add(first)
         self.log: list[Change] = []
+        self.senders: list[str] = []
         self.ends = {0}
         self.broken: str | None = None
         for first, write_id in sorted((min(firsts), write_id) for write_id, firsts in self.firsts.items()):
@@ -26,6 +27,7 @@ class History:
                 self.broken = f"write {write_id} is at {first}, but the writes before it end at {len(self.log)}"
                 break
             self.log += self.writes[write_id]["changes"]
+            self.senders += [self.writes[write_id]["writer"]] * len(self.writes[write_id]["changes"])
             self.ends.add(len(self.log))
 
         # saved_by[p] is the first time at which any client knew that position p, or a later one, was saved.
@@ -77,6 +79,5 @@ class History:
 
 
 def brief(event: Event) -> str:
-    return str(
-        {name: value for name, value in event.items() if name not in ("rows", "changes", "marks", "keys", "table")}
-    )
+    bulky = ("rows", "changes", "marks", "writers", "keys", "table")
+    return str({name: value for name, value in event.items() if name not in bulky})

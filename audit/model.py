@@ -78,5 +78,6 @@ def row_hash(key: str, tags: Tags | None) -> int:
 
 
 def log_hash(changes: Iterable[Change]) -> int:
-    """Of what the writers sent. The origins add each change's position and time."""
-    return text_hash(json.dumps([{**change, "position": 0, "time": 0} for change in changes], sort_keys=True))
+    """Of what the writers sent. The origins add each change's position, time and writer."""
+    added = {"position": 0, "time": 0, "writer": None}
+    return text_hash(json.dumps([{**change, **added} for change in changes], sort_keys=True))

@@ -115,7 +115,8 @@ class Reader:
         if status != 200:
             return None
         marks = [(change["tags"]["id"], change["position"]) for change in changes if change["key"] == MARK]
-        self.end("log", began, after=after, through=through, digest=log_hash(changes), marks=marks)
+        writers = [change.get("writer") for change in changes]
+        self.end("log", began, after=after, through=through, digest=log_hash(changes), marks=marks, writers=writers)
         return changes
 
     def recent_log(self, length: int = 300) -> bool:

@@ -165,6 +165,8 @@ class AdmissionStoriesTest {
       withExceptions = AssertionError.class)
   void soIsRotOnAVersionWhoseSnapshotTheOriginsHaveDropped() {
     stayOnARetiredVersionWithAFullDisk();
+    // Or the room of the log that it lets go would be enough for a checkpoint.
+    host().host.disk().capacity(0);
     for (long version = 4; version <= 7; version++) {
       fleet.isolate(List.of(host()));
       bad.add(version);

@@ -110,11 +110,18 @@ class RollbackSwitchStoriesTest {
     fleet.pipeline().withoutDeltas = true;
     fleet.refresh(1, true);
     sim.runUntil(() -> host.health().version() == 3, ofSeconds(60));
-    List<String> files = List.copyOf(host.host.disk().copy().keySet());
+    List<String> files = files();
 
     sim.runFor(ofSeconds(1));
 
-    assertThat(files).isNotEmpty().isSubsetOf(host.host.disk().copy().keySet());
+    assertThat(files).isNotEmpty().isSubsetOf(files());
+  }
+
+  /** A file of the log goes by where it starts, as it is renamed when it is closed. */
+  private List<String> files() {
+    return host.host.disk().copy().keySet().stream()
+        .map(file -> file.replaceFirst("_(open|\\d+)\\.log$", ""))
+        .toList();
   }
 
   private void assertRebuildsWithNoSource(long version) {

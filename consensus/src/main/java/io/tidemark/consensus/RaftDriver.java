@@ -150,6 +150,13 @@ public final class RaftDriver {
     return running == null ? null : running.propose(entry);
   }
 
+  /** See {@link Raft#tellAtOnce}. */
+  public void tellAtOnce() {
+    if (running != null) {
+      running.tellAtOnce();
+    }
+  }
+
   /** See {@link Raft#distance}. */
   public long distanceNanos(String peer) {
     return running == null ? 0 : running.distanceNanos(peer);

@@ -186,6 +186,10 @@ final class Running implements Output, Links.Inbox {
     return id;
   }
 
+  void tellAtOnce() {
+    raft.tellAtOnce();
+  }
+
   long distanceNanos(String peer) {
     return raft.distance(peer);
   }

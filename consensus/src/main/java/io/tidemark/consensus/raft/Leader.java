@@ -33,6 +33,7 @@ final class Leader implements Role {
   private @Nullable Progress heir;
   private Predicate<String> heirs = _ -> false;
   private boolean heirTold;
+  private long awaited = -1;
   private long handOverAt = Time.LONG_AGO;
 
   Leader(Self self, FailureDetector health) {
@@ -117,6 +118,10 @@ final class Leader implements Role {
     return log.last();
   }
 
+  void tellAtOnce() {
+    awaited = log.lastIndex();
+  }
+
   void onNewRound() {
     followers.values().forEach(Progress::onNewRound);
   }
@@ -130,7 +135,7 @@ final class Leader implements Role {
         && heir == null) {
       append(self.members().settled());
     }
-    followers.values().forEach(Progress::flush);
+    followers.values().forEach(follower -> follower.flush(awaited));
     if (heir != null && !heirTold && heir.hasSentAll()) {
       heirTold = true;
       self.send(heir.peer, new TakeOver(self.term(), log.last()));

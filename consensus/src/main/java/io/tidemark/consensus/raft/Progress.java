@@ -130,7 +130,8 @@ final class Progress {
     }
   }
 
-  void flush() {
+  /** A follower may be waiting to apply the entry at {@code awaited}. */
+  void flush(long awaited) {
     if (sent.index() < log.base().index() && settled() >= sent.index()) {
       sendSnapshot();
     }
@@ -145,7 +146,7 @@ final class Progress {
     }
     // If no append comes after all, the flush of the next tick tells.
     if (toldCommit < Math.min(self.commit(), sent.index())
-        && !(denseAppends == DENSE_APPENDS && isSoonAfterAppend())) {
+        && (toldCommit < awaited || denseAppends < DENSE_APPENDS || !isSoonAfterAppend())) {
       toldCommit = self.commit();
       self.send(peer, new Commit(self.term(), toldCommit));
     }

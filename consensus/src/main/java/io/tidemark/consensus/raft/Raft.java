@@ -343,6 +343,16 @@ public final class Raft {
   }
 
   /**
+   * Has followers hear at once when the last entry is committed. In a dense run of entries they
+   * otherwise hear with the next, or at the next tick.
+   */
+  public void tellAtOnce() {
+    if (role instanceof Leader leader) {
+      leader.tellAtOnce();
+    }
+  }
+
+  /**
    * Begins one change to the members of the {@link #status}. It ends by itself, under any leader.
    * Returns false, with nothing done, unless this member is leading, no other change has begun
    * since, and a new voter has nearly all of the log.

@@ -34,6 +34,29 @@ class ReplicationScriptsTest {
     return new Ack(leader.raft.term(), leader.raft.self().round(), synced, synced);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDenseRunsLastCommitIsToldAtTheNextTickUnlessAFollowerAwaitsIt(boolean awaited) {
+    var s = new Script(3);
+    s.wires.delayMicros = 100;
+    s.sites.forEach(site -> site.syncMicros = 100);
+    int[] told = {0};
+    EntryId last = null;
+    for (int entry = 0; entry < 40; entry++) {
+      if (entry == 20) {
+        s.wires.drop((_, _, message) -> message instanceof Message.Commit && ++told[0] < 0);
+      }
+      last = s.propose(s.a);
+      if (awaited) {
+        s.a.raft.tellAtOnce();
+      }
+      s.pass(1);
+    }
+    assertThat(told[0]).isEqualTo(awaited ? 2 * 20 : 0);
+    s.pass(14);
+    assertThat(s.b.raft.self().commit()).isEqualTo(last.index());
+  }
+
   @Test
   void onlyTheLeaderTakesEntriesAndOnlyAMajorityCommitsThem() {
     var s = new Script(5);

@@ -457,6 +457,11 @@ final class Replication implements Machine {
     }
 
     @Override
+    public void tellAtOnce() {
+      raft.tellAtOnce();
+    }
+
+    @Override
     public @Nullable UUID offer() {
       TableSlot slot = slots.get(table);
       if (slot != null && slot.logId() != null) {

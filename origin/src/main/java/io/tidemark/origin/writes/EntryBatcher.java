@@ -68,6 +68,9 @@ public final class EntryBatcher {
     /** Returns null, with nothing added, if it cannot take the entry now. */
     @Nullable EntryId append(byte[] entry);
 
+    /** See {@link io.tidemark.consensus.raft.Raft#tellAtOnce}. */
+    default void tellAtOnce() {}
+
     /** The log id, until an entry has given the ledger one. */
     @Nullable UUID offer();
 
@@ -281,6 +284,10 @@ public final class EntryBatcher {
     if (id == null) {
       answer(entry.batch, log.isLeader() ? Router.BUSY : NOT_LEADER);
       return false;
+    }
+    // Only a write is answered without waiting for its caller's origin to apply it.
+    if (!entry.batch.stream().allMatch(each -> each.proposal instanceof Proposal.Save)) {
+      log.tellAtOnce();
     }
     flights.add(new Flight(id, piece.length, last ? entry.batch : List.of()));
     flightBytes += piece.length;

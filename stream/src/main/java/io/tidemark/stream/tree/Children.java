@@ -1,5 +1,7 @@
 package io.tidemark.stream.tree;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * it polls or asks.
  */
 public final class Children {
+  private static final Logger LOG = LoggerFactory.getLogger(Children.class);
   private static final int MAX_CONNECTIONS = 10_000;
 
   /** With as many on the shared plane, they leave a node's port room for all that it serves. */
@@ -190,6 +193,10 @@ public final class Children {
   }
 
   void onPace(Child child) {
+    if (child.node != null && child.askedMillis > 0 && lanes.isSoonerThanAll(child.askedMillis)) {
+      // The origins then save in smaller batches, which every host pays for.
+      LOG.info("{} asks for frames every {} ms", child.node.name(), child.askedMillis);
+    }
     if (child.lane != null) {
       lanes.remove(child);
       lanes.add(child);

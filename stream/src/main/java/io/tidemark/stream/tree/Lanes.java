@@ -106,6 +106,10 @@ final class Lanes {
     return askedMillis;
   }
 
+  boolean isSoonerThanAll(int millis) {
+    return millis < (askedMillis > 0 ? askedMillis : usual.leastMillis());
+  }
+
   private void count(Child child, Lane its, int more) {
     if (child.isRelay()) {
       relays += more;

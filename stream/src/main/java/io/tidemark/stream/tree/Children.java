@@ -1,7 +1,5 @@
 package io.tidemark.stream.tree;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -22,6 +20,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves the live stream to children. Each has only a cursor into the shared window, so a slow one

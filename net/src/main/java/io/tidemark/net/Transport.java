@@ -198,6 +198,11 @@ public final class Transport implements AutoCloseable {
           }
 
           @Override
+          public int openFileLimit() {
+            return OpenFileLimit.VALUE;
+          }
+
+          @Override
           public void belongTo(UUID logId) {
             membership.join(logId);
           }

@@ -61,6 +61,11 @@ final class GuardedNetwork implements Network {
   }
 
   @Override
+  public int openFileLimit() {
+    return node.network().openFileLimit();
+  }
+
+  @Override
   public void belongTo(UUID logId) {
     node.network().belongTo(logId);
   }

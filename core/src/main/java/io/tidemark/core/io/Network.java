@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Connections between nodes. Used from its loop, where all callbacks run, never inside a call. */
 public interface Network {
+  /** How many files and sockets this process may have open. */
+  default int openFileLimit() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Starts to connect. Frames sent meanwhile wait; a failure arrives as {@code onClose}. */
   Link connect(String address, Plane plane, Link.Receiver receiver);
 

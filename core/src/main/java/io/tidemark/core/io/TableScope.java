@@ -324,6 +324,11 @@ public final class TableScope {
     }
 
     @Override
+    public int openFileLimit() {
+      return node.openFileLimit();
+    }
+
+    @Override
     public void belongTo(UUID id) {
       join(id);
     }

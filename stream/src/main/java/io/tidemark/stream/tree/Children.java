@@ -35,6 +35,9 @@ public final class Children {
   /** With as many on the shared plane, they leave a node's port room for all that it serves. */
   private static final int MAX_LIFELINES = 4_000;
 
+  /** On both planes together, they take at most a quarter of the process's files. */
+  private static final int FILES_A_LIFELINE = 8;
+
   /** For frames that are made for one child alone: in all queues together, and in each. */
   private static final long ROOM_BYTES = 48 << 20;
 
@@ -101,13 +104,14 @@ public final class Children {
 
   /** Starts to take children. */
   public void listen() {
+    int lifelines = Math.min(MAX_LIFELINES, env.network().openFileLimit() / FILES_A_LIFELINE);
     env.network()
         .listen(
             Plane.STREAM,
             accepted -> {
               var child = new Child(env.clock(), accepted, this);
               all.add(child);
-              if (all.size() - greeted > MAX_LIFELINES) {
+              if (all.size() - greeted > lifelines) {
                 env.loop().schedule(RETRY_LATER, () -> dropUnlessGreeted(child));
               }
               return child;

@@ -18,10 +18,10 @@ class SubscriberBuilderTest {
   void aFrameIntervalMustBeInRangeAndForATableThatIsHeld() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Subscriber.builder().frameInterval(Duration.ofNanos(999_999)))
-        .withMessageContaining("from 1ms to 50ms");
+        .withMessageContaining("from 1ms to 100ms");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Subscriber.builder().frameInterval("spend", Duration.ofSeconds(5)))
-        .withMessageContaining("from 1ms to 50ms");
+        .withMessageContaining("from 1ms to 100ms");
     assertThatIllegalArgumentException()
         .isThrownBy(() ->
             Subscriber.builder()

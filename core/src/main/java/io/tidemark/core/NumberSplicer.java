@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import java.util.Collection;
 import java.util.Arrays;
 import java.util.List;
 
@@ -11,7 +12,7 @@ import java.util.List;
  */
 final class NumberSplicer {
   /** Touched tags are found by a plain search. */
-  private static final int MAX_TAGS = 24;
+  private static final int MAX_TAGS = 96;
 
   /** In place of a number: the row has no such tag. Its scale is one that no number has. */
   private static final long ABSENT = Long.MAX_VALUE;
@@ -39,6 +40,7 @@ final class NumberSplicer {
   private final byte[] printed = new byte[Deadlines.BYTES + 1 + Numerals.ROOM_BYTES];
   private int count;
   private int grownBytes;
+  private boolean workedOut;
 
   NumberSplicer() {
     Arrays.setAll(touched, _ -> new Touched());
@@ -49,12 +51,14 @@ final class NumberSplicer {
       byte[] row, int from, int end, List<Change> changes, NameTable names, Encoder out) {
     patch.open(row, from, end, old, MAX_TAGS);
     count = 0;
+    workedOut = false;
     for (int i = 0; i < changes.size(); i++) {
       if (!take(changes.get(i), names)) {
         return false;
       }
     }
     order(names);
+    workedOut = true;
     grownBytes = 0;
     for (int i = 0; i < count; i++) {
       Touched next = touched[i];
@@ -67,6 +71,24 @@ final class NumberSplicer {
     }
     int canonicalBytes = RowLayout.canonicalBytes(RowLayout.word(row, from)) + grownBytes;
     return canonicalBytes <= RowLayout.MAX_BYTES && patch.write(canonicalBytes, out);
+  }
+
+  /** Whether the last splice found each tag's new value, though they may not fit the row. */
+  boolean hasWorkedOut() {
+    return workedOut;
+  }
+
+  /** Gives the names of the tags that it has worked out, and spells those that are left. */
+  void spellOutcome(NameTable names, Collection<byte[]> touchedNames, Encoder tags) {
+    for (int i = 0; i < count; i++) {
+      int start = names.start(touched[i].id);
+      byte[] name = Arrays.copyOfRange(names.text, start, start + touched[i].nameLength);
+      touchedNames.add(name);
+      if (touched[i].after != ABSENT) {
+        byte[] to = tags.bytes(name).reserve(printed.length);
+        tags.length(TimedNumbers.print(touched[i].after, to, tags.length()));
+      }
+    }
   }
 
   private boolean take(Change change, NameTable names) {

@@ -74,26 +74,38 @@ public final class RowSplicer {
     if (onlyNumbers) {
       return true;
     }
-    if (!collectNames(changes)) {
+    // A hot row's counter outgrows its column in every long replay, so no change is applied twice.
+    boolean workedOut = !escapes && numbers.hasWorkedOut();
+    touched.clear();
+    if (workedOut) {
+      numbers.spellOutcome(names, touched, after.length(0));
+    } else if (!collectNames(changes)) {
       return false;
     }
     unpacker.outline(row, from, end, names, oldText.length(0), old);
     extract(names);
-    var draft = new RowDraft(before.array(), 0, before.length(), true);
-    for (Change change : changes) {
-      anomalies += draft.apply(change, null) == Outcome.APPLIED ? 0 : 1;
-      if (RowLayout.canonicalBytes(header) - before.length() + draft.tagsBytes()
-          > RowLayout.MAX_BYTES) {
-        return false;
-      }
+    int roomBytes = RowLayout.MAX_BYTES - RowLayout.canonicalBytes(header) + before.length();
+    if (workedOut ? after.length() > roomBytes : !apply(changes, roomBytes)) {
+      return false;
     }
-    draft.writeTo(after.length(0));
     merge(ids);
     return packer.packOutline(next, RowLayout.canonicalBytes(header) + grownBytes(), out);
   }
 
+  /** Spells out what becomes of the touched tags, unless they outgrow this room on the way. */
+  private boolean apply(List<Change> changes, int roomBytes) {
+    var draft = new RowDraft(before.array(), 0, before.length(), true);
+    for (Change change : changes) {
+      anomalies += draft.apply(change, null) == Outcome.APPLIED ? 0 : 1;
+      if (draft.tagsBytes() > roomBytes) {
+        return false;
+      }
+    }
+    draft.writeTo(after.length(0));
+    return true;
+  }
+
   private boolean collectNames(List<Change> changes) {
-    touched.clear();
     for (Change change : changes) {
       if (change.op().replaces()) {
         return false;

@@ -59,6 +59,15 @@ class RowSplicerTest {
     assertThat(patched).isBetween(1000, spliced - 1000);
   }
 
+  @Test
+  void alsoForAsManyChangesAsAHotRowHasInAReplay() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 600) / 4; seed++) {
+      var story = new Story(seed);
+      story.mostChanges = 60;
+      story.run();
+    }
+  }
+
   private static final class Story implements RowPacker.Ids {
     private final int seed;
     private final SplittableRandom random;
@@ -70,6 +79,7 @@ class RowSplicerTest {
     private final String prefix;
     private NameTable names = new NameTable(1, 64);
     private int lastId;
+    int mostChanges = 5;
     int spliced;
     int patched;
 
@@ -107,7 +117,7 @@ class RowSplicerTest {
         int length = editor.length();
         var changes = new ArrayList<Change>();
         int anomalies = 0;
-        for (int i = pick(1, 1, 2, 5); i > 0; i--) {
+        for (int i = pick(1, 1, 2, mostChanges); i > 0; i--) {
           changes.add(change());
           anomalies += editor.apply(changes.getLast()) == RowEditor.Outcome.APPLIED ? 0 : 1;
         }

@@ -10,7 +10,7 @@ final class StepHelpers implements AutoCloseable {
   static final int LEAST_ROWS = 400;
 
   /** With more, they would only wait for the writer. */
-  private static final int MOST = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3);
+  private static final int MOST = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 0, 3);
 
   private final Engine engine;
   private final Executor workers;
@@ -32,7 +32,7 @@ final class StepHelpers implements AutoCloseable {
   static @Nullable StepHelpers start(
       Engine engine, List<RowChanges> rows, Shard[] served, Shard[] staged) {
     Executor workers = engine.helper;
-    if (workers == null || rows.size() < LEAST_ROWS) {
+    if (workers == null || MOST == 0 || rows.size() < LEAST_ROWS) {
       return null;
     }
     var lookahead = new Lookahead(engine, (tools, share) -> workOut(tools, share, served, staged));

@@ -7,7 +7,8 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * How many cores background work may use now. The share grows while the host has cores to spare,
- * and shrinks when that work has to wait for one, or changes wait to be applied. Safe on any
+ * and shrinks when that work has to wait for one, or changes wait to be applied. It stays above
+ * twice what the stream itself takes, or a stage could never gain on a busy table. Safe on any
  * thread.
  */
 final class CoreShare {
@@ -29,6 +30,7 @@ final class CoreShare {
   private long ranNanos;
   private long waitedNanos;
   private boolean streamLate;
+  private long streamNanos;
 
   CoreShare(double least, double most) {
     this.least = least;
@@ -78,12 +80,19 @@ final class CoreShare {
       // the least share each would be paid for with seconds of sleep.
       double next =
           crowded ? 0.6 * from : from + Math.max(from, (double) ranNanos / PERIOD_NANOS) / 2;
-      cores = Math.clamp(next, least, most);
+      double stream = (double) streamNanos / Math.max(PERIOD_NANOS, nowNanos - sinceNanos);
+      cores = Math.clamp(Math.max(next, Math.min(1, 2 * stream)), least, most);
+      streamNanos = 0;
       sinceNanos = nowNanos;
       ranNanos = 0;
       waitedNanos = 0;
       streamLate = false;
     }
+  }
+
+  /** The loop has spent so long on applying changes, while a stage must gain on them. */
+  synchronized void streamTook(long nanos) {
+    streamNanos += nanos;
   }
 
   synchronized void streamIsLate() {

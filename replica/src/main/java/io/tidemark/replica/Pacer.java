@@ -71,6 +71,10 @@ final class Pacer {
     }
   }
 
+  void streamTook(long nanos) {
+    share.streamTook(nanos);
+  }
+
   void streamIsLate() {
     share.streamIsLate();
   }

@@ -27,6 +27,16 @@ class CoreShareTest {
   }
 
   @Test
+  void aStageBesideABusyStreamKeepsTwiceWhatThatTakesHoweverItWaits() {
+    for (int period = 1; period <= 10; period++) {
+      share.streamTook(20 * MS);
+      share.streamIsLate();
+      share.note(period * 50 * MS, 10 * MS, 30 * MS);
+    }
+    assertThat(share.cores()).isEqualTo(0.8);
+  }
+
+  @Test
   void atTheLeastShareASecondTaskWaitsForTheFirst() throws InterruptedException {
     var ran = new AtomicBoolean();
     var second = new Thread(() -> share.runInTurn(() -> ran.set(true)));

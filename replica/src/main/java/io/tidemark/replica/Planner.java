@@ -227,7 +227,7 @@ final class Planner {
       return true;
     }
     // Its turn may never come, and no disk may keep a table that is older than the origins' log.
-    if (!current.released()
+    if ((!current.released() || drain.isWaiting())
         && needsChunks(current)
         && step.transfer().position() < catalog.logAfter()) {
       return false;
@@ -359,7 +359,7 @@ final class Planner {
       return Health.NONE;
     }
     boolean done = current.begun() ? current.level() != null : current.download().progress() == 1;
-    return done && !current.released() ? Health.NONE : current.step().transfer().position();
+    return (done && !current.released()) || drain.isWaiting() ? Health.NONE : current.step().transfer().position();
   }
 
   /** Whether lack of memory keeps the table where it is, and nothing is being tried about that. */

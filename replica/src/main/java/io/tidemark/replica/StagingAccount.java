@@ -1,8 +1,9 @@
 package io.tidemark.replica;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the tables of one host share for their background work: the processor time that it has
@@ -18,9 +19,9 @@ public final class StagingAccount {
 
   final AtomicLong paidUpAtNanos = new AtomicLong();
   private final int tables;
-  private @Nullable Object holder;
-  private long heldBytes;
-  private long heldUntilNanos;
+  private final Map<Object, Turn> turns = new HashMap<>();
+
+  private record Turn(long bytes, long renewedNanos) {}
 
   public StagingAccount(int tables) {
     this.tables = tables;
@@ -32,20 +33,20 @@ public final class StagingAccount {
 
   /** Whether a stage of this size may start, in a table that has so much memory left. */
   synchronized boolean takeTurn(Object stage, long bytes, long leftBytes, long nowNanos) {
-    if (holder == null || holder.equals(stage) || nowNanos > heldUntilNanos) {
-      holder = stage;
-      heldBytes = bytes;
-      renewTurn(stage, nowNanos);
-      return true;
+    turns.remove(stage);
+    turns.values().removeIf(turn -> nowNanos - turn.renewedNanos > TURN_NANOS);
+    long othersBytes = turns.values().stream().mapToLong(Turn::bytes).sum();
+    if (turns.isEmpty() || bytes + othersBytes <= leftBytes || bytes * MUCH_LARGER <= othersBytes) {
+      turns.put(stage, new Turn(bytes, nowNanos));
     }
-    return bytes + heldBytes <= leftBytes || bytes * MUCH_LARGER <= heldBytes;
+    return turns.containsKey(stage);
   }
 
   synchronized void renewTurn(Object stage, long nowNanos) {
-    heldUntilNanos = stage.equals(holder) ? nowNanos + TURN_NANOS : heldUntilNanos;
+    turns.computeIfPresent(stage, (_, turn) -> new Turn(turn.bytes, nowNanos));
   }
 
   synchronized void endTurn(Object stage) {
-    holder = stage.equals(holder) ? null : holder;
+    turns.remove(stage);
   }
 }

@@ -14,8 +14,10 @@ class StagingAccountTest {
 
     assertThat(account.takeTurn("second", 900, 1100, 0)).isFalse();
     assertThat(account.takeTurn("second", 900, 1900, 0)).isTrue();
+    assertThat(account.takeTurn("third", 900, 1900, 0)).isFalse();
     assertThat(account.takeTurn("small", 100, 150, 0)).isTrue();
 
+    account.endTurn("small");
     account.endTurn("second");
     assertThat(account.takeTurn("second", 900, 1100, 0)).isFalse();
     account.endTurn("first");

@@ -122,6 +122,22 @@ class DrainStoriesTest {
     assertThat(canary.subscription().bulk().bytesReceived() - received).isLessThan(10_000);
   }
 
+  @Test
+  void aHostThatWaitsOutAPauseDoesNotHoldTheOriginsLog() {
+    startWithRoomForOne(hosts);
+    long version = rewrite();
+    until(() -> hosts.stream().filter(host -> isAt(Step.ASKING, host)).count() > 1);
+    fleet.command(new Command.Steer(version, true));
+    until(() -> fleet.control().releases().wave().paused() && fleet.catalog().permits().isEmpty());
+    SimSubscriber waiting =
+        hosts.stream().filter(host -> isAt(Step.ASKING, host)).findFirst().orElseThrow();
+    sim.runFor(ofSeconds(2));
+    assertThat(waiting.health().loadingAt()).isEqualTo(Health.NONE);
+
+    fleet.command(new Command.Steer(version, false));
+    untilAllServe(version);
+  }
+
   private void strike(Fault fault, SimSubscriber host) {
     Member victim = fault.name().startsWith("HOST") ? host : leader();
     switch (fault) {

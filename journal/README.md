@@ -150,7 +150,9 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [A takeover is final](takeover-is-final.md) | The leader declines copies after a takeover, with no feature |
 | [Recovery refuses](recovery-refuses.md) | Why `restore` needs `--erasures`, and `adopt` needs `--give-up` |
 | [The oldest release](oldest-release.md) | Older nodes shut themselves out, and a new cluster has every feature before it is ready |
-| [One state for a table](table-state.md) | A host's table has eight states, with their transitions listed |
+| [One state for a table](table-state.md) | A host's table has nine states, with their transitions listed |
+| [A rewrite in one table's memory](draining.md) | Hosts drain under permits. A switch in steps is an experiment |
+| [One budget of heap](heap-budget.md) | A table of shares by role. An origin's add up above 2 GiB |
 
 ## Checking and measuring
 

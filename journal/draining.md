@@ -1,0 +1,61 @@
+# A rewrite in one table's memory
+
+## The problem
+
+Each host needed memory for two tables, to use the second for a minute a night. The manual said that a host without room drops its rows after a random wait.
+It did that only when it was stuck at its cap, or the table had shrunk to a quarter: eight hosts with room for 1.2 tables stayed on the old version for all of five minutes.
+And nothing bounded how many dropped at once, or told a bidder beforehand.
+
+## Options
+
+Just before a switch any old row may be read, and just after it any new one, so something must give. These ran on the store alone, with 3.1 million rows, 20,000 changes/s and two busy readers, on shared cores
+([the experiment](../experiments/switch-in-steps/README.md)).
+
+| Design | Peak, in tables | Read at 99%, µs | Gives up |
+|---|---|---|---|
+| Beside the old rows | 2.0 | 5.4 to 5.9 | Memory |
+| **Drain, drop, load** | 1.02 to 1.07 | Refused for about 4 s | This host, briefly |
+| Switch in 64 steps | 1.05 to 1.06 | 5.6 to 7.2 | One version across groups, which is a promise |
+| One switch, reading from disk what memory lacks | 1.06 | 130 to 136 | Latency |
+
+## Decisions
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| How a host asks | A random number in its reports, which the catalog lists | A call to the origins would need its own routing through relays. A name in the catalog could be an earlier process's permit |
+| Where permits live | In the roster, replaced whole by a command with a serial number | In the leader's memory, a new leader must wait out the longest drain. Without the serial, a deposed leader's late command overfills a zone |
+| When one is given back | On a report that is later than the one that asked, is ready, and asks no more | A new leader can hold a report from before the request, which looks the same |
+| Whether the host still has it | Its catalog lists it, and a tick is under 5 s old | A host that wakes from a long pause would act on a lapsed one |
+| When it is ready again | Once it has caught up | At the switch it is as stale as the load was long |
+| How a host knows that it must drain | It starts beside the table, and stops once the slope of its memory shows that the rest cannot fit | The manifest does not say which rows are shared. A full try takes all the cap |
+| What halts a rollout | Three lapses in a row, with no return between | A count of hosts would halt it for one zone's outage |
+| How it shows | As `loading`, with a reason | A new state would reach every dashboard, and mean the same: not ready |
+
+The first try that lacks room is no failure: it adds no problem, and no staleness. Nor does the wait for a permit, or most of a fleet would be stale for an hour a night.
+
+## Measured
+
+`HOSTS=8 ROWS=400000 NOTICE=2 JVM= known-issues/src/test/rollouts/rewrite-in-one-tables-memory.py`: four sidecars and four agents with room for 1.2 tables of 477 MB, `--max-unready 25`, and about 2,000 changes/s.
+All shared four cores of a busy machine with the origin, so the times are upper bounds. Memory is `memory_bytes`, sampled every 50 ms.
+
+@@EIGHT@@
+
+A table of 70 MB peaks at 1.12 in a sidecar and at its cap in an agent, as the sample needs 8 MiB and each size of row has a slab of its own.
+
+## What failed
+
+The simulator passed at the first try. Real processes then found two faults, both of which left a host unready or outdated for good.
+
+- **The way back was never open for a moving table.** It asked that the disk's log reach the table's position, which held for a stuck table, and on the simulator's instant disk. A canary wrote one checkpoint after another.
+  The origins have the missing end of the log, so a checkpoint that their log reaches is enough.
+- **An agent could load neither version.** In a shared file a replaced row waits a second for attached readers, also if only a stage held it. A replay of 27,000 changes made more of that garbage than the cap had room for, and so did the way back.
+  An emptied table has no reader, so it now frees them at once. This may be why one agent once stayed stuck after a single failed load: `WayBack` then barred a second try for ever. It now tries again after 2 minutes, then 4.
+
+A wrong guess: that the rollout could lose patience after the same ten minutes in which a permit lapses. It went live just before the lapse, so no rollout was ever halted. It waits twenty.
+
+## Left
+
+- Attached readers get no notice through the shared file, only through the agent's `/readyz`.
+- A host that waits for a permit keeps the snapshot that it downloaded, so it replays up to an hour of log while it is away.
+- A chain that overflows only in its replay still costs one drain (`WayBackTest`). The host's own growth since that position would forecast it, but wrongly for changes that replace the other version's rows, and a wrong no leaves it stuck.
+- Permits are counted by table. Hosts that hold two tables which are rewritten together can be away twice over.

@@ -42,6 +42,9 @@ final class CheckpointSchedule {
     URGENT
   }
 
+  /** How much more log than usual it keeps while a stage must gain on a very busy stream. */
+  private static final int RACING_FACTOR = 6;
+
   private final ReplicaParts parts;
   private final Table table;
   private Need need = Need.LOG;
@@ -127,6 +130,10 @@ final class CheckpointSchedule {
       return true;
     }
     Served served = parts.served();
+    // It would take a third of the stage's time, and let go of log that the stage has yet to read.
+    if (parts.budget().isRacing()) {
+      return served.appliedBytes() - placed.appliedBytes() > worthwhileBytes() * RACING_FACTOR;
+    }
     double factor = isBeingReplaced() ? MAX_STAGGER : stagger;
     long changes =
         (long) (served.ownChanges(placed.position(), table.position()) / (0.8 + 0.2 * factor));

@@ -31,6 +31,7 @@ final class CoreShare {
   private long waitedNanos;
   private boolean streamLate;
   private long streamNanos;
+  private volatile boolean racing;
 
   CoreShare(double least, double most) {
     this.least = least;
@@ -82,6 +83,7 @@ final class CoreShare {
           crowded ? 0.6 * from : from + Math.max(from, (double) ranNanos / PERIOD_NANOS) / 2;
       double stream = (double) streamNanos / Math.max(PERIOD_NANOS, nowNanos - sinceNanos);
       cores = Math.clamp(Math.max(next, Math.min(1, 2 * stream)), least, most);
+      racing = stream > LEAST;
       streamNanos = 0;
       sinceNanos = nowNanos;
       ranNanos = 0;
@@ -93,6 +95,11 @@ final class CoreShare {
   /** The loop has spent so long on applying changes, while a stage must gain on them. */
   synchronized void streamTook(long nanos) {
     streamNanos += nanos;
+  }
+
+  /** Whether a stage must gain on a stream that takes more than its own least share. */
+  boolean isRacing() {
+    return racing;
   }
 
   synchronized void streamIsLate() {

@@ -75,6 +75,11 @@ final class Pacer {
     share.streamTook(nanos);
   }
 
+  /** See {@link CoreShare#isRacing}. */
+  boolean isRacing() {
+    return share.isRacing();
+  }
+
   void streamIsLate() {
     share.streamIsLate();
   }

@@ -296,7 +296,7 @@ public final class Replica {
   /** The host hears of a whole slice at once, as waking its threads costs more than a batch. */
   private void follow() {
     Staging staging = planner.staging();
-    boolean racing = staging != null && staging.begun() && staging.level() == null;
+    boolean racing = staging != null && staging.isCatchingUp();
     long startNanos = racing ? parts.env().clock().nanos() : 0;
     List<Change> changes =
         parts.served().follow(Math.min(stopAt, planner.followThrough()), planner::onApplied);

@@ -654,6 +654,11 @@ final class Staging implements StageBuilder.Owner {
         : null;
   }
 
+  /** Whether the stage is open, and has yet to reach the table. */
+  boolean isCatchingUp() {
+    return stage != null && level() == null;
+  }
+
   /** See {@link Stage#anomalies}. */
   long anomalies() {
     Stage staged = stage;

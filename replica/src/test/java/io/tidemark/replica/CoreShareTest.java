@@ -34,6 +34,10 @@ class CoreShareTest {
       share.note(period * 50 * MS, 10 * MS, 30 * MS);
     }
     assertThat(share.cores()).isEqualTo(0.8);
+    assertThat(share.isRacing()).isTrue();
+
+    share.note(600 * MS, 10 * MS, 30 * MS);
+    assertThat(share.isRacing()).isFalse();
   }
 
   @Test

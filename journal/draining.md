@@ -38,7 +38,12 @@ The first try that lacks room is no failure: it adds no problem, and no stalenes
 `HOSTS=8 ROWS=400000 NOTICE=2 JVM= known-issues/src/test/rollouts/rewrite-in-one-tables-memory.py`: four sidecars and four agents with room for 1.2 tables of 477 MB, `--max-unready 25`, and about 2,000 changes/s.
 All shared four cores of a busy machine with the origin, so the times are upper bounds. Memory is `memory_bytes`, sampled every 50 ms.
 
-@@EIGHT@@
+| One run | Peak, in tables | The process, MB at rest and at most | Unready, s, with 2 of notice | Reads refused, s |
+|---|---|---|---|---|
+| Sidecars | 1.075 to 1.084 | 822; 866 to 880 | 3.7 to 4.8 | 1.6 to 2.7 |
+| Agents | 1.059 to 1.064 | 852 to 862; 899 to 911 | 4.7 to 5.4 | 2.6 to 3.4 |
+
+All eight served the rewrite 35 s after its commit, with never more than the two allowed away, and with right counters.
 
 A table of 70 MB peaks at 1.12 in a sidecar and at its cap in an agent, as the sample needs 8 MiB and each size of row has a slab of its own.
 

@@ -1,7 +1,7 @@
 package io.tidemark.core;
 
-import java.util.Collection;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 
 /**

@@ -359,7 +359,9 @@ final class Planner {
       return Health.NONE;
     }
     boolean done = current.begun() ? current.level() != null : current.download().progress() == 1;
-    return (done && !current.released()) || drain.isWaiting() ? Health.NONE : current.step().transfer().position();
+    return (done && !current.released()) || drain.isWaiting()
+        ? Health.NONE
+        : current.step().transfer().position();
   }
 
   /** Whether lack of memory keeps the table where it is, and nothing is being tried about that. */

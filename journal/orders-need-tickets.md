@@ -27,3 +27,13 @@ so the version is found again, and nothing new is stored.
 
 A shared certificate cannot prove a name, so no check at the origins can help. Forbidding it would shut out pods, whose names are not known
 in advance. So a new subscriber's certificate is tied unless `--shared` is given. Renewals stay as they were, or they would stop running hosts.
+
+## A retired feed of 0.4.1
+
+A proof for a retired feed gets a number that the sender must repeat, so a late one declares nothing. A connector of 0.4.1 cannot repeat it, and went on writing with its lag in no read's staleness.
+It does keep asking, five times a second, which no abandoned request does. So an origin takes a declaration that has come six times over 2 s. To err that way only makes reads report more staleness.
+
+| Option | Why not |
+|---|---|
+| Take any declaration that lacks the new parameter | A late request from `curl` would declare the feed again |
+| Take it once one of the feed's sources has written again | A connector that is stuck writes nothing, and a follower has no source that writes |

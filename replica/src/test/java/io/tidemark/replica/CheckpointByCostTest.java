@@ -4,8 +4,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
+import io.tidemark.core.Groups;
+import io.tidemark.core.Shards;
 import io.tidemark.simkit.Simulation;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +42,29 @@ class CheckpointByCostTest {
       assertThat(host.keepsLogAfter > first)
           .as("a replay of %.0f ns", host.replica.parts().served().costs().replayNanos(60_000))
           .isEqualTo(slow);
+    }
+  }
+
+  @ParameterizedTest(name = "the changes are to its own keys: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSliceWritesOneOnlyForItsOwnChanges(boolean own) {
+    var sim = new Simulation(1);
+    var versions = new Versions(sim.host("origin"), sim.random());
+    Groups hot = Groups.only(Shards.groupOf(Shards.of("hot".getBytes(StandardCharsets.UTF_8))));
+    try (var host = new Host(sim, versions)) {
+      host.groups = own ? hot : new Groups(~hot.bits());
+      host.start();
+      sim.runFor(ofSeconds(30));
+      long first = host.keepsLogAfter;
+
+      host.stepCost = ofSeconds(3);
+      for (int batch = 0; batch < 60; batch++) {
+        versions.feed.save(Collections.nCopies(1000, Change.increment("hot", "n", 1)));
+      }
+      sim.runUntil(() -> host.replica.table().position() == versions.feed.head(), ofSeconds(60));
+      sim.runFor(ofSeconds(200));
+
+      assertThat(host.keepsLogAfter > first).isEqualTo(own);
     }
   }
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures a host with ten tables and a tenth of the large ones, at 20,000 changes a second with TLS, and a relay of such hosts.
 
-Run it from the checkout that is to be measured, which may be of an earlier release:
+Run it from the checkout that is to be measured, which with --crowd 0 may be of an earlier release:
     benchmarks/harder_host.py [--rows N] [--warm-up SECONDS] [--seconds SECONDS] [--crowd HOSTS]
 One host holds all of the table `caps`, and another a tenth of it. Their processor time leaves out the compilers' threads, which
 rest in an old process. The crowd then joins one relay. It fails unless both hosts are live, and have matched the origins' digests.
@@ -119,13 +119,17 @@ def measure(fleet: Fleet, flags: argparse.Namespace) -> None:
     print("origins:", *(f"{100 * rates[name][0]:.0f}%" for name in ORIGINS))
     for name in HOSTS:
         print(f"{name}: {rates[name][1] / 1000:.0f} KB/s, {100 * rates[name][0]:.1f}% of a core", flush=True)
+    require_sound(fleet)
     if flags.crowd:
-        crowd = fleet.java("Crowd", "16g", fleet.work / "pki/subscriber", fleet.work, flags.crowd, 10, *TABLES)
+        crowd = fleet.java("Crowd", "4g", fleet.work / "pki/subscriber", fleet.work, flags.crowd, 10, *TABLES)
         line_of(crowd)
         cores, _, sent = fleet.rates(RELAYS[:1], 9)[RELAYS[0]]
         fed, median, worst = line_of(crowd).split()
         print(f"relay: {fed} hosts, {sent * 8 / 1e6:.0f} Mbit/s, {100 * cores:.0f}% of a core;", end=" ")
         print(f"campaigns reached 99% in {median} ms at the median, and {worst} at worst")
+
+
+def require_sound(fleet: Fleet) -> None:
     for name in HOSTS:
         for table in TABLES:
             status = fleet.status(name, table)

@@ -5,15 +5,22 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Selection;
 import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.io.Link;
+import io.tidemark.core.io.Plane;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;
 import io.tidemark.net.tls.Credentials;
+import io.tidemark.stream.Directory;
 import io.tidemark.stream.Follower;
 import io.tidemark.stream.StreamSettings;
+import io.tidemark.stream.tree.Up;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,15 +29,18 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Crowd URLS CREDENTIALS FOLDER HOSTS SECONDS TABLE... Plays the stream's end of many hosts in one
- * zone. Each has its own connections and checks every batch, but has no table, disk or reports. It
- * holds a tenth of the first three tables. The fourth is timed, from when the leader stamped a
- * batch.
+ * Crowd URLS CREDENTIALS FOLDER HOSTS SECONDS TABLE... Loads relay-0 as so many hosts would, each
+ * with its own connection, and with a tenth of the first three tables. Only the fourth table has
+ * the product's follower, and is timed from when the leader stamped a batch. The other tables'
+ * frames are read and dropped, or the crowd would need more cores than a machine has. It sends no
+ * reports.
  */
 public class Crowd {
   private static final Map<Long, Queue<Long>> WAITS_BY_POSITION = new ConcurrentHashMap<>();
+  private static final AtomicInteger LINKS_LOST = new AtomicInteger();
   private static volatile long fromMillis = Long.MAX_VALUE;
   private static volatile long untilMillis = Long.MAX_VALUE;
 
@@ -53,18 +63,17 @@ public class Crowd {
             new Node("crowd-" + host, Role.SUBSCRIBER, "z0", "", "")
                 .holding(place < 3 ? new Slice(host % 10, 10) : Slice.WHOLE);
         var scope = transport.tables().open(table.getKey());
-        var bulk = new Bulk(scope.env(transport.bulkEnv()), noDisk, node, BulkSettings.defaults());
-        var follower =
-            new Follower(
-                scope.env(transport.streamEnv()),
-                noDisk,
-                node,
-                () -> CompletableFuture.completedFuture(table.getValue()),
-                bulk,
-                StreamSettings.defaults().withSizes(4 << 20, 1 << 20, 1 << 17));
-        followers.add(follower);
+        Env env = scope.env(transport.streamEnv());
+        Catalog catalog = table.getValue();
         if (place++ == 3) {
-          time(follower);
+          var bulk =
+              new Bulk(scope.env(transport.bulkEnv()), noDisk, node, BulkSettings.defaults());
+          Directory directory = () -> CompletableFuture.completedFuture(catalog);
+          followers.add(
+              new Follower(env, noDisk, node, directory, bulk, StreamSettings.defaults()));
+          time(followers.getLast());
+        } else {
+          env.loop().execute(() -> drain(env, node, catalog));
         }
       }
       Thread.sleep(20);
@@ -79,8 +88,29 @@ public class Crowd {
     long onOneRelay = followers.stream().filter(it -> "relay-0".equals(it.upstream())).count();
     System.out.printf(
         "%d %d %d%n",
-        onOneRelay / catalogs.size(), toMost.get(toMost.size() / 2), toMost.getLast());
+        LINKS_LOST.get() > 0 ? 0 : onOneRelay, toMost.get(toMost.size() / 2), toMost.getLast());
     Runtime.getRuntime().halt(0);
+  }
+
+  private static void drain(Env env, Node self, Catalog catalog) {
+    Node relay =
+        catalog.nodes().stream().filter(it -> it.name().equals("relay-0")).findAny().orElseThrow();
+    env.network().belongTo(catalog.logId());
+    var receiver =
+        new Link.Receiver() {
+          @Override
+          public void onFrame(byte[] frame) {}
+
+          @Override
+          public void onClose(String reason) {
+            System.err.println(reason);
+            LINKS_LOST.incrementAndGet();
+          }
+        };
+    Link link = env.network().connect(relay.address(), Plane.STREAM, receiver);
+    link.send(new Up.Hello(self, 20, Selection.of(self.slice())).toBytes());
+    link.send(new Up.Follow(0, true).toBytes());
+    env.every(Duration.ofSeconds(1), () -> link.send(new Up.Ping(env.clock().nanos()).toBytes()));
   }
 
   private static void time(Follower follower) {

@@ -1,5 +1,6 @@
 package io.tidemark.rig.sim;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,10 +89,10 @@ class OldLogStoriesTest {
           assertThat(second.serves() && isCopying(first) && isCopying(second)).isFalse();
           return second.serves();
         },
-        ofSeconds(300));
+        ofMinutes(5));
 
     replaceDisk(origins.get(2));
-    sim.runUntil(() -> origins.stream().noneMatch(OldLogStoriesTest::isCopying), ofSeconds(300));
+    sim.runUntil(() -> origins.stream().noneMatch(OldLogStoriesTest::isCopying), ofMinutes(5));
     fleet.write(List.of(change(0)));
     sim.runUntil(fleet::isIdle, ofSeconds(30));
     awaitLevel();

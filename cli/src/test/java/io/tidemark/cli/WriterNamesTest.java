@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
@@ -15,6 +16,7 @@ import io.tidemark.server.origin.OriginOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -41,6 +43,13 @@ class WriterNamesTest {
     origin =
         OriginNode.start(
             options.withCredentials(Credentials.load(pki("origin"))), OriginOptions.of(Map.of()));
+    // It takes writes a moment before it has the feature that names their writers.
+    try (var origins = new Origins(List.of(origin.node().http()), Credentials.load(pki("admin")))) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> origins.call(Call.get("/readyz")) != null);
+    }
   }
 
   @AfterAll

@@ -31,7 +31,7 @@ class CoreShareTest {
     for (int period = 1; period <= 10; period++) {
       share.streamTook(20 * MS);
       share.streamIsLate();
-      share.note(period * 50 * MS, 10 * MS, 30 * MS);
+      share.note(period * 50L * MS, 10 * MS, 30 * MS);
     }
     assertThat(share.cores()).isEqualTo(0.8);
     assertThat(share.isRacing()).isTrue();

@@ -27,7 +27,8 @@ record Image(byte[] names, List<byte[]> chunks) {
       stage.startReplacing(adopted ? chunk : table.prepare(chunk.spell(listed)), _ -> true);
       while (stage.fill(7)) {}
       // The rest are left to the writer.
-      if (bytes.length % 2 == 0 && stage.nextTask() instanceof Runnable copy) {
+      Runnable copy = bytes.length % 2 == 0 ? stage.nextTask() : null;
+      if (copy != null) {
         copy.run();
         stage.linkCopies();
       }

@@ -80,7 +80,7 @@ class ReceivedTest {
 
   /** An increment with a window, which was made later than the log's time says. */
   private Change resent(String key) {
-    long made = 1_000 + random.nextInt(100);
+    long made = 1_000L + random.nextInt(100);
     Change increment =
         Change.increment(key, "cap", 1).withDeadline(Instant.ofEpochSecond(made + 10));
     return Made.at(increment.exactly(), made).at(1_000);

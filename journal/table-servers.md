@@ -81,3 +81,29 @@ a bit that flips while chunks are written (a scan hashes what it reads); a serve
 
 - If all origins go back to old disks, the snapshot that they name may be one that the servers have deleted. The servers then keep what they have, and the table must be restored from a host's backup.
 - A row's check trusts one server, as it trusts the leader's one table today.
+- The servers' disks are not in a build's forecast of room.
+
+## What was tried
+
+| Trial | Result |
+|---|---|
+| `PlacedStoriesTest`, in the simulator | Twelve stories pass. With a server killed, frozen or emptied, no write takes 250 ms of simulated time |
+| Three origins and four servers as processes, for 100 s. Eight faults: origins killed or frozen, and a server frozen, emptied or given an old disk | 190,120 increments were each counted once, at a host and at an origin. None of 436 reads of 40 keys was torn or stale after its write. Snapshots were cut every 22 s throughout |
+| A publish of 600,000 rows over TLS, with a server killed during it | It went live |
+| An erasure, with a retention of 20 s | The key left every disk within 90 s |
+
+A first run of the second trial proved nothing: `write` reads all its input before it sends any, unless it has `--follow`.
+
+A server's profile showed a third of its time in indexing each batch again for each part. The parts now share the index (`RecentIndexes`), which takes 4%.
+
+## What is left, in order of worth
+
+1. **Builds on the servers.** One origin still does a whole build, on rows that it fetches, so a placed table needs no origin's memory but builds no faster.
+   The unit of work is already the partition, and its results add up: totals, differences, lists of chunks and findings.
+   The origin would keep the checks, the seam, its one audit and the commit, and route each upload's segments to their parts unopened.
+   That also brings back downloads during a build, and `publish --part`.
+2. **A server takes the whole stream,** and a restart unpacks the log once for each part. It should ask for its groups, as a sliced host does.
+3. **Relays keep every group,** though their children may hold few.
+4. **`table place`** for an existing table. Today that takes a backup and a restore, or a `follow`.
+5. **Operations:** units for systemd and Kubernetes, metrics at the origins and a dashboard, a list of servers before the first placed table, and placement by capacity.
+6. **Large answers for a build share a link with the checks,** and each report repeats the stored manifests. Neither has been measured on a large table.

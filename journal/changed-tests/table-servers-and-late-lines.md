@@ -9,3 +9,6 @@ Each was read by someone who did not write the change. All are as strict.
 | The simulator's `OriginHost` | It frees a crashed origin's memory through `rows()`, and its loop has a file of its own | No check or fault changed |
 | `LateLinesTest` | It no longer skips a subfolder where files have no times of birth | It runs more cases |
 | `LateLinesTest`, for a compressor that keeps no time | The new time comes from the story's clock, and not the machine's | That is still later than every file of the story |
+
+`PlacedTableTest` expected a placed table to refuse builds and `--await-restore`. It takes both now, so the test publishes, rolls back, restores and follows instead, and compares the rows.
+It still expects a restore into a table with data to be refused.

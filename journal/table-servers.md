@@ -88,6 +88,7 @@ a bit that flips while chunks are written (a scan hashes what it reads); a serve
 | Trial | Result |
 |---|---|
 | `PlacedStoriesTest`, in the simulator | Twelve stories pass. With a server killed, frozen or emptied, no write takes 250 ms of simulated time |
+| `rig sim --tables --placed --chains --slices --expiry` | Eight seeds pass. Twenty passed without `--chains`, before builds came |
 | Three origins and four servers as processes, for 100 s. Eight faults: origins killed or frozen, and a server frozen, emptied or given an old disk | 190,120 increments were each counted once, at a host and at an origin. None of 436 reads of 40 keys was torn or stale after its write. Snapshots were cut every 22 s throughout |
 | A publish of 600,000 rows over TLS, with a server killed during it | It went live |
 | An erasure, with a retention of 20 s | The key left every disk within 90 s |
@@ -95,6 +96,21 @@ a bit that flips while chunks are written (a scan hashes what it reads); a serve
 A first run of the second trial proved nothing: `write` reads all its input before it sends any, unless it has `--follow`.
 
 A server's profile showed a third of its time in indexing each batch again for each part. The parts now share the index (`RecentIndexes`), which takes 4%.
+
+`benchmarks/table-servers.sh` on one machine of 32 cores, with six servers and 20,000 changes a second. Times to the answer are in ms, as the range of three runs:
+
+| Table | p50 | p99 | Worst |
+|---|---|---|---|
+| Held by the origins | 9.3 to 10.3 | 16 to 17 | 27 |
+| Placed | 12.1 to 13.1 | 24 to 38 | 63 |
+| A server frozen | 13.1 to 13.8 | 38 to 47 | 59 |
+| A server killed and emptied | 12.8 to 20.2 | 26 to 87 | 134 |
+
+Whether a cluster with no placed table pays for the boundary is not settled. Its p50 was 12.0 to 15.6 ms just before that change and 10.7 to 16.7 just after, on a noisy machine.
+On a quieter one it was 9.4 to 11.2 before, and 11.0 to 11.7 with table servers and other changes since.
+
+On four shared cores, a first publish of 600,000 rows took as long for a placed table as for another, and two later ones 1.3 times as long. With those cores saturated, copying 82 MB to the servers took 30 to 70 s, for a reason that was not traced.
+Nothing has been run on separate machines, or with a table of more than about 100 MB.
 
 ## What is left, in order of worth
 

@@ -153,6 +153,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [One state for a table](table-state.md) | A host's table has nine states, with their transitions listed |
 | [A rewrite in one table's memory](draining.md) | Hosts drain under permits. A switch in steps is an experiment |
 | [One budget of heap](heap-budget.md) | A table of shares by role. An origin's add up above 2 GiB |
+| [A stage on a busy stream](stage-at-rate.md) | Its share follows the stream's, and checkpoints wait. One core ends a rewrite at 100,000 changes a second, narrowly |
 
 ## Checking and measuring
 

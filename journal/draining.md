@@ -47,6 +47,8 @@ All eight served the rewrite 35 s after its commit, with never more than the two
 
 A table of 70 MB peaks at 1.12 in a sidecar and at its cap in an agent, as the sample needs 8 MiB and each size of row has a slab of its own.
 
+The forecast for a rewrite of small rows counted them as a delta's, which lie in no buckets. It now takes the lesser of that and two whole versions: 320 MB for three million ids, which peaked at 297.
+
 ## What failed
 
 The simulator passed at the first try. Real processes then found two faults, both of which left a host unready or outdated for good.
@@ -63,4 +65,6 @@ A wrong guess: that the rollout could lose patience after the same ten minutes i
 - Attached readers get no notice through the shared file, only through the agent's `/readyz`.
 - A host that waits for a permit keeps the snapshot that it downloaded, so it replays up to an hour of log while it is away.
 - A chain that overflows only in its replay still costs one drain (`WayBackTest`). The host's own growth since that position would forecast it, but wrongly for changes that replace the other version's rows, and a wrong no leaves it stuck.
+- The turn to stage has only a unit test. Two tables of 43 MB under one cap of 3.9 tables both drained, as a small table keeps half of the spare room to itself.
+- An adoption drains only if the cautious estimate fits, as no way leads back from it.
 - Permits are counted by table. Hosts that hold two tables which are rewritten together can be away twice over.

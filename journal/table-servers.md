@@ -121,5 +121,5 @@ Nothing has been run on separate machines, or with a table of more than about 10
 2. **A server takes the whole stream,** and a restart unpacks the log once for each part. It should ask for its groups, as a sliced host does.
 3. **Relays keep every group,** though their children may hold few.
 4. **`table place`** for an existing table. Today that takes a backup and a restore, or a `follow`.
-5. **Operations:** units for systemd and Kubernetes, metrics at the origins and a dashboard, a list of servers before the first placed table, and placement by capacity.
+5. **Operations:** a server's list of tables must follow replaced origins, as a relay's does ([known issue](../docs/known-issues.md)). Then units for systemd and Kubernetes, metrics at the origins and a dashboard, a list of servers before the first placed table, and placement by capacity.
 6. **Large answers for a build share a link with the checks,** and each report repeats the stored manifests. Neither has been measured on a large table.

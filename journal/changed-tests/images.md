@@ -7,4 +7,4 @@
 | `StagingTest`, by `WholeLog.parts` | Its stages take even one change in a pass | The test rots a delta's edits while they wait for a worker. A single change no longer goes to one by default. No assertion changed |
 | `RollbackSwitchStoriesTest.theFormerCheckpointStaysThoughTheLogIsWrittenBehindTheTable` | A file of the log goes by its first position | It still requires that every file stays. The open one was closed, and so renamed, in that very second |
 
-A second reader finds all three as strict. `ExpiryModelTest` and `TableModelTest` also replay some rounds by a pass now, against the same models, and the simulator's hosts take a pass from 8 changes.
+A second reader finds all four as strict. `ExpiryModelTest` and `TableModelTest` also replay some rounds by a pass now, against the same models, and the simulator's hosts take a pass from 8 changes.

@@ -20,3 +20,46 @@ To show that it is as strict, both checkers read the same two records. Their cou
 A wrong guess: a run with a short retention and a return to old disks showed 7,840 lost writes. The load reads the log from its start after such a return, and that was gone. The command now refuses that pair.
 
 On four cores, builds starve behind the load, and a run has five to fifteen. Running all of it under `nice` gives more, as a build then weighs as much as the rest of its origin.
+
+## Runs for 0.5.0
+
+Each ran for two and a half to four minutes on four cores of a busy machine, with its own seed. Every promise held in these.
+
+| Commit | Seed | What was special | Reads | Saved writes | Faults |
+|---|---|---|---|---|---|
+| dd1b4a1a | 103 | Failed only by the harness's race at the end | 70,590 | 10,561 | 96 |
+| 297a8b84 | 104 | 16 builds | 76,739 | 17,351 | 66 |
+| 0f47c2f6 | 105 | Floods | 28,892 | 793,288 changes | 24 |
+| 815ee0ea | 106 | A log of 12 s | 63,633 | 12,409 | 65 |
+| 31ed5816 | 107 | An upgrade from 0.4.1 | 67,909 | 13,729 | 34 |
+| 12f69fed | 108 | | 77,649 | 13,185 | 69 |
+| 7d471a52 | 109 | Hosts with no room for two tables, and 9 drains | 29,007 | Not noted | 58 |
+| 096e5070 | 110 | | 46,780 | 7,773 | 73 |
+| 8b49c050 | 111 | Four table servers | 63,596 | 7,603 | 61 |
+| 2236dd15 | 113 | Planted faults: 51 caught, and no place for the 6 that need a kept build | 46,441 | 6,840 | 76 |
+| daded6cf | 114 | Four table servers, and builds of a placed table | 24,208 | 2,672 | 43 |
+
+Not run: the sliced crowd, table servers that stay away past the retention or meet old disks of all origins, and drains on the last commits.
+
+## Finds
+
+The first came from a record. The others came from reading the changes, and all but the fifth were shown by a script on real processes.
+
+| Find | State |
+|---|---|
+| A running host never loaded a table again whose drop old disks had undone | Mended, and the script passes |
+| After a restore, an old day's increments were added to a counter with a fixed deadline | Mended, and the script passes |
+| A plain `adopt` gave up a build that had the same number as the backup's | Mended, and the script passes |
+| `backup --all-tables --subscriber NAME` failed for a host with no `default` | Mended, and the script passes |
+| A merge lost the rule that an increment goes by its own time | Mended. A model of resent increments then held on a placed table, its hosts and its standby |
+| Each new name in a feed's `timestamp_numbers` cost a scan of the table, so a map of timestamps stalled its feed | Changed in 00cdfc4c6. The script was not run again |
+| Table servers take no new table, and do not restart, once every origin in their `--origin` has been replaced | In [known issues](../docs/known-issues.md) |
+| A host with room for 1.35 tables of 10 KB rows never adopts, as in 0.4.1 | In known issues |
+
+Hosts also restarted from their checkpoints with empty, wide and expiring rows and 100,000 names of tags: with other slices, as agents, after a rollback and with a flipped bit. Each dump was right.
+Not tried: a rollback while an empty host has a head start, and all table servers losing their disks.
+
+## The scripts of earlier bug hunts
+
+They were hardly run. Of the open bugs' scripts, 21 ran on 8b49c050 and 18 held. Two need a checkout with Kafka. In the last, a publish with a hot wide row took 45 s for a limit of 20, on starved cores, and was not repeated.
+The scripts of the fixed bugs, about 390, were not run. Those that run 0.3.0 beside this release are retired.

@@ -8,3 +8,5 @@
 | `AdoptionTest`, `UnnotedOwnChangesTest`, `Samples` | Pass the new arguments | The assertions are the same |
 | `WindowSite` | Runs timers while a write waits, gives the leader its log, and can give rows as table servers do | Every write must still be saved |
 | `KafkaTimestampsTest`, `EveryLateRequestNightsTest.norDoesOneOfAProof…` | Go on with further steps | The earlier steps are the same |
+
+A second reader finds these as strict. `WindowSite` and the two tests of the last row lost no assertion.

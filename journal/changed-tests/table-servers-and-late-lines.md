@@ -12,3 +12,5 @@ Each was read by someone who did not write the change. All are as strict.
 
 `PlacedTableTest` expected a placed table to refuse builds and `--await-restore`. It takes both now, so the test publishes, rolls back, restores and follows instead, and compares the rows.
 It still expects a restore into a table with data to be refused.
+
+A second reader agrees: only the refusals of what now works are gone.

@@ -15,7 +15,7 @@ Draining under permits and loading images both add states, so the machine had to
 | **A sealed type whose states carry two values, `Readers` and `Damage`, with one method for each event** | Chosen. Eight states. The ten fields are gone, and the store is told what to refuse in one place |
 | The same, with a fork and a full cap as states | Left out. Both are judged anew from each catalog and batch, and change no read. As states they would have doubled the list |
 
-`Staging` lost `begun` and `released` to the `Reach` that the planner already had. `Checkpoints` keeps its four flags, as images will replace it. `ReplicaParts` stays: without it, `Staging` and `Checkpoints` would each take about ten more arguments.
+`Staging` lost `begun` and `released` to the `Reach` that the planner already had. The four flags of `Checkpoints` went with [images](starting-a-host.md): what is on the disk is a `Checkpoint`, and what calls for the next is a `Need` of its schedule. `ReplicaParts` stays: without it, `Staging` and `Checkpoints` would each take about ten more arguments.
 
 ## That nothing changed
 

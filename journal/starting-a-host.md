@@ -1,0 +1,113 @@
+# Starting a host
+
+**A restart of 10 million rows on four cores takes 7.4 to 9.5 s at the worst time of day, where 0.4.1 took 13.2 to 14.2, and 4.6 to 5.5 s straight after a checkpoint.** The aim of 12 s after a crash is met.
+The aim of 5 s for a planned reboot is missed, and just reached only while the checkpoint is young. A cold host missed its aim of 1.15 times the wire bound too, at 1.2 to 1.4 in a small run.
+
+## The problem
+
+A start paid for the length of the log, and for rows that it had already hashed once. With an aged snapshot a cold host took three times as long as with a fresh one, and in a rollout it loaded both versions.
+At 100 million rows that came to 14 minutes by arithmetic, where five are allowed.
+
+## Where the seconds go
+
+`benchmarks/starts.py`, on four cores of an idle machine of 32, with 2,000 changes a second flowing and the files in the page cache. There were three runs, in turn with 6bf1838d, before workers took over the copying of an image.
+*Late* is 4.3 to 4.5 million changes after the checkpoint, just before the next can be due.
+
+| 10 million rows of 1 KB, in seconds | 0.4.1, late | Now, late | Now, fresh |
+|---|---|---|---|
+| **Until ready** | 14.2, 13.2, 14.0 | 9.5, 7.4, 8.1 | 5.5, 4.6, 5.0 |
+| Of the middle run: before the checkpoint is opened, and until it is asked | 0.8 | 0.7 | 0.7 |
+| Loading | 7.2 | 7.4, with the replay | 4.3 |
+| Replaying afterwards | 6.1 | 0.04 | 0.08 |
+| Processor: the table's thread and workers | 33.3 | 15.3 | 6.5 |
+| Reading the disk, and its checksums | 3.0 | 2.2 | 2.1 |
+| The compilers | 4.7 | 4.2 | 3.2 |
+| All else | 2.3 | 2.1 | 1.4 |
+| The cores stood idle, of their time | 23% | 27% | 34% |
+
+Nothing waited for the network or the disk. The idle time is the JVM's start, and waiting for the one writer.
+
+These are single runs of the last code, on four cores that the origin and the load shared, on a machine with a load of over 70. So they are upper bounds, and 0.4.1 was not run beside them.
+
+| Start | Seconds | Processor: table, disk and network, compilers |
+|---|---|---|
+| 5 million rows of 50 bytes: fresh; late; cold on loopback | 3.1; 4.4; 8.4 | 2.8, 0.2, 2.4; 3.3, 0.2, 2.8; 10.2, 0.8, 5.1 |
+| 1.5 million of 1 KB, cold at 100 Mbit/s, with 1.7 million changes, which is past the bound | 44.5 | 16.0, 4.0, 6.6 |
+| The same with under 0.2 million | 39.2 | 10.6, 3.9, 5.0 |
+| An eighth of it | 5.9, for 56 MB | 3.1, 0.9, 3.1 |
+
+That snapshot is about 408 MB, or 32.6 s of the link. The host received 426 and 446 MB of chunks, and the rest of its time is the log, TCP's headers and its own start.
+
+## Replaying
+
+One thread drafted and linked every change in the order of time, and three helpers stood idle while it linked. A profile of a cold host with 5 million changes had 62% of the replay in working out rows, and 30% on that thread alone.
+
+| Option | Why, or why not |
+|---|---|
+| Larger steps, grouped ahead by workers | At most 1.7 times by that profile. It cannot start before the table is whole, so a cold host's cores would still be idle while it downloads |
+| A writer for each group | [Measured before](parallel-apply.md): no faster, and it needs four allocators in one shared file |
+| Fresh images from a neighbour's memory | Not built. It costs a serving bidder 13 core-seconds by reckoning, and images are as large as snapshots, so the wire bound is the same |
+| **Sort the log by shard, and replay each shard as it arrives** | Chosen. A row is written once for all its changes, shards need no order among them, and the work hides in the download. One mechanism serves cold hosts, restarts, origins and stages |
+
+It costs memory: the log unpacked, up to an eighth of the table for one pass. Slabs of the table would have counted against the cap by themselves, but a shared file never gives them back. So it lies in memory of the process, and is counted.
+
+An unread table stays a stage for all but its last thousand changes. Everything that can tell two histories apart happens where the table follows the log, and we did not want it twice.
+The simulator's hosts take passes from 8 changes on, so its stories of lost versions and forks run through them. One of those found that an adoption's stage can stand at the old table's position by chance, and pass for level.
+
+The first version did nothing for origins, and no test noticed. An origin's catalog does not list a version that it is still loading, which the test for a lost version took for a loss. A profile showed it.
+With 3 million rows and changes, on four busy cores, an origin was then ready in 11 s against 14 and 15.
+
+## Bounding the log
+
+With the replay hidden, what is left of the log's cost is its bytes on the wire. A quarter of the snapshot would be 1.25 times the wire bound, so a snapshot is now cut at a sixteenth.
+That makes four times as many cuts: 90 GB a day on each origin and relay for the brief's table, and about 900 GB at 100 million rows and 20,000 changes a second. Both are by arithmetic.
+The rest after a cut was ten times its length, which at that size would have undone the bound. It is now three.
+
+Origins could instead store deltas of changed rows every few minutes. But a changed row is 250 bytes where its change is 33, so those would be larger than the log unless keys repeat eight times.
+
+## Images
+
+[The layout](../docs/internals/images.md) is a kind of chunk under the usual manifest. So retention, erasure, the checksums of blocks, slices and the way back after a drain needed no change.
+
+| Choice | The other way |
+|---|---|
+| The names are one chunk | A list in each chunk, as snapshots have. Reading and looking those up is 40% of the workers' time for a snapshot with 20,000 names |
+| Rows are hashed as they are written | Trusting memory would save about 0.5 s a million rows, in the background. But a wrong row would then outlive the process |
+| Buckets are made anew, and only used names are listed | Copying them as they lie, as the prototype did, keeps erased rows and their names |
+| Keys are hashed again at the load | The first layout stored each slot's hash. A test that flips bytes behind the checksums showed that a wrong one gives "no such row", and no scrub finds it. Hashing a key costs 10 ns, and saves 3 bytes |
+| The writer allocates, and workers copy | At first the writer copied too, and a fresh restart took 4.6 to 5.5 s with a third of the cores' time idle. The gain at that size has not been measured |
+| An image is not made sure of again | A restart read its checkpoint twice, and wrote it once more, in case it had never been synced. That took 0.7 of 18 core-seconds |
+
+**Writes to disk are as before.** The rule is still one checkpoint for a change in every 530 bytes of it, and an image of 10 million rows is 2,630 MB where the former checkpoint was 2,573.
+In those runs the first came after 4.86 million changes, and after 5.27 with 0.4.1. At 2,000 changes a second that makes 94 and 84 GB a day. No run lasted a day.
+Of small rows an image is 38% larger than the snapshot: 119 MB against 86. Its checkpoints then come so much less often.
+A slice now counts only its own changes, so a tenth of a table at 20,000 changes a second writes those 94 GB and not ten times as much.
+
+**No checkpoint is written at a clean stop.** It would save up to 3 s of the next start. But writing takes about 10 core-seconds and a sync of 2.6 GB, while the host has already left service, so it would be away no shorter.
+It would pay only if a host were told of its stop some ten seconds ahead.
+
+## Placing a snapshot beside a table
+
+On [972 hosts](where-the-time-goes.md), the slowest were held up by the one thread that places staged rows. In a rewrite of 3 million rows here, it took 0.39 µs a row, and 62% of that was finding the served row to see whether it is equal.
+Workers now do that, and pack buckets, and the thread takes 0.15 µs. Those are single profiles on a busy machine. The processor's total is no lower, and we have not run it on the slow machines.
+
+## An empty host in a rollout
+
+| Option | Outcome |
+|---|---|
+| Always load the new version, and wait for the wave | A table that loads in 2 s would wait minutes |
+| Decide by the time until its wave | The catalog does not have the interval, which is each leader's setting |
+| **Wait as long as the live version would take, if that is over 256 MiB** | Chosen. At worst a host takes three loads' time where it took one, if the waves are slow and nobody paused them |
+
+With 2 million rows, 20,000 changes a second and one core, a host that started in a rollout was ready in 24 s, against 29 after it. With 0.4.1 that was 68 against 23.
+
+An eighth of 4 million rows on one core took 9.8 s on a fresh snapshot. It took 15.8 s straight after a burst of three times the log that is now allowed, before the origin had cut another. With 0.4.1 those were 7.6 and 20.
+Each is one run on a busy machine.
+
+## What stands in the way
+
+- **A late restart is bound by the processor.** Replay takes about 2 µs of it for a change: a third to unpack, prove and sort the log, and most of the rest to edit rows. The compilers take another 4 s.
+- **A cold host on a capped link received 5 to 9% more than its snapshot,** from a single parent. That alone is half of the aim's margin. We have not traced it.
+- **A disk that is not cached** adds its time: 2.6 s at 1 GB/s, mostly beside the computing. It was not measured.
+- **A snapshot's lists of names** are 40% of a cold host's processor time. One list for a snapshot would need a new format on the wire.
+- **100 million rows were not run.** Nor were Hollow and embedded hosts in these runs.

@@ -22,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class FileFollower {
   private static final Duration POLL = Duration.ofMillis(20);
 
+  /** A file that has grown within {@link #ACTIVE} is polled this often. */
+  private static final Duration ACTIVE_POLL = Duration.ofMillis(2);
+
+  private static final Duration ACTIVE = Duration.ofSeconds(2);
+
+  /** The least wait after a save. Every host would pay for a busy file's smaller batches. */
+  private static final Duration GATHER = Duration.ofMillis(10);
+
   /** The folder is listed this often even if nothing shows a change. */
   private static final Duration LOOK = Duration.ofMillis(250);
 
@@ -187,6 +195,7 @@ public final class FileFollower {
 
   private void follow(Tail tail) throws IOException, InterruptedException {
     long confirmedNanos = System.nanoTime();
+    long movedNanos = confirmedNanos - ACTIVE.toNanos();
     while (true) {
       Object signs = tail.signs();
       CompletableFuture<Void> level = proof.wanted();
@@ -208,8 +217,13 @@ public final class FileFollower {
         }
         confirmedNanos = System.nanoTime();
       }
-      if (!moved) {
-        rest(level, proof::wanted, () -> signs.equals(tail.signs()));
+      if (moved) {
+        movedNanos = System.nanoTime();
+      } else {
+        Duration still = Duration.ofNanos(System.nanoTime() - movedNanos);
+        Thread.sleep(GATHER.minus(ACTIVE_POLL).minus(still));
+        Duration poll = still.compareTo(ACTIVE) < 0 ? ACTIVE_POLL : POLL;
+        rest(poll, level, proof::wanted, () -> signs.equals(tail.signs()));
       }
     }
   }
@@ -219,11 +233,11 @@ public final class FileFollower {
   }
 
   /** Until a look is due, the files change, or a proof is wanted after one that was given. */
-  static void rest(Future<?> last, Supplier<Future<?>> wanted, Stillness files)
+  static void rest(Duration poll, Future<?> last, Supplier<Future<?>> wanted, Stillness files)
       throws IOException, InterruptedException {
     long lookedNanos = System.nanoTime();
     do {
-      Thread.sleep(POLL);
+      Thread.sleep(poll);
     } while (last.isDone() == wanted.get().isDone()
         && files.lasts()
         && System.nanoTime() - lookedNanos < LOOK.toNanos());

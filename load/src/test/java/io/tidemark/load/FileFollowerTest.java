@@ -1,5 +1,6 @@
 package io.tidemark.load;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
@@ -11,10 +12,10 @@ class FileFollowerTest {
   void aWantedProofEndsAnIdleFollowersRestAtOnce() throws Exception {
     var given = CompletableFuture.completedFuture(true);
     var polls = new AtomicInteger();
-    FileFollower.rest(given, CompletableFuture::new, () -> polls.incrementAndGet() > 0);
+    FileFollower.rest(Duration.ofMillis(1), given, CompletableFuture::new, () -> polls.incrementAndGet() > 0);
     assertThat(polls).hasValue(0);
 
-    FileFollower.rest(given, () -> given, () -> polls.incrementAndGet() > 0);
+    FileFollower.rest(Duration.ofMillis(1), given, () -> given, () -> polls.incrementAndGet() > 0);
     assertThat(polls).hasPositiveValue();
   }
 }

@@ -139,3 +139,33 @@ which on that log took minutes, though the link was free again.
 | **Wait longer after each failure. Skip once three stand-ins have answered that they lack the log, and the link has room** | Seeds 1 and 3 are current within 40 s |
 
 Seeds 2 and 4 still have the link full after a minute. The 16 hosts that an origin always feeds take over half of it, and fall behind themselves.
+
+## Connected beforehand
+
+Handshakes alone would take 5,000 hosts 5.7 s, at the 290 a second that an origin manages.
+
+| Option | Verdict |
+|---|---|
+| An origin as one more standby | Not built. It would send every catalog to every host, and answer 5,000 polls a second for each table |
+| Resuming TLS sessions | Not built. A resumed session keeps its first certificate, and the turnstile would still pace the callers |
+| **An idle link that has not greeted** | Chosen: `Lifeline`. A parent already answers pings before the greeting, so nothing changes on the wire |
+
+An origin of 0.4.1 counts such links against its limit of children, so hosts open them only once `release-5` is enabled. Their memory at the origin was not measured.
+
+`experiments/stream/run --tls --relays 2 --children 500 --rate 200 --fault all --warm-up 10` has real sockets and one origin, on four busy cores that the children share. It ran twice in turn.
+The worst change reached 99% in 4.1 and 3.7 s before, and in **1.9 and 1.4 s** now. With 1,000 children some never came back, before or after: those cores were full, and that trial's children cannot stand in for each other.
+**5,000 real hosts were not run.**
+
+## A relay whose link is full
+
+Its children asked their standbys and moved to whichever was ahead, and both sent the same bytes twice. A relay now watches TCP's acknowledgements for eight children, and while they are late it answers no asks and calls itself overloaded.
+That uses the interval that frames already state, so hosts of 0.4.1 obey it too.
+
+Simulated, with two relays whose links are a tenth too small for 80 children, for 20 s, on ten seeds each:
+
+| | Moves | The worst lag |
+|---|---|---|
+| Before | 204 to 214 | 9.5 to 10.0 s |
+| Now | 0 to 170 | 1.4 to 2.3 s, where the shortage alone costs 1.4 to 2 |
+
+Feeders are now one relay in 16, so each sends about 48 copies however many there are. Only `CandidatesTest` shows that.

@@ -38,6 +38,30 @@ The slice has 6 groups and 7.5% of the changes, so its floor is 3.1.
 So whole batches pay nothing for the tree, and half a byte at most for the name. A slice pays up to five times its floor when each change is committed alone.
 That is one reason why [commits are paced](pace-of-commits.md) unless a host asks for quick frames.
 
+## The harder target's host
+
+[Benchmarks](../docs/benchmarks.md#a-host-of-slices-in-050) has the runs. With `caps` sliced, the stream fell from 846 KB/s to 111, and with `caps` whole from 844 to 202. The targets are 100 and 200.
+The runs also had this release's shared frames and paced commits. By the table above, excerpts alone cut the large table's bytes to between a ninth and an eleventh.
+
+**What stands in the way.** By that table, a slice's own changes and proofs come to 78 to 96 KB/s at 20,000 changes a second. The rest is ticks, frames and TLS for ten tables, and was not broken down.
+Reaching 100 takes longer frames, or fewer bytes a change, and [the field code](field-code.md) did not give those.
+
+**Hosts to a relay.** 400 took 332 and 336 Mbit/s, and had a quiet table's change within 124 and 152 ms. In a third run the relay sent 550 Mbit/s, and the crowd lost a link or left it. The script does not say which, and the cause was not traced.
+A first crowd, with the product's follower for all ten tables, did not finish in two minutes on 32 cores, with either release.
+
+**The processor is not measured.** `harder_host.py` adds up the threads that are alive, to leave the compilers out, so a thread that ends takes its time with it. One reading was negative.
+That error only lowers a reading, and the host with `caps` sliced read 14 to 18% of a core, against 18 to 26 for 0.4.1. So a process under a minute old is well over the target of 5%. The prototype, compiled early, took 6.6 to 10.
+To measure it, take the process's total less its compilers, with `-XX:-UseDynamicNumberOfCompilerThreads`, after ten minutes.
+
+**Reading by group** still decompresses the whole batch. On a busy machine, at 160 changes a batch, indexing took 327 ns a change, decoding all 466, and 0.4.1's decoding 391. A host read its tenth in 49 ns for each change of the log.
+So a reader of whole batches pays about a fifth more than before. That cost has not been profiled.
+
+## Left undone
+
+- **Small batches are stored and sent as history uncompressed.** With one change in each, the log takes 127 bytes a change, against 42 at 160, and 116 in 0.4.1. Compressing a block of them as one is about twenty lines in `SegmentBlock`. It passed that class's tests, but was left out, as rules and tests that go by the log's size had not been run with it.
+- **A write that comes before a new cluster is ready** can be saved before `release-5`. The feature then waits as in an upgrade, and until then the log names no writers.
+- The faulty relay has run only in the simulator, and so have sliced stand-ins.
+
 ## What meets it
 
 | Matter | What was done |
@@ -53,3 +77,6 @@ That is one reason why [commits are paced](pace-of-commits.md) unless a host ask
 
 `ExcerptTest` cuts random batches by random groups, and drops, repeats, swaps, redates and damages what they hold. `ExcerptStreamTest` does so from a relay in the simulator, live and as history, and restarts hosts with other slices.
 `SlicedStandInsTest` takes every relay away. `.ci/check-upgrade` rolls a loaded cluster of 0.4.1 with a host of a slice, and restarts that on a log of both kinds.
+
+On real processes, three hosts were killed at random for 75 s under increments, deadlines, erasures and large writes, and came back with other slices or empty disks. At four points their dumps matched the origin's export.
+A whole and a sliced host were also taken back to 0.4.1 before the feature was enabled, and matched it too.

@@ -52,7 +52,7 @@ The first came from a record. The others came from reading the changes, and all 
 | A plain `adopt` gave up a build that had the same number as the backup's | Mended, and the script passes |
 | `backup --all-tables --subscriber NAME` failed for a host with no `default` | Mended, and the script passes |
 | A merge lost the rule that an increment goes by its own time | Mended. A model of resent increments then held on a placed table, its hosts and its standby |
-| Each new name in a feed's `timestamp_numbers` cost a scan of the table, so a map of timestamps stalled its feed | Changed in 00cdfc4c6. The script was not run again |
+| Each new name in a feed's `timestamp_numbers` cost a scan of the table, so a map of timestamps stalled its feed | Mended in 00cdfc4c6: the script's ten writes took 1.7 s, and with text in the table they are refused. No test in the suite covers the stall |
 | Table servers take no new table, and do not restart, once every origin in their `--origin` has been replaced | In [known issues](../docs/known-issues.md) |
 | A host with room for 1.35 tables of 10 KB rows never adopts, as in 0.4.1 | In known issues |
 

@@ -103,3 +103,24 @@ and 21 hosts on six slow machines were still at it when the machines were given 
 - **The rehearsal flattered the download.** Its twelve hosts took 62 s, as those on one machine traded chunks without crossing its link. The large run put a machine's hosts in different zones.
   The rehearsal then spent 37 s staging after the download, which the wire hides at 200 Mbit/s and would not at a gigabit.
 - **A thinned trace gave a typical wait of under zero,** since it dates a whole stride by its first change. Such traces now say so, and are left out of that figure.
+
+## After the first changes, on one machine
+
+The large run has not been repeated. This is a tenth of its table on eight hosts, on the reference network of one machine with 32 cores, three times each in turn. Every check passed. The machine's host was busy in the first pair.
+
+```sh
+bin/rig fleet --network reference --tls --full-jvms --subscribers 8 --zones 1 --rows 1000000 --fleet-work /dev/shm/fleet \
+  --script build,publish,steady:3s,rewrite:100,publish:one-wave
+```
+
+| A rewrite, seconds from the start of `publish` | 0.4.1 | 46a672f9 | Limit |
+|---|---|---|---|
+| Committed | 13.4, 10.3, 10.0 | 12.7, 10.1, 10.0 | |
+| Half serve it | | 19.7, 18.4, 18.6 | |
+| The last serves it | 21.2, 19.7, 19.0 | 20.0, 18.7, 18.6 | About 13.5: 11.4 of wire, and a tenth of the large upload's 20 |
+| A host waits for the upload and the build | | 5.8, 4.9, 5.0 | |
+| It receives at its link's speed | | 11.5, 11.4, 11.4 | |
+| It waits for chunks | | 2.5, 2.2, 2.1 | |
+| One change: typical; the slowest 1%, ms | | 23, 20, 20; 69, 63, 61 | |
+
+**At this size the gain is too small to show.** Hosts downloaded during the build in both releases, and eight equal hosts have no tail. So it says nothing of the two large losses above, which only another large run can settle.

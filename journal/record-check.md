@@ -38,8 +38,11 @@ Each ran for two and a half to four minutes on four cores of a busy machine, wit
 | 8b49c050 | 111 | Four table servers | 63,596 | 7,603 | 61 |
 | 2236dd15 | 113 | Planted faults: 51 caught, and no place for the 6 that need a kept build | 46,441 | 6,840 | 76 |
 | daded6cf | 114 | Four table servers, and builds of a placed table | 24,208 | 2,672 | 43 |
+| b9257e99 | 201 | Eight cores, as for the next two | 131,470 | 525,139 changes | 102 |
+| b9257e99 | 202 | 9 drains | 73,304 | 183,450 changes | 92 |
+| b9257e99 | 203 | Four table servers | 123,254 | 365,044 changes | 128 |
 
-Not run: the sliced crowd, table servers that stay away past the retention or meet old disks of all origins, and drains on the last commits.
+Not run: the sliced crowd, and table servers that stay away past the retention or meet old disks of all origins.
 
 ## Finds
 

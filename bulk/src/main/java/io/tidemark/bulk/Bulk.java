@@ -63,14 +63,14 @@ public final class Bulk implements Chunks, AutoCloseable {
 
   /** Names the nodes to fetch from. A relay also fetches and keeps the tables that it lists. */
   public void catalog(Catalog next) {
-    catalog(next, !site.self.role().isRoot());
+    catalog(next, true);
   }
 
   /** The same, and says whether to fetch a build before it is committed. */
   public void catalog(Catalog next, boolean ahead) {
     onLoop(() -> {
       catalog = next;
-      if (ahead) {
+      if (ahead && !site.self.role().isRoot()) {
         prefetch.follow(next);
       }
       followCatalog();

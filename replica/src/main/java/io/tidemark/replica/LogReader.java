@@ -155,7 +155,7 @@ final class LogReader {
         .execute(() -> {
           try {
             for (int i = 0; i < batches.size(); i++) {
-              results.get(i).set(Unpacked.of(feed.index(batches.get(i)), groups));
+              results.get(i).set(Unpacked.of(BatchIndex.of(batches.get(i)), groups));
             }
           } catch (MalformedException e) {
             // The loop finds the same.
@@ -167,7 +167,7 @@ final class LogReader {
   Unpacked contents(Batch batch, Groups groups) {
     var result = unpacked.isEmpty() ? null : unpacked.remove(batch);
     Unpacked ready = result == null ? null : result.get();
-    return ready == null ? Unpacked.of(feed.index(batch), groups) : ready;
+    return ready == null ? Unpacked.of(BatchIndex.of(batch), groups) : ready;
   }
 
   private void fetch(long after) {

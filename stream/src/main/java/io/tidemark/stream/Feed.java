@@ -42,10 +42,7 @@ public interface Feed {
    */
   CompletableFuture<List<Batch>> read(long after);
 
-  /** Unpacks a batch that {@link #read} gave, as {@link BatchIndex#of} does. Safe on any thread. */
-  default BatchIndex index(Batch batch) {
-    return BatchIndex.of(batch);
-  }
+  
 
   /** How far this node's own disk holds the log without a gap, from this position on. */
   default long heldThrough(long after) {

@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A subscriber's end of the stream. It starts when it is made. The methods that it adds to {@link
+ * The end of the stream at a subscriber, or at one part of a table server. It starts when it is made. The methods that it adds to {@link
  * Feed} are safe on any thread, as is {@link #upstream}.
  */
 public final class Follower extends LocalFeed {
@@ -37,8 +37,7 @@ public final class Follower extends LocalFeed {
   /** For the subscribers to which an origin names this one as their stand-in. */
   private final HistoryServer standIn;
 
-  /** Only a table server has many readers of one feed. */
-  private final @Nullable RecentIndexes indexes;
+  
 
   private long keptAfter;
 
@@ -58,7 +57,7 @@ public final class Follower extends LocalFeed {
       Bulk bulk,
       StreamSettings settings) {
     this.env = env;
-    this.indexes = self.role() == Role.TABLE_SERVER ? new RecentIndexes() : null;
+    
     this.uplink = new Uplink(env, disk, self, selection, directory, bulk, settings);
     this.diskBytes = settings.diskBytes();
     this.standIn =
@@ -70,14 +69,13 @@ public final class Follower extends LocalFeed {
             _ -> CompletableFuture.failedFuture(new IOException("a subscriber gives no digests")),
             settings);
     env.loop().execute(uplink::start);
-    env.loop().execute(standIn::listen);
-    env.every(TRIM_EVERY, this::trimAgain);
+    if (self.role() == Role.SUBSCRIBER) {
+      env.loop().execute(standIn::listen);
+    }
+    env.loop().schedule(TRIM_EVERY, this::trimAgain);
   }
 
-  @Override
-  public BatchIndex index(Batch batch) {
-    return indexes == null ? BatchIndex.of(batch) : indexes.of(batch);
-  }
+  
 
   @Override
   public long heldThrough(long after) {
@@ -192,6 +190,10 @@ public final class Follower extends LocalFeed {
 
   /** A parent's memory can bring back log that the origins have dropped, with erased rows. */
   private void trimAgain() {
+    if (uplink.isClosed()) {
+      return;
+    }
+    env.loop().schedule(TRIM_EVERY, this::trimAgain);
     keptAfter = uplink.keepsFormerLog() ? 0 : keptAfter;
     long dropped = Math.min(keptAfter, uplink.live().logAfter());
     trim(

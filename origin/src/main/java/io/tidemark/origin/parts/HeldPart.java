@@ -1,5 +1,10 @@
 package io.tidemark.origin.parts;
 
+import io.tidemark.core.Catalog;
+import io.tidemark.stream.Follower;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
@@ -30,12 +35,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** One part on a table server: its rows, and its share of the chunks. */
+/** One part on a table server: its excerpts of the log, its rows and its share of the chunks. */
 final class HeldPart {
   /** An answer ends with the row that takes it past this. */
   private static final int ANSWER_BYTES = 1 << 20;
 
+  private static final long NO_EPOCH = 0;
+
   final int index;
+  final Follower feed;
   final OriginTables tables;
   private final ChunkKeeper keeper;
   private final Supplier<Control> control;
@@ -43,17 +51,61 @@ final class HeldPart {
   /** By pin, the position that the part must not pass. On the stream's loop. */
   private final Map<Pin, Long> stops = new HashMap<>();
 
-  HeldPart(int index, TableServer.Loops loops, Feed feed, Bulk bulk, Supplier<Control> control) {
+  /** That of the stream's catalog, if no rows have forked from it. */
+  private volatile long epoch = NO_EPOCH;
+
+  /** On the stream's loop. */
+  private @Nullable Catalog compared;
+
+  private long logKeptAfter;
+
+  HeldPart(int index, TableServer.Loops loops, Follower feed, Bulk bulk, Supplier<Control> control) {
+    this.feed = feed;
     this.index = index;
     this.control = control;
     Groups groups = Placement.groupsOf(index);
     tables = new OriginTables(loops.stream(), feed, bulk, groups, null, control);
-    keeper = new ChunkKeeper(loops.control(), bulk, groups, "part-" + index, () -> {});
+    keeper = new ChunkKeeper(loops.control(), bulk, groups, nameOf(index), () -> {});
+    loops.stream().loop().execute(() -> feed.listen(this::onNews));
+  }
+
+  static String nameOf(int index) {
+    return "part-" + index;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It runs for every frame.
+  private void onNews() {
+    if (feed.catalog() != compared) {
+      vouch();
+    }
+  }
+
+  /** Compares the rows' history with the stream's. False if they have forked. On its loop. */
+  boolean vouch() {
+    Catalog catalog = feed.catalog();
+    boolean forked = tables.hasForked();
+    compared = catalog;
+    epoch = catalog == null || forked ? NO_EPOCH : catalog.history().head().epoch();
+    return !forked;
+  }
+
+  /** Whether its rows are known to be of the history that has this epoch. Safe on any thread. */
+  boolean isOfEpoch(long asked) {
+    return asked != NO_EPOCH && epoch == asked;
   }
 
   /** Fetches, loads and drops to match the control state. On the control loop. */
   void follow() {
     Control now = control.get();
+    long oldest =
+        now.history().inService().stream()
+            .mapToLong(version -> Objects.requireNonNull(version.snapshot()).position())
+            .min()
+            .orElse(0);
+    if (oldest != logKeptAfter) {
+      logKeptAfter = oldest;
+      feed.keepLogAfter(oldest);
+    }
     keeper.keep(now);
     tables.reconcile(keeper.arriving(now.holds()));
   }
@@ -163,6 +215,11 @@ final class HeldPart {
   /** On the control loop. */
   CompletableFuture<Void> close() {
     keeper.close();
-    return tables.close();
+    return stop();
+  }
+
+  /** Frees the rows and ends the feed, but goes on retaining the chunks. */
+  CompletableFuture<Void> stop() {
+    return tables.close().thenCompose(_ -> feed.leave());
   }
 }

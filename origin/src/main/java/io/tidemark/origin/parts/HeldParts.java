@@ -25,11 +25,11 @@ import org.slf4j.LoggerFactory;
  */
 final class HeldParts {
   private static final Logger LOG = LoggerFactory.getLogger(HeldParts.class);
-  private static final long NO_EPOCH = 0;
+  
 
   private final TableServer.Loops loops;
   private final String self;
-  private final Follower feed;
+  private final PartFeeds feeds;
   private final Bulk bulk;
   private final KeptChunks kept;
   private final Map<Integer, HeldPart> parts = new ConcurrentSkipListMap<>();
@@ -37,13 +37,12 @@ final class HeldParts {
   private volatile Control control = Control.EMPTY;
   private volatile @Nullable String whyNotReady = "no origin has said what it is to hold";
 
-  /** That of the stream's catalog, if no rows have forked from it. */
-  private volatile long streamEpoch = NO_EPOCH;
+  
 
-  HeldParts(TableServer.Loops loops, String self, Follower feed, Bulk bulk) {
+  HeldParts(TableServer.Loops loops, String self, PartFeeds feeds, Bulk bulk) {
     this.loops = loops;
     this.self = self;
-    this.feed = feed;
+    this.feeds = feeds;
     this.bulk = bulk;
     kept = new KeptChunks(loops.control(), bulk);
   }
@@ -57,16 +56,13 @@ final class HeldParts {
     Ask.Follow before = followed;
     if (before != null && next.history().forksFrom(before.history())) {
       // Version numbers may now stand for other rows.
-      dropAll();
+      List.copyOf(parts.keySet()).forEach(this::drop);
     } else if (before != null && !isLater(next, before)) {
       return;
     }
     control = Control.fromOrigin(next.control());
     followed = next;
-    control.history().inService().stream()
-        .mapToLong(version -> Objects.requireNonNull(version.snapshot()).position())
-        .min()
-        .ifPresent(feed::keepLogAfter);
+    
     tend();
   }
 
@@ -80,35 +76,38 @@ final class HeldParts {
       return;
     }
     kept.follow(control);
-    List<Integer> wanted =
-        control.roster().placement().partsOf(self).stream().map(Placement.Part::index).toList();
+    List<Integer> wanted = wanted();
     List<Integer> before = List.copyOf(parts.keySet());
     if (!wanted.equals(before)) {
-      LOG.info("parts: {} -> {}", before, wanted);
       before.stream().filter(index -> !wanted.contains(index)).forEach(this::drop);
-      wanted.forEach(index ->
-          parts.computeIfAbsent(index, _ -> new HeldPart(index, loops, feed, bulk, this::control)));
+      wanted.forEach(index -> parts.computeIfAbsent(index, this::open));
+      if (!before.equals(List.copyOf(parts.keySet()))) {
+        LOG.info("parts: {} -> {}", before, parts.keySet());
+      }
     }
+    feeds.keepOnly(wanted);
     parts.values().forEach(HeldPart::follow);
   }
 
-  private CompletableFuture<Void> drop(int index) {
-    return Objects.requireNonNull(parts.remove(index)).close();
+  private List<Integer> wanted() {
+    return control.roster().placement().partsOf(self).stream().map(Placement.Part::index).toList();
   }
 
-  CompletableFuture<Void> dropAll() {
-    return CompletableFuture.allOf(
-        List.copyOf(parts.keySet()).stream().map(this::drop).toArray(CompletableFuture<?>[]::new));
+  private @Nullable HeldPart open(int index) {
+    return feeds.open(index).map(feed -> new HeldPart(index, loops, feed, bulk, this::control)).orElse(null);
   }
 
-  /** Compares the rows' history with the stream's. On the stream's loop. */
+  private void drop(int index) {
+    feeds.await(index, Objects.requireNonNull(parts.remove(index)).close());
+  }
+
+  /** Drops the parts whose rows are of another history than their streams. On the stream's loop. */
   void vouch() {
-    Catalog catalog = feed.catalog();
-    List<HeldPart> forked =
-        parts.values().stream().filter(part -> part.tables.hasForked()).toList();
-    streamEpoch =
-        catalog == null || !forked.isEmpty() ? NO_EPOCH : catalog.history().head().epoch();
-    forked.forEach(part -> loops.control().loop().execute(() -> dropForked(part)));
+    for (HeldPart part : parts.values()) {
+      if (!part.vouch()) {
+        loops.control().loop().execute(() -> dropForked(part));
+      }
+    }
   }
 
   private void dropForked(HeldPart part) {
@@ -118,28 +117,29 @@ final class HeldParts {
     }
   }
 
-  /** Whether its rows are known to be of the history that has this epoch. Safe on any thread. */
-  boolean isVouchedIn(long epoch) {
+  private boolean follows(long epoch) {
     Ask.Follow word = followed;
-    return epoch != NO_EPOCH
-        && streamEpoch == epoch
-        && word != null
-        && word.history().head().epoch() == epoch;
+    return word != null && word.history().head().epoch() == epoch;
   }
 
-  /** A part, if it {@link #isVouchedIn} this epoch. Safe on any thread. */
+  /** Whether it and each part that has a parent are in this epoch. Safe on any thread. */
+  boolean hasHeardOf(long epoch) {
+    return follows(epoch)
+        && parts.values().stream().allMatch(part -> part.isOfEpoch(epoch) || part.feed.upstream() == null);
+  }
+
+  /** A part, if its rows are known to be of the history with this epoch. Safe on any thread. */
   Optional<HeldPart> vouched(int index, long epoch) {
-    return Optional.ofNullable(parts.get(index)).filter(_ -> isVouchedIn(epoch));
+    return Optional.ofNullable(parts.get(index)).filter(part -> follows(epoch) && part.isOfEpoch(epoch));
   }
 
   Reply report(Ask.Report ask, long epoch) {
-    boolean vouched = isVouchedIn(epoch);
     List<PartStanding> standings =
         parts.values().stream()
-            .map(part -> part.standing(vouched, ask.head(), ask.marks()))
+            .map(part -> part.standing(vouched(part.index, epoch).isPresent(), ask.head(), ask.marks()))
             .toList();
     // Once only, or each snapshot would take the server that copies it last out of service.
-    if (whyNotReady != null && vouched) {
+    if (whyNotReady != null && follows(epoch) && parts.keySet().containsAll(wanted())) {
       whyNotReady =
           standings.stream()
               .flatMap(part -> Stream.ofNullable(lackOf(part)))
@@ -168,7 +168,7 @@ final class HeldParts {
     return Stream.of(
             Stream.ofNullable(whyNotReady),
             Stream.ofNullable(bulk.problem()),
-            feed.problems().stream().map(Problem::text),
+            parts.values().stream().flatMap(part -> part.feed.problems().stream()).map(Problem::text),
             parts.values().stream().flatMap(part -> Stream.ofNullable(part.tables.problem())))
         .flatMap(each -> each)
         .findFirst()

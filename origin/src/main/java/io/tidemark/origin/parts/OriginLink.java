@@ -79,7 +79,7 @@ final class OriginLink implements Link.Receiver {
       }
       case Ask.Report m ->
           Polling.until(
-                  loops.control(), NEW_EPOCH, () -> Optional.of(epoch).filter(parts::isVouchedIn))
+                  loops.control(), NEW_EPOCH, () -> Optional.of(epoch).filter(parts::hasHeardOf))
               .handle((_, _) -> parts.report(m, epoch));
       case Ask.Find m ->
           Polling.until(

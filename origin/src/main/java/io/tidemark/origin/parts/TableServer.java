@@ -1,5 +1,8 @@
 package io.tidemark.origin.parts;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Catalog;
@@ -37,13 +40,13 @@ public final class TableServer {
   private final Loops loops;
   private final Node self;
   private final Bulk bulk;
-  private final Follower feed;
+  private final KnownCatalog catalog;
   private final HeldParts parts;
 
   /** By address. On the control loop. */
   private final Map<String, OriginLink> origins = new TreeMap<>();
 
-  private volatile @Nullable Catalog catalog;
+  
   private volatile boolean closed;
 
   /** Takes over the disk folder. */
@@ -57,37 +60,30 @@ public final class TableServer {
     this.loops = loops;
     this.self = self;
     bulk = new Bulk(loops.bulk(), disk.folder("chunks"), self, bulkSettings);
-    feed = new Follower(loops.stream(), disk.folder("log"), self, directory, bulk, streamSettings);
-    parts = new HeldParts(loops, self.name(), feed, bulk);
-    loops.stream()
-        .loop()
-        .execute(() -> {
-          feed.listen(this::onNews);
-          loops.stream().every(OFTEN, WHEN_IDLE, parts::vouch);
-        });
+    catalog = new KnownCatalog(loops.control(), disk.folder("log"), directory);
+    var feeds = new PartFeeds(loops, disk.folder("log"), self, directory, bulk, streamSettings);
+    parts = new HeldParts(loops, self.name(), feeds, bulk);
+    loops.stream().loop().execute(() -> loops.stream().every(OFTEN, WHEN_IDLE, parts::vouch));
     loops
         .control()
         .loop()
         .execute(() -> {
-          loops.control().every(OFTEN, WHEN_IDLE, this::tend);
+          catalog.start();
+ loops.control().every(OFTEN, WHEN_IDLE, this::tend);
           scrubLater();
         });
   }
 
-  @SuppressWarnings("ReferenceEquality") // It runs for every frame.
-  private void onNews() {
-    if (feed.catalog() != catalog) {
-      catalog = feed.catalog();
-      parts.vouch();
-    }
-  }
-
   private void tend() {
-    Catalog known = catalog;
-    if (known == null || closed) {
+    if (closed) {
       return;
     }
-    List<String> addresses = known.nodes(Role.ORIGIN).stream().map(Node::address).toList();
+    catalog.review(
+        parts.all().stream()
+            .filter(part -> part.feed.upstream() != null)
+            .flatMap(part -> Stream.ofNullable(part.feed.catalog()))
+            .findFirst());
+    List<String> addresses = catalog.origins().stream().map(Node::address).toList();
     origins
         .entrySet()
         .removeIf(origin -> {
@@ -126,7 +122,12 @@ public final class TableServer {
 
   /** The first thing that is wrong with it; null if nothing is. */
   public @Nullable String problem() {
-    return parts.problem();
+    return Optional.ofNullable(catalog.problem()).orElseGet(parts::problem);
+  }
+
+  /** How many it holds. */
+  public int parts() {
+    return parts.all().size();
   }
 
   /** Those of all its parts. */
@@ -139,9 +140,9 @@ public final class TableServer {
     return parts.all().stream().flatMap(part -> part.tables.figures().stream()).toList();
   }
 
-  /** The last position of the log that it has been sent. */
+  /** The last position of the log that all its parts have been sent; 0 if it has none. */
   public long position() {
-    return feed.head();
+    return parts.all().stream().mapToLong(part -> part.feed.head()).min().orElse(0);
   }
 
   public Bulk bulk() {
@@ -156,7 +157,7 @@ public final class TableServer {
         .forEach(part -> part.tables.flipByte(key));
   }
 
-  /** Frees the rows. It is part of {@link #close}, and all that a simulated crash leaves to do. */
+  /** Frees the rows. That is all that a simulated crash leaves to do. */
   public CompletableFuture<?> closeRows() {
     return CompletableFuture.allOf(
         parts.all().stream().map(part -> part.tables.close()).toArray(CompletableFuture<?>[]::new));
@@ -167,8 +168,7 @@ public final class TableServer {
     closed = true;
     return CompletableFuture.runAsync(
             () -> origins.values().forEach(OriginLink::close), loops.control().loop())
-        .thenCompose(_ -> closeRows())
-        .thenCompose(_ -> feed.leave())
+        .thenCompose(_ -> CompletableFuture.allOf(parts.all().stream().map(HeldPart::stop).toArray(CompletableFuture<?>[]::new)))
         .whenComplete((_, _) -> bulk.close());
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.origin.tables;
 
+import io.tidemark.core.BatchIndex;
+
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
@@ -95,7 +97,7 @@ final class UnpublishedRows {
   private void apply(Table rows, List<Batch> batches) {
     try {
       for (Batch batch : batches) {
-        rows.apply(feed.index(batch).changes(held), batch.through());
+        rows.apply(BatchIndex.of(batch).changes(held), batch.through());
         rows.work(2 * batch.count());
       }
       follow(rows);

@@ -1,5 +1,7 @@
 package io.tidemark.server.tables;
 
+import io.tidemark.stream.Directory;
+
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Catalog;
@@ -56,18 +58,27 @@ final class HeldTable {
             loops,
             disk,
             host.self(),
-            () -> origins.lookup(logId).thenApply(this::ofOwnLog),
+            new OwnLog(origins, logId),
             bulk,
             stream);
   }
 
-  /** Another table of this name has another folder. */
-  private Catalog ofOwnLog(Catalog found) {
-    if (!found.logId().equals(logId)) {
-      throw new UncheckedIOException(
-          new IOException("the origins have another table of this name"));
+  /** The origins' catalog, unless it is of another table of this name, which has another folder. */
+  private record OwnLog(HttpDirectory origins, UUID logId) implements Directory {
+    @Override
+    public CompletableFuture<Catalog> lookup() {
+      return origins.lookup().thenApply(found -> {
+        if (!found.logId().equals(logId)) {
+          throw new UncheckedIOException(new IOException("the origins have another table of this name"));
+        }
+        return found;
+      });
     }
-    return found;
+
+    @Override
+    public void remember(Catalog held) {
+      origins.remember(held);
+    }
   }
 
   private long sum(ToLongFunction<TableFigures> figure) {

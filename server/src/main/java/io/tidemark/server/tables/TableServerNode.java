@@ -1,5 +1,7 @@
 package io.tidemark.server.tables;
 
+import java.util.function.BiFunction;
+
 import io.tidemark.api.status.TableList;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
@@ -45,14 +47,15 @@ public final class TableServerNode implements RunningNode {
 
   private final NodeHost host;
   private final HttpDirectory cluster;
-  private final Function<TableList.Table, HeldTable> opener;
+  private final BiFunction<TableName, UUID, HeldTable> opener;
   private final NavigableMap<TableName, HeldTable> tables = new ConcurrentSkipListMap<>();
   private final CountDownLatch closed = new CountDownLatch(1);
 
   /** An origin that is behind may list these yet. For the watching thread. */
   private final Set<UUID> dropped = new HashSet<>();
 
-  private volatile boolean listed;
+  /** Null until an origin has listed its tables. */
+ private volatile @Nullable List<UUID> placedLogs;
   private volatile boolean wasReady;
 
   /** Returns once it listens. It is ready later, when it holds its groups. */
@@ -63,24 +66,32 @@ public final class TableServerNode implements RunningNode {
     host = new NodeHost(Role.TABLE_SERVER, options);
     BulkSettings shared = bulk.sharing();
     StreamSettings stream =
-        StreamSettings.defaults().sharedBy(() -> Math.max(1, tables.size()), HeapShare.heapBytes());
+        StreamSettings.defaults().sharedBy(this::parts, HeapShare.heapBytes());
     opener =
-        table -> {
-          var name = new TableName(table.name());
-          return new HeldTable(
-              host,
-              name,
-              table.logId(),
-              new HttpDirectory(origins, List.of(), credentials, name),
-              shared,
-              stream);
-        };
+        (name, logId) -> new HeldTable(host, name, logId, new HttpDirectory(origins, List.of(), credentials, name), shared, stream);
     host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
     host.http().start(this::whyNotReady, this::whyNotReady, this::status, Json.object());
     Thread.ofPlatform().daemon().name("tidemark-tables").start(this::watch);
   }
 
+  /** Each has a window of the log. */
+  private int parts() {
+    return Math.max(1, tables.values().stream().mapToInt(table -> table.server.parts()).sum());
+  }
+
+  /** Takes up the tables on its disk, whose catalogs may name the only origins that are left. */
+  private void resume() {
+    try {
+      for (String folder : host.disk().folder(TableName.FOLDER).folders()) {
+        NamedTables.logOf(folder).ifPresent(log -> take(new TableName(folder.substring(0, folder.lastIndexOf('.'))), log));
+      }
+    } catch (IOException e) {
+      LOG.warn("could not look through the tables on the disk: {}", Failures.describe(e));
+    }
+  }
+
   private void watch() {
+    resume();
     try {
       do {
         try {
@@ -104,8 +115,9 @@ public final class TableServerNode implements RunningNode {
             .stream()
             .filter(table -> table.onTableServers() && !dropped.contains(table.logId()))
             .toList();
-    placed.forEach(this::take);
-    listed = true;
+    placed.forEach(table -> take(new TableName(table.name()), table.logId()));
+    placedLogs = placed.stream().map(TableList.Table::logId).toList();
+    
     Disk folders = host.disk().folder(TableName.FOLDER);
     for (String folder : folders.folders()) {
       UUID log = NamedTables.logOf(folder).orElse(null);
@@ -123,14 +135,13 @@ public final class TableServerNode implements RunningNode {
     }
   }
 
-  private synchronized void take(TableList.Table table) {
-    var name = new TableName(table.name());
+  private synchronized void take(TableName name, UUID logId) {
     HeldTable held = tables.get(name);
-    if (closed.getCount() == 0 || (held != null && held.logId.equals(table.logId()))) {
+    if (closed.getCount() == 0 || (held != null && held.logId.equals(logId))) {
       return;
     }
     Optional.ofNullable(held).ifPresent(this::stop);
-    HeldTable taken = opener.apply(table);
+    HeldTable taken = opener.apply(name, logId);
     taken.addMetrics(host.http().metrics().table(name));
     tables.put(name, taken);
   }
@@ -146,13 +157,13 @@ public final class TableServerNode implements RunningNode {
    * Once it has been ready it stays so, or each new table would take every server out of service.
    */
   private @Nullable String whyNotReady() {
+    List<UUID> listed = placedLogs;
     if (wasReady) {
       return null;
-    } else if (!listed) {
+    } else if (listed == null) {
       return "no origin has answered yet";
     }
-    Optional<String> reason =
-        tables.values().stream()
+    Optional<String> reason = tables.values().stream().filter(table -> listed.contains(table.logId))
             .flatMap(table ->
                 Stream.ofNullable(table.server.whyNotReady())
                     .map(why -> "%s (table %s)".formatted(why, table.name)))

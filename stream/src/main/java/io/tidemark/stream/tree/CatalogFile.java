@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A catalog on disk, so that a node finds the tree again with every origin down. */
-final class CatalogFile {
+public final class CatalogFile {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogFile.class);
   private static final Duration RETRY = Duration.ofSeconds(5);
 
@@ -32,7 +32,7 @@ final class CatalogFile {
   private boolean closed;
 
   /** Saves wait about the delay, so that a new catalog does not make a whole fleet sync at once. */
-  CatalogFile(Env env, Disk disk, String name, Duration delay) {
+  public CatalogFile(Env env, Disk disk, String name, Duration delay) {
     this.name = name;
     this.env = env;
     this.disk = disk;
@@ -40,7 +40,7 @@ final class CatalogFile {
   }
 
   /** Gives nothing if the file is missing or cannot be read. */
-  CompletableFuture<Optional<Catalog>> load() {
+  public CompletableFuture<Optional<Catalog>> load() {
     return env.offload(() -> Optional.ofNullable(disk.load(name)).map(Catalog::fromBytes))
         .exceptionally(failure -> {
           LOG.warn("starting without the catalog and log on disk: {}", Failures.describe(failure));
@@ -60,7 +60,7 @@ final class CatalogFile {
   /**
    * News of a halt or a rollback does not wait: the next process must not start on that version.
    */
-  void save(Catalog catalog) {
+  public void save(Catalog catalog) {
     unsaved = catalog;
     List<VersionStates.Run> before = undone;
     undone = catalog.states().undone();

@@ -1,7 +1,6 @@
 package io.tidemark.stream;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.StateDigest;
@@ -41,8 +40,6 @@ public interface Feed {
    * InsideBatchException} if no batch of this log ends at {@code after}.
    */
   CompletableFuture<List<Batch>> read(long after);
-
-  
 
   /** How far this node's own disk holds the log without a gap, from this position on. */
   default long heldThrough(long after) {

@@ -1,8 +1,6 @@
 package io.tidemark.stream;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.core.Batch;
-import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
@@ -24,8 +22,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The end of the stream at a subscriber, or at one part of a table server. It starts when it is made. The methods that it adds to {@link
- * Feed} are safe on any thread, as is {@link #upstream}.
+ * The end of the stream at a subscriber, or at one part of a table server. It starts when it is
+ * made. The methods that it adds to {@link Feed} are safe on any thread, as is {@link #upstream}.
  */
 public final class Follower extends LocalFeed {
   private static final Duration TRIM_EVERY = Duration.ofSeconds(10);
@@ -36,8 +34,6 @@ public final class Follower extends LocalFeed {
 
   /** For the subscribers to which an origin names this one as their stand-in. */
   private final HistoryServer standIn;
-
-  
 
   private long keptAfter;
 
@@ -57,7 +53,7 @@ public final class Follower extends LocalFeed {
       Bulk bulk,
       StreamSettings settings) {
     this.env = env;
-    
+
     this.uplink = new Uplink(env, disk, self, selection, directory, bulk, settings);
     this.diskBytes = settings.diskBytes();
     this.standIn =
@@ -74,8 +70,6 @@ public final class Follower extends LocalFeed {
     }
     env.loop().schedule(TRIM_EVERY, this::trimAgain);
   }
-
-  
 
   @Override
   public long heldThrough(long after) {

@@ -1,11 +1,7 @@
 package io.tidemark.origin.parts;
 
-import io.tidemark.core.Catalog;
-import io.tidemark.stream.Follower;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-
 import io.tidemark.bulk.Bulk;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
 import io.tidemark.core.GroupDigests;
@@ -22,18 +18,20 @@ import io.tidemark.origin.writes.ViewRows;
 import io.tidemark.origin.writes.WantedRow;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.TableView;
-import io.tidemark.stream.Feed;
+import io.tidemark.stream.Follower;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One part on a table server: its excerpts of the log, its rows and its share of the chunks. */
 final class HeldPart {
@@ -59,7 +57,8 @@ final class HeldPart {
 
   private long logKeptAfter;
 
-  HeldPart(int index, TableServer.Loops loops, Follower feed, Bulk bulk, Supplier<Control> control) {
+  HeldPart(
+      int index, TableServer.Loops loops, Follower feed, Bulk bulk, Supplier<Control> control) {
     this.feed = feed;
     this.index = index;
     this.control = control;

@@ -1,18 +1,15 @@
 package io.tidemark.origin.parts;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Problem;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Placement;
-import io.tidemark.stream.Follower;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HeldParts {
   private static final Logger LOG = LoggerFactory.getLogger(HeldParts.class);
-  
 
   private final TableServer.Loops loops;
   private final String self;
@@ -36,8 +32,6 @@ final class HeldParts {
   private volatile Ask.@Nullable Follow followed;
   private volatile Control control = Control.EMPTY;
   private volatile @Nullable String whyNotReady = "no origin has said what it is to hold";
-
-  
 
   HeldParts(TableServer.Loops loops, String self, PartFeeds feeds, Bulk bulk) {
     this.loops = loops;
@@ -62,7 +56,7 @@ final class HeldParts {
     }
     control = Control.fromOrigin(next.control());
     followed = next;
-    
+
     tend();
   }
 
@@ -94,7 +88,10 @@ final class HeldParts {
   }
 
   private @Nullable HeldPart open(int index) {
-    return feeds.open(index).map(feed -> new HeldPart(index, loops, feed, bulk, this::control)).orElse(null);
+    return feeds
+        .open(index)
+        .map(feed -> new HeldPart(index, loops, feed, bulk, this::control))
+        .orElse(null);
   }
 
   private void drop(int index) {
@@ -125,18 +122,21 @@ final class HeldParts {
   /** Whether it and each part that has a parent are in this epoch. Safe on any thread. */
   boolean hasHeardOf(long epoch) {
     return follows(epoch)
-        && parts.values().stream().allMatch(part -> part.isOfEpoch(epoch) || part.feed.upstream() == null);
+        && parts.values().stream()
+            .allMatch(part -> part.isOfEpoch(epoch) || part.feed.upstream() == null);
   }
 
   /** A part, if its rows are known to be of the history with this epoch. Safe on any thread. */
   Optional<HeldPart> vouched(int index, long epoch) {
-    return Optional.ofNullable(parts.get(index)).filter(part -> follows(epoch) && part.isOfEpoch(epoch));
+    return Optional.ofNullable(parts.get(index))
+        .filter(part -> follows(epoch) && part.isOfEpoch(epoch));
   }
 
   Reply report(Ask.Report ask, long epoch) {
     List<PartStanding> standings =
         parts.values().stream()
-            .map(part -> part.standing(vouched(part.index, epoch).isPresent(), ask.head(), ask.marks()))
+            .map(part ->
+                part.standing(vouched(part.index, epoch).isPresent(), ask.head(), ask.marks()))
             .toList();
     // Once only, or each snapshot would take the server that copies it last out of service.
     if (whyNotReady != null && follows(epoch) && parts.keySet().containsAll(wanted())) {
@@ -168,7 +168,9 @@ final class HeldParts {
     return Stream.of(
             Stream.ofNullable(whyNotReady),
             Stream.ofNullable(bulk.problem()),
-            parts.values().stream().flatMap(part -> part.feed.problems().stream()).map(Problem::text),
+            parts.values().stream()
+                .flatMap(part -> part.feed.problems().stream())
+                .map(Problem::text),
             parts.values().stream().flatMap(part -> Stream.ofNullable(part.tables.problem())))
         .flatMap(each -> each)
         .findFirst()

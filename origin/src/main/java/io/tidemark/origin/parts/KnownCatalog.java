@@ -1,17 +1,17 @@
 package io.tidemark.origin.parts;
 
-import io.tidemark.core.io.Disk;
-import io.tidemark.core.Node;
-import java.util.List;
-import io.tidemark.core.io.Env;
 import io.tidemark.core.Catalog;
-import java.time.Duration;
+import io.tidemark.core.Failures;
+import io.tidemark.core.Node;
 import io.tidemark.core.Role;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
 import io.tidemark.stream.Directory;
 import io.tidemark.stream.tree.CatalogFile;
-import io.tidemark.core.Failures;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog from which a table server takes the origins' addresses: that of any part's stream, or

@@ -1,21 +1,21 @@
 package io.tidemark.origin.parts;
 
-import io.tidemark.stream.StreamSettings;
-import io.tidemark.core.io.Disk;
-import io.tidemark.core.Node;
-import java.util.Set;
-import io.tidemark.stream.Follower;
-import io.tidemark.origin.control.Placement;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeSet;
-import java.util.HashSet;
-import java.util.Collection;
-import io.tidemark.stream.Directory;
-import java.util.stream.IntStream;
 import io.tidemark.bulk.Bulk;
+import io.tidemark.core.Node;
 import io.tidemark.core.Selection;
+import io.tidemark.core.io.Disk;
+import io.tidemark.origin.control.Placement;
+import io.tidemark.stream.Directory;
+import io.tidemark.stream.Follower;
+import io.tidemark.stream.StreamSettings;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Gives each part a feed of its own groups' excerpts, with a folder of its own. So a part comes or
@@ -35,7 +35,13 @@ final class PartFeeds {
   /** Those that may have a folder, which at first is any. */
   private final Set<Integer> onDisk = new TreeSet<>();
 
-  PartFeeds(TableServer.Loops loops, Disk disk, Node self, Directory directory, Bulk bulk, StreamSettings settings) {
+  PartFeeds(
+      TableServer.Loops loops,
+      Disk disk,
+      Node self,
+      Directory directory,
+      Bulk bulk,
+      StreamSettings settings) {
     this.loops = loops;
     this.disk = disk;
     this.self = self;
@@ -54,7 +60,14 @@ final class PartFeeds {
     // Builds need the outline.
     var selection = new Selection(Placement.groupsOf(part), true);
     return Optional.of(
-        new Follower(loops.stream(), disk.folder(HeldPart.nameOf(part)), self, selection, directory, bulk, settings));
+        new Follower(
+            loops.stream(),
+            disk.folder(HeldPart.nameOf(part)),
+            self,
+            selection,
+            directory,
+            bulk,
+            settings));
   }
 
   /** Leaves the part's folder alone until this has ended. */
@@ -69,7 +82,8 @@ final class PartFeeds {
       if (!parts.contains(part) && !busy.contains(part)) {
         await(
             part,
-            loops.control()
+            loops
+                .control()
                 .offload(() -> {
                   disk.deleteFolder(HeldPart.nameOf(part));
                   return part;

@@ -1,14 +1,9 @@
 package io.tidemark.origin.parts;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
-import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
-import io.tidemark.core.Role;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -16,14 +11,15 @@ import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.tables.ChunkScrubber;
 import io.tidemark.origin.tables.TableFigures;
 import io.tidemark.stream.Directory;
-import io.tidemark.stream.Follower;
 import io.tidemark.stream.StreamSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +42,6 @@ public final class TableServer {
   /** By address. On the control loop. */
   private final Map<String, OriginLink> origins = new TreeMap<>();
 
-  
   private volatile boolean closed;
 
   /** Takes over the disk folder. */
@@ -69,7 +64,7 @@ public final class TableServer {
         .loop()
         .execute(() -> {
           catalog.start();
- loops.control().every(OFTEN, WHEN_IDLE, this::tend);
+          loops.control().every(OFTEN, WHEN_IDLE, this::tend);
           scrubLater();
         });
   }
@@ -168,7 +163,9 @@ public final class TableServer {
     closed = true;
     return CompletableFuture.runAsync(
             () -> origins.values().forEach(OriginLink::close), loops.control().loop())
-        .thenCompose(_ -> CompletableFuture.allOf(parts.all().stream().map(HeldPart::stop).toArray(CompletableFuture<?>[]::new)))
+        .thenCompose(_ ->
+            CompletableFuture.allOf(
+                parts.all().stream().map(HeldPart::stop).toArray(CompletableFuture<?>[]::new)))
         .whenComplete((_, _) -> bulk.close());
   }
 }

@@ -1,8 +1,7 @@
 package io.tidemark.origin.tables;
 
-import io.tidemark.core.BatchIndex;
-
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
 import io.tidemark.core.RowChunk;

@@ -1,7 +1,5 @@
 package io.tidemark.server.tables;
 
-import io.tidemark.stream.Directory;
-
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Catalog;
@@ -16,6 +14,7 @@ import io.tidemark.node.NodeHost;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.parts.TableServer;
 import io.tidemark.origin.tables.TableFigures;
+import io.tidemark.stream.Directory;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,26 +52,22 @@ final class HeldTable {
             scope.env(transport.streamEnv()), bulkEnv, scope.env(transport.streamEnv()));
     Disk disk =
         scope.own(host.disk().folder(TableName.FOLDER).folder(NamedTables.folderOf(name, logId)));
-    server =
-        new TableServer(
-            loops,
-            disk,
-            host.self(),
-            new OwnLog(origins, logId),
-            bulk,
-            stream);
+    server = new TableServer(loops, disk, host.self(), new OwnLog(origins, logId), bulk, stream);
   }
 
   /** The origins' catalog, unless it is of another table of this name, which has another folder. */
   private record OwnLog(HttpDirectory origins, UUID logId) implements Directory {
     @Override
     public CompletableFuture<Catalog> lookup() {
-      return origins.lookup().thenApply(found -> {
-        if (!found.logId().equals(logId)) {
-          throw new UncheckedIOException(new IOException("the origins have another table of this name"));
-        }
-        return found;
-      });
+      return origins
+          .lookup()
+          .thenApply(found -> {
+            if (!found.logId().equals(logId)) {
+              throw new UncheckedIOException(
+                  new IOException("the origins have another table of this name"));
+            }
+            return found;
+          });
     }
 
     @Override

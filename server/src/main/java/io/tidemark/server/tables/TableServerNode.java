@@ -1,7 +1,5 @@
 package io.tidemark.server.tables;
 
-import java.util.function.BiFunction;
-
 import io.tidemark.api.status.TableList;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
@@ -33,7 +31,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +53,8 @@ public final class TableServerNode implements RunningNode {
   private final Set<UUID> dropped = new HashSet<>();
 
   /** Null until an origin has listed its tables. */
- private volatile @Nullable List<UUID> placedLogs;
+  private volatile @Nullable List<UUID> placedLogs;
+
   private volatile boolean wasReady;
 
   /** Returns once it listens. It is ready later, when it holds its groups. */
@@ -65,10 +64,16 @@ public final class TableServerNode implements RunningNode {
     cluster = new HttpDirectory(origins, List.of(), credentials, TableName.DEFAULT);
     host = new NodeHost(Role.TABLE_SERVER, options);
     BulkSettings shared = bulk.sharing();
-    StreamSettings stream =
-        StreamSettings.defaults().sharedBy(this::parts, HeapShare.heapBytes());
+    StreamSettings stream = StreamSettings.defaults().sharedBy(this::parts, HeapShare.heapBytes());
     opener =
-        (name, logId) -> new HeldTable(host, name, logId, new HttpDirectory(origins, List.of(), credentials, name), shared, stream);
+        (name, logId) ->
+            new HeldTable(
+                host,
+                name,
+                logId,
+                new HttpDirectory(origins, List.of(), credentials, name),
+                shared,
+                stream);
     host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
     host.http().start(this::whyNotReady, this::whyNotReady, this::status, Json.object());
     Thread.ofPlatform().daemon().name("tidemark-tables").start(this::watch);
@@ -83,7 +88,9 @@ public final class TableServerNode implements RunningNode {
   private void resume() {
     try {
       for (String folder : host.disk().folder(TableName.FOLDER).folders()) {
-        NamedTables.logOf(folder).ifPresent(log -> take(new TableName(folder.substring(0, folder.lastIndexOf('.'))), log));
+        NamedTables.logOf(folder)
+            .ifPresent(
+                log -> take(new TableName(folder.substring(0, folder.lastIndexOf('.'))), log));
       }
     } catch (IOException e) {
       LOG.warn("could not look through the tables on the disk: {}", Failures.describe(e));
@@ -117,7 +124,7 @@ public final class TableServerNode implements RunningNode {
             .toList();
     placed.forEach(table -> take(new TableName(table.name()), table.logId()));
     placedLogs = placed.stream().map(TableList.Table::logId).toList();
-    
+
     Disk folders = host.disk().folder(TableName.FOLDER);
     for (String folder : folders.folders()) {
       UUID log = NamedTables.logOf(folder).orElse(null);
@@ -163,7 +170,9 @@ public final class TableServerNode implements RunningNode {
     } else if (listed == null) {
       return "no origin has answered yet";
     }
-    Optional<String> reason = tables.values().stream().filter(table -> listed.contains(table.logId))
+    Optional<String> reason =
+        tables.values().stream()
+            .filter(table -> listed.contains(table.logId))
             .flatMap(table ->
                 Stream.ofNullable(table.server.whyNotReady())
                     .map(why -> "%s (table %s)".formatted(why, table.name)))

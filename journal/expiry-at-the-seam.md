@@ -35,7 +35,7 @@ The price is that removing something which expires before the publish can count 
 - **Fewer refusals.** The model refused any corrected, crossed counter whose window opened among the increments. That refuses every backfill of a busy cap. If the job's window starts at the log window's first included increment, the result is the job's count plus the lacking increments, whichever times the job used. And with no correction, it is the log's count. Only the rest is refused. On stories of crossed counters and late records, 14 of 400 are refused, where the model refused 7%.
 - **The whole log is a witness only before the first version.** It knows nothing of a deadline that a build gave.
 - **The live count still rules deadlines out,** if no job had a say in it. That is a deduction, and spares most builds a reading of the past.
-- **A merged row with no tags is replayed.** The first idea was to merge the rows with their expired tags still in them. A sweep removes that evidence, so the answer would still depend on the hour. The record of edits now marks each set tag and has its deadline, once the feature `release-5` is enabled.
+- **A merged row with no tags is replayed.** The first idea was to merge the rows with their expired tags still in them. A sweep removes that evidence, so the answer would still depend on the hour. The record of edits now marks each tag as set or removed, and has its deadline.
 
 ## What the real processes then found
 
@@ -48,8 +48,9 @@ The price is that removing something which expires before the publish can count 
 That is now refused, but only if every lasting tag of the row came from the log. Refusing every such build would stop hourly jobs by offsets whenever a snapshot fell between their stamp and publish.
 
 **An hourly build of 0.4.1.** Its record names the tags that it edited, and not how. Take a nightly row with no other tags. In one run the hourly build set the tag with a deadline, which has passed, and the merged row should be absent.
-In the other it removed the tag, and the row should be empty. Once the tag is swept and that version's chain is gone, the record, the log and the live row are the same in both, if the live row has another tag.
-To refuse would fail the first nightly build after an upgrade, for a row that has no tags either way. So this stays in the known issues.
+In the other it removed the tag, and the row should be empty. That was first left as a known issue. Now `BareRows` reads the tag's deadline from the hourly version. If that lacks the tag, it was removed or had expired by the publish, so each reading is replayed.
+If they differ and the live row has no tags either, that row decides. Otherwise the build is refused. That takes a table with deadlines, a nightly job that spans the upgrade, and a row whose other tags it dropped.
+The marks no longer wait for `release-5`, as 0.4.1 reads only the names. Otherwise every night of a slow upgrade could be asked.
 
 ## The test
 

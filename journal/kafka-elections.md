@@ -51,11 +51,23 @@ A broker that is cut off is fenced, and cannot win until an epoch has passed wit
 
 - An election while no connector runs is reported, clean or not. So is a reassignment whose only replica in sync is new, and the election of an eligible replica that was not the last leader.
 - The last replica in sync can lose records in a power cut that a job read and the connector never saw. That counts as clean.
-- A source's first check looks back 48 hours, whatever the log's retention. It goes by the records' timestamps, so it misses an election among records that carry older ones.
+- A connector's first report looks back 48 hours by the records' timestamps. A later build whose job read lost records of a backfill is then left to the audit, which has the log to compare it with.
 
-No rule closes the last of these. In one run a topic is a month old, had a clean election three weeks ago, and a job reads it today. In the other, a backfill wrote records with those same timestamps this morning, the job read some that an unclean election then lost, and others took their offsets.
-The stamp is the same, and so is all that Kafka answers: it keeps neither the time nor the kind of an election, and producers set the timestamps. To refuse both is to refuse the manual's warehouse job on every topic that has ever had a new leader.
-Only the job knows, and it says so by `leader_epochs`. The 48 hours are the assumption that a job publishes within the log's retention.
+## The stamp that creates a source
+
+Here no log exists, so nothing else can catch a loss. The first connector used to ask only about elections that the records' timestamps put in the last 48 hours, and a backfill's loss passed.
+A month-old topic with a clean election and this morning's backfill with an unclean one look the same. So it now asks about every new leader below the stamp, once for the whole topic, and `--start-at stamp` answers. The publish itself is never refused.
+
+| What it might find out by itself | Result |
+|---|---|
+| The stamp's record is from the partition's first leader | Proof. No question |
+| A broker's timestamp, from `LogAppendTime` or a transaction's marker, that is after the election and before `read_at` | Proof. No question |
+| Producers' timestamps | They can show that an election is recent, and never that it is old |
+| Producers' sequence numbers across the election | A producer that wrote only lost records leaves no gap |
+| A consumer group's committed epoch | Nothing says which group was the job's |
+| Whether the table has the effects of the first records after the election | It needs a read of the topic from there, fails for counters and for jobs that correct, and passes by chance when a tag is set to what it was |
+
+The price is one question on most real topics, if the first stamp has no `leader_epochs` and comes before the connector.
 
 `KafkaNightsTest` shows both sides on three real brokers.
 

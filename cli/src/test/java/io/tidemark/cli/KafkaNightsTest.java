@@ -61,6 +61,9 @@ class KafkaNightsTest {
   OneOrigin origin;
   String topic;
 
+  /** Of the timestamps that the producer gives. */
+  Duration age = Duration.ZERO;
+
   @BeforeAll
   static void startKafka() throws Exception {
     kafka = Launcher.kafka(3);
@@ -330,26 +333,81 @@ class KafkaNightsTest {
     assertThat(increments()).hasSize(110).endsWith(160L);
   }
 
-  @Test
-  void aSourceThatAStampStartsPastARecentElectionIsAQuestion() throws Exception {
-    create("unvouched", Map.of(0, List.of(1, 2)));
+  @ParameterizedTest(name = "its records are {0} days old")
+  @ValueSource(ints = {0, 5})
+  void aSourceThatAStampStartsPastAnElectionIsAQuestion(int days) throws Exception {
+    age = Duration.ofDays(days);
+    create("unvouched-" + days, Map.of(0, List.of(1, 2)));
     produceAHundredOfWhichOneBrokerHasFifty();
+    assertThat(publishReadNow(70, sum(1, 71)).code()).isZero();
     loseFifty();
     produce(0, 101, 180);
-    assertThat(publish(70, sum(1, 71), "--force=size", "--wait").code()).isZero();
 
-    assertThat(ingest("--until-end").err()).contains("only up to offset 49", "--start-after");
+    assertThat(ingest("--until-end").err()).contains(topic + "-0 at offset 50", "--start-after");
     assertThat(increments()).isEmpty();
 
-    Path offsets = Files.writeString(dir.resolve("offsets"), "{\"unvouched-0\": 49}");
+    Path offsets = Files.writeString(dir.resolve("offsets"), "{\"%s-0\": 49}".formatted(topic));
     assertThat(ingest("--start-after", offsets.toString()).code()).isZero();
     assertThat(ingest("--until-end").code()).isZero();
     assertThat(increments()).isEqualTo(upTo(180).subList(100, 180));
   }
 
   @Test
-  void butNotIfItsJobReadAfterIt() throws Exception {
-    create("vouched", Map.of(0, List.of(1, 2)));
+  void oneAnswerCoversEveryPartitionAndTheNextNightNeedsNone() throws Exception {
+    age = Duration.ofDays(5);
+    create("confirmed", Map.of(0, List.of(1, 2), 1, List.of(1, 2), 2, List.of(0, 2)));
+    produce(0, 1, 10);
+    produce(2, 11, 12);
+    stop(1);
+    produce(0, 13, 14);
+    produce(1, 15, 16);
+    // Nothing is left of the election there, but for the epoch.
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 1), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
+    assertThat(publishThree(11, 1, 1, sum(1, 16)).code()).isZero();
+    produce(0, 17, 17);
+
+    for (int start = 0; start < 2; start++) {
+      assertThat(ingest("--until-end").err())
+          .contains("confirmed-0 at offset 10, confirmed-1 at offset 2.", "--start-at stamp");
+    }
+    assertThat(ingest("--start-at", "stamp").code()).isZero();
+    assertThat(ingest("--until-end").code()).isZero();
+    assertThat(increments()).containsExactly(17L);
+    assertThat(ingest("--start-at", "stamp").err()).contains("already has its place");
+    Outcome next = publishThree(12, 1, 1, sum(1, 17));
+    assertThat(next.code()).as(next.err()).isZero();
+  }
+
+  private Outcome publishThree(long first, long second, long third, long count) throws IOException {
+    String stamp =
+        "{\"offsets\": {\"%1$s-0\": %2$d, \"%1$s-1\": %3$d, \"%1$s-2\": %4$d}}"
+            .formatted(topic, first, second, third);
+    Path table =
+        Files.writeString(
+            dir.resolve("build.jsonl"),
+            TABLE + "{\"key\": \"k\", \"tags\": {\"n\": \"%d\"}}\n".formatted(count));
+    Path file = Files.writeString(dir.resolve("stamp"), stamp);
+    return origin.run("publish", table, "--stamp", file, "--force=size", "--wait");
+  }
+
+  @Test
+  void anElectionPastSuchAStampIsNoQuestion() throws Exception {
+    create("passed", Map.of(0, List.of(1, 2)));
+    produce(0, 1, 10);
+    assertThat(publish(9, sum(1, 10), "--force=size", "--wait").code()).isZero();
+    stop(1);
+    produce(0, 11, 12);
+
+    assertThat(ingest("--until-end").code()).isZero();
+    assertThat(increments()).containsExactly(11L, 12L);
+  }
+
+  @Test
+  void norIsOneThatABrokerDatesBeforeItsJobRead() throws Exception {
+    create("vouched", Map.of(0, List.of(1, 2)), Map.of("message.timestamp.type", "LogAppendTime"));
     produce(0, 1, 10);
     stop(1);
     produce(0, 11, 12);
@@ -940,7 +998,8 @@ class KafkaNightsTest {
       for (int by = from; by <= through; by++) {
         String value =
             "{\"op\": \"increment\", \"key\": \"k\", \"name\": \"n\", \"by\": " + by + "}";
-        producer.send(new ProducerRecord<>(topic, partition, null, value));
+        long time = System.currentTimeMillis() - age.toMillis();
+        producer.send(new ProducerRecord<>(topic, partition, time, null, value));
       }
     }
   }

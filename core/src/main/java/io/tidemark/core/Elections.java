@@ -12,7 +12,7 @@ import java.util.Optional;
  * @param leaderEpoch every election up to this epoch was clean or is listed; -1 if none is known
  * @param doubts by rising offset and time
  * @param uncheckedAfterMillis if a stamp created the source, the Unix time after which an election
- *     puts that stamp in doubt; otherwise 0
+ *     puts that stamp in doubt, which is 1 if it has no {@code read_at}; otherwise 0
  */
 public record Elections(int leaderEpoch, List<Doubt> doubts, long uncheckedAfterMillis) {
   public static final Elections NONE = new Elections(-1, List.of(), 0);

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -100,7 +99,9 @@ public final class Locator {
     TopicPartition id = leader.id();
     SourceStanding standing = standings.get(feed.source(id));
     var partition = new Partition(feed, leader, standing);
-    if (standing != null && standing.adrift()) {
+    if (standing != null && FirstStamp.doubt(leader, standing).isPresent()) {
+      throw FirstStamp.ask(feed);
+    } else if (standing != null && standing.adrift()) {
       throw adrift(id, partition);
     }
     long start = start(leader, standings);
@@ -109,18 +110,6 @@ public final class Locator {
     if (!agrees) {
       partition.markAdrift();
       throw adrift(id, partition);
-    }
-    OptionalLong election = partition.electionBelowStamp();
-    if (election.isPresent()) {
-      partition.markAdrift();
-      throw new Failure(
-          "a build has started %s at offset %d, and the partition recently got a new leader from offset %d on. If its job read records that Kafka then lost, the table holds the source only up to offset %d; otherwise up to that stamp. %s"
-              .formatted(
-                  feed.source(id),
-                  partition.offset(),
-                  election.getAsLong(),
-                  election.getAsLong() - 1,
-                  ASK));
     }
     partition.reviewElections(partition.offset());
     if (partition.offset() + 1 < start) {

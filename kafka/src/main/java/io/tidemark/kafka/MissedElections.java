@@ -51,13 +51,6 @@ record MissedElections(Leader leader, ElectionWatch watch, Elections noted) {
         : OptionalLong.of(saved + 1);
   }
 
-  /** Where one began that the job cannot have known of, if a stamp created the source past it. */
-  OptionalLong belowStamp(long stamp) {
-    return noted.leaderEpoch() >= 0 || noted.uncheckedAfterMillis() == 0
-        ? OptionalLong.empty()
-        : firstAfter(noted.uncheckedAfterMillis(), 0).stream().filter(at -> at <= stamp).findAny();
-  }
-
   /**
    * Kafka does not date an election, so the first record after it does. One that no record has
    * followed may have been at any time.

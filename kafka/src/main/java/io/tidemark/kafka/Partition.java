@@ -154,11 +154,6 @@ final class Partition {
     return offset < end || offset < leader.sure().end();
   }
 
-  /** See {@link MissedElections#belowStamp}. */
-  OptionalLong electionBelowStamp() {
-    return epochs.latest().isPresent() ? OptionalLong.empty() : missed.belowStamp(offset);
-  }
-
   /**
    * Has the next write report the elections up to this leader, before any record of its own. The
    * table holds the records through {@code held}.

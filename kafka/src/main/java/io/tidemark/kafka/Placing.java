@@ -23,7 +23,8 @@ public final class Placing {
   public enum Start {
     EARLIEST,
     LATEST,
-    GROUP
+    GROUP,
+    STAMP
   }
 
   private record Place(long offset, Epochs epochs) {}
@@ -83,16 +84,25 @@ public final class Placing {
     var chosen = new LinkedHashMap<Leader, Place>();
     for (TopicPartition id : all) {
       SourceStanding standing = standings.get(feed.source(id));
-      if (standing == null || standing.adrift() || feed.overtaker(id, standings).isPresent()) {
+      boolean open =
+          start == Start.STAMP
+              ? standing != null && standing.isUnchecked()
+              : standing == null || standing.adrift() || feed.overtaker(id, standings).isPresent();
+      if (open) {
         Leader leader = Failures.join(Objects.requireNonNull(leaders.get(id))).sure();
-        long offset = offset(feed, group, leader, named);
+        long offset = offset(feed, group, leader, standing, named);
         chosen.put(leader, new Place(offset, Epochs.placed(leader.starts(), offset)));
       }
     }
     return chosen;
   }
 
-  private long offset(TopicFeed feed, String group, Leader leader, Map<String, Long> named) {
+  private long offset(
+      TopicFeed feed,
+      String group,
+      Leader leader,
+      @Nullable SourceStanding standing,
+      Map<String, Long> named) {
     TopicPartition id = leader.id();
     String source = feed.source(id);
     if (start == null && !named.containsKey(source)) {
@@ -106,6 +116,7 @@ public final class Placing {
           case null -> Objects.requireNonNull(named.get(source));
           case EARLIEST -> leader.first() - 1;
           case LATEST -> leader.settledEnd() - 1;
+          case STAMP -> Objects.requireNonNull(standing).offset();
           case GROUP ->
               feed.topic()
                   .savedBy(group, id)

@@ -38,6 +38,14 @@ record SourceStanding(
     return all;
   }
 
+  /** Whether it stands where a stamp with no epoch put it, and no connector has accepted that. */
+  boolean isUnchecked() {
+    return offset >= 0
+        && elections.uncheckedAfterMillis() > 0
+        && elections.leaderEpoch() < 0
+        && Epochs.parse(mark).latest().isEmpty();
+  }
+
   boolean adrift() {
     return Epochs.isAdrift(mark);
   }

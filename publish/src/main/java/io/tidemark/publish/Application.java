@@ -195,6 +195,7 @@ final class Application {
         Objects.requireNonNullElse(request.epochs(), Map.of()),
         hasDeadlines,
         inKafkaMillis(),
+        readAtMillis(),
         Objects.requireNonNullElse(request.timestampTags(), Set.of()));
   }
 
@@ -202,8 +203,10 @@ final class Application {
     long now = System.currentTimeMillis();
     return request.forces(Guess.REUSED)
         ? now
-        : Math.max(
-            now - site.versions().logRetention().toMillis(),
-            1000 * Objects.requireNonNullElse(request.readAt(), 0L));
+        : Math.max(now - site.versions().logRetention().toMillis(), readAtMillis());
+  }
+
+  private long readAtMillis() {
+    return 1000 * Objects.requireNonNullElse(request.readAt(), 0L);
   }
 }

@@ -438,6 +438,11 @@ public final class Publication implements Closeable {
               "expiry_unknown",
               "the build deletes the row %s, which the log has written since the stamp, and the origins no longer have it as the job read it. So they cannot tell whether the job dropped it as expired, which would leave a nightly build's tags in it. Build again from a `cut --stamp`. If the job drops no expired rows, add --expired-by 0, or to take it for a deletion in any case, add %s"
                   .formatted(row.key(), Guess.WINDOW.flag()));
+      case BARE ->
+          new RefusedException(
+              "expiry_unknown",
+              "the row %s is left with no tags by a --changed-only build of release 0.4.1, which this build keeps. That release did not record whether it removed the last tag or gave it a deadline, so the origins cannot tell if the row is empty or absent. Build again from a new cut or later offsets, or to leave such rows out, add %s"
+                  .formatted(row.key(), Guess.WINDOW.flag()));
       case EXPIRY ->
           new RefusedException(
               "expiry_unknown",

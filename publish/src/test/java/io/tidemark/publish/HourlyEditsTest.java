@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.core.Change;
+import io.tidemark.core.Encoder;
+import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.UnpackedChunk;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.publish.build.Stamp;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an hourly build changed is judged at its cut, whatever happens before its publish. */
 class HourlyEditsTest extends ExpiringStory {
+  private static final Tags OTHER = Tags.of(Map.of("b", ""));
+
   private Map<String, Tags> read;
   private long cut;
   private Map<String, Long> offsets;
@@ -179,6 +187,82 @@ class HourlyEditsTest extends ExpiringStory {
     write(Change.sweepShards(0, Shards.COUNT));
     nightly(cap(1));
     assertThat(live(ends + 5)).containsEntry("u", Tags.EMPTY);
+  }
+
+  /** An hourly build of release 0.4.1 edits the tag cap, and leaves the other as it is. */
+  private void oldHourly(Tags cap, Tags other, long takes) throws IOException {
+    write(Change.put("u", Map.of("cap", "1")));
+    cutAfter(Change.setTags(bytes("u"), other));
+    now += takes;
+    write(Change.delete("other"));
+    var row = new Tags.Builder();
+    for (Tags tags : List.of(cap, other)) {
+      for (TagCursor tag = tags.cursor(); tag.next(); ) {
+        row.put(tag.name(), tag.value(), tag.deadline());
+      }
+    }
+    origin.chunks.tamper = HourlyEditsTest::unmarked;
+    hourly(row.build());
+    origin.chunks.tamper = rows -> rows;
+    now += 100;
+    write(Change.sweepShards(0, Shards.COUNT));
+  }
+
+  /** A record of edits as release 0.4.1 wrote it. Other chunks stay as they are. */
+  private static UnpackedChunk unmarked(UnpackedChunk chunk) {
+    var cursor = chunk instanceof RowChunk rows ? rows.cursor() : null;
+    if (cursor == null || !cursor.next()) {
+      return chunk;
+    }
+    var rows = (RowChunk) chunk;
+    int from = cursor.tagsOffset();
+    Tags tags =
+        Tags.fromEncoded(Arrays.copyOfRange(rows.entries(), from, from + cursor.tagsLength()));
+    if (!Set.of("+", "-").contains(tags.toMap().getOrDefault("cap", ""))) {
+      return chunk;
+    }
+    byte[] row = new Encoder().string("u").raw(Tags.of(Map.of("cap", "")).encoded()).toBytes();
+    var entries = new Encoder();
+    RowChunk.addRow(entries, row, 0, row.length);
+    return new RowChunk(rows.firstShard(), rows.endShard(), entries.toBytes());
+  }
+
+  @Test
+  void theVersionShowsThatAnOldReleaseSetATagWhichHasExpired() throws IOException {
+    write(count(1, 1));
+    oldHourly(cap(2).withDeadline(now + 50), OTHER, 10);
+    assertThat(nightly(cap(1))).isNull();
+  }
+
+  @ParameterizedTest(name = "it was removed: {0}")
+  @ValueSource(booleans = {true, false})
+  void soDoesALiveRowWithNoTags(boolean removed) throws IOException {
+    write(count(1, 1));
+    oldHourly(removed ? Tags.EMPTY : cap(2).withDeadline(now + 5), Tags.EMPTY, 10);
+    assertThat(nightly(cap(1))).isEqualTo(removed ? Tags.EMPTY : null);
+  }
+
+  @Test
+  void andATableWithNoDeadlines() throws IOException {
+    oldHourly(Tags.EMPTY, OTHER, 10);
+    assertThat(nightly(cap(1))).isEqualTo(Tags.EMPTY);
+  }
+
+  @Test
+  void nothingIsAskedIfAnotherTagOutlastsIt() throws IOException {
+    Tags other = OTHER.withDeadline(now + 50);
+    oldHourly(Tags.EMPTY, other, 10);
+    var row = new Tags.Builder().put(bytes("cap"), bytes("1")).put(bytes("b"), bytes(""), now - 60);
+    assertThat(nightly(row.build())).isNull();
+  }
+
+  @Test
+  void butOneThatMayHaveExpiredBeforeItsPublishIsAQuestion() throws IOException {
+    oldHourly(cap(2).withDeadline(now + 5), OTHER.withDeadline(now + 1000), 10);
+    assertThatThrownBy(() -> nightly(cap(1)))
+        .hasMessageContainingAll("the row \"u\"", "0.4.1", "new cut", "--force=window");
+    forcesWindow = true;
+    assertThat(nightly(cap(1))).isNull();
   }
 
   private static byte[] bytes(String text) {

@@ -11,9 +11,9 @@ import picocli.CommandLine.Option;
 final class StartOptions {
   @Option(
       names = "--start-at",
-      paramLabel = "earliest|latest|group",
+      paramLabel = "earliest|latest|group|stamp",
       description =
-          "Place the sources that have no place, and exit: before all that Kafka has, after it, or where the group last saved.")
+          "Place the sources that have no place, and exit: before all that Kafka has, after it, where the group last saved, or where the stamp that created them says.")
   @Nullable Start at;
 
   @Option(

@@ -293,7 +293,8 @@ record LedgerGate(
       sources.coverage(name).startedBy(build.number());
       if (epoch == null && !isCopy(build)) {
         // With no epoch, it looks for an election that the job cannot have known of.
-        sources.note(name, new Elections(-1, List.of(), build.premises().inKafkaMillis()));
+        sources.note(
+            name, new Elections(-1, List.of(), Math.max(1, build.premises().readAtMillis())));
       }
     }
   }

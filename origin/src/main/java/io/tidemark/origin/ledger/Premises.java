@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasDeadlines whether any of its rows has one
  * @param inKafkaMillis a Unix time at which Kafka had all that the job read, by its word or by the
  *     log's retention
+ * @param readAtMillis such a time by its word alone, or 0
  * @param timestampTags see {@link io.tidemark.api.publish.PublishRequest#timestampTags}
  */
 public record Premises(
@@ -39,6 +40,7 @@ public record Premises(
     Map<String, Integer> epochs,
     boolean hasDeadlines,
     long inKafkaMillis,
+    long readAtMillis,
     Set<String> timestampTags) {
   /** With a stamp that names no epochs, and no deadlines. */
   public Premises(
@@ -60,6 +62,7 @@ public record Premises(
         Map.of(),
         false,
         0,
+        0,
         Set.of());
   }
 
@@ -80,7 +83,7 @@ public record Premises(
     out.messages(5, new TreeSet<>(forced), (guess, to) -> to.constant(1, guess));
     out.bool(6, awaitsRestore).optionalUint(7, followed).bool(9, hasDeadlines);
     out.map(8, new TreeMap<>(epochs), (epoch, to) -> to.uint(2, epoch));
-    out.uint(20, inKafkaMillis).strings(21, new TreeSet<>(timestampTags));
+    out.uint(19, readAtMillis).uint(20, inKafkaMillis).strings(21, new TreeSet<>(timestampTags));
   }
 
   public static Premises read(FieldReader in) {
@@ -95,6 +98,7 @@ public record Premises(
         in.map(8, each -> (int) each.uint(2)),
         in.bool(9),
         in.uint(20),
+        in.uint(19),
         Set.copyOf(in.strings(21)));
   }
 
@@ -111,6 +115,7 @@ public record Premises(
         in.list(each -> Map.entry(each.string(), (int) each.varint())).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)),
         false,
+        0,
         0,
         Set.of());
   }

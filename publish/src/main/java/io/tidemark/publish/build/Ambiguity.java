@@ -9,5 +9,7 @@ public enum Ambiguity {
   /** The job left the counter out, and may have reset it or have dropped it as expired. */
   EXPIRY,
   /** An hourly job deleted a row that the log has since written, and may have seen it expired. */
-  DELETION
+  DELETION,
+  /** A row has no tags, and a build of release 0.4.1 may have removed the last or let it expire. */
+  BARE
 }

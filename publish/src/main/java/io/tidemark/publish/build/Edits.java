@@ -1,8 +1,6 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Encoder;
-import io.tidemark.core.Features;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Tags;
@@ -21,19 +19,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Records what a build of changed rows does to its base, for {@link LaterBuilds}. The record has a
  * delta's form: a tombstone for each row that is deleted, and for each other row that changes, the
- * names of the tags that are set or removed. One that is set has a value that says so, and its
- * deadline. Before {@link Features#RELEASE_5} it has neither, so all edits read as removals where
- * that matters: in whether a row with no tags exists. Safe on any thread.
+ * names of the tags that are set or removed. Each has a value that says which, and one that is set
+ * has its deadline. Release 0.4.1 writes and reads only the names. Safe on any thread.
  */
 final class Edits implements AutoCloseable {
-  private static final byte[] REMOVED = {};
+  private static final byte[] REMOVED = {'-'};
   private static final byte[] SET = {'+'};
 
   private final ChunkOutput output;
   private final LiveTable live;
   private final ErasedRows erased;
   private final boolean expiring;
-  private final boolean marksSets;
 
   /** The remainders of partitions that have overtaken an earlier one. */
   private final Map<Integer, RowChunk> waiting = new HashMap<>();
@@ -45,7 +41,15 @@ final class Edits implements AutoCloseable {
     this.expiring = expiring;
     this.live = live;
     output = new ChunkOutput(site.chunks().write());
-    marksSets = site.catalog().features().contains(Features.RELEASE_5);
+  }
+
+  static boolean isSet(Value recorded) {
+    return recorded.bytes().equals(ByteBuffer.wrap(SET));
+  }
+
+  /** Whether release 0.4.1 recorded it, so that it may be set or removed. */
+  static boolean isUnmarked(Value recorded) {
+    return !recorded.bytes().hasRemaining();
   }
 
   /**
@@ -128,10 +132,7 @@ final class Edits implements AutoCloseable {
     });
     laters.forEach((name, tag) -> {
       if (olds.containsKey(name) ? !tag.equals(olds.get(name)) : tag.deadline() > time) {
-        changed.put(
-            Counters.bytes(name),
-            marksSets ? SET : REMOVED,
-            marksSets ? tag.deadline() : Deadlines.NEVER);
+        changed.put(Counters.bytes(name), SET, tag.deadline());
       }
     });
     Tags names = changed.build();

@@ -85,17 +85,15 @@ public final class Findings implements Closeable {
           counters.settle(
               liveRows, log.time(), (key, name) -> kept != null && kept.supplies(key, name));
       settleLeftOut(partition, next, liveRows, crossings, log, found);
-      found
-          .keySet()
-          .removeIf(key -> (kept != null && kept.supplies(key)) || erased.test().test(key.key()));
-      found.forEach((key, why) ->
-          ambiguous.compareAndSet(null, new Ambiguous(BytesJson.quote(key.key()), why)));
+      found.keySet().removeIf(key -> kept != null && kept.supplies(key));
+      found.forEach(this::doubt);
     }
     if (firstBase != null && firstBase.scope() == null) {
       next.widen(firstBase);
     }
     if (later != null && kept != null && firstBase != null) {
-      overfull.addAll(later.keep(partition, kept, next, firstBase, log));
+      overfull.addAll(
+          later.keep(partition, kept, next, firstBase, log, key -> doubt(key, Ambiguity.BARE)));
       fittedToBase = true;
     }
     if (!restores) {
@@ -123,8 +121,7 @@ public final class Findings implements Closeable {
               next,
               log);
       if (doubted != null) {
-        ambiguous.compareAndSet(
-            null, new Ambiguous(BytesJson.quote(doubted.key()), Ambiguity.DELETION));
+        doubt(doubted, Ambiguity.DELETION);
       }
     }
     misfit.compareAndSet(null, misfits.first(next, firstBase, erased));
@@ -133,6 +130,13 @@ public final class Findings implements Closeable {
           && tables.stream().skip(1).noneMatch(base -> Misfits.isOverfull(base.get(row)))) {
         newlyOverfull.compareAndSet(null, row.key());
       }
+    }
+  }
+
+  /** An erased row is absent in any case, and its key is not to be shown. */
+  private void doubt(EncodedRow key, Ambiguity why) {
+    if (!erased.test().test(key.key())) {
+      ambiguous.compareAndSet(null, new Ambiguous(BytesJson.quote(key.key()), why));
     }
   }
 

@@ -20,8 +20,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +38,7 @@ final class LaterBuilds implements AutoCloseable {
     /** Whether the job has passed all of them, so that only these tags are theirs. */
     private boolean passed = true;
 
-    /** As writes at their cuts, with the tags' deadlines but not their values. */
-    private final List<Logged> writes = new ArrayList<>();
+    private final List<BareRows.Entry> entries = new ArrayList<>();
   }
 
   /** What they did to one partition. */
@@ -64,13 +63,10 @@ final class LaterBuilds implements AutoCloseable {
     }
   }
 
-  private record Recorded(StoredChunks<DeltaChunk> edits, Kept build, long cutTime) {
-    Logged atCut(Change change) {
-      return new Logged(build.cut(), "", build.cut(), false, change.at(cutTime));
-    }
-  }
+  private record Recorded(StoredChunks<DeltaChunk> edits, Kept build, long cutTime) {}
 
   private final Stamp stamp;
+  private final BareRows bareRows;
   private final List<Recorded> records = new ArrayList<>();
 
   /** By number, those of the versions with their intact rows that are still stored. */
@@ -79,6 +75,7 @@ final class LaterBuilds implements AutoCloseable {
   LaterBuilds(BuildSite site, List<Kept> builds, Stamp stamp, long position, Job job)
       throws IOException {
     this.stamp = stamp;
+    bareRows = new BareRows(site, stamp, job);
     try {
       for (Kept build : builds.stream().sorted(Comparator.comparingLong(Kept::version)).toList()) {
         ChunkId edits = build.edits().manifest();
@@ -109,12 +106,19 @@ final class LaterBuilds implements AutoCloseable {
   /**
    * Applies their edits to one partition of the job's build, which stands where the base does.
    *
+   * @param doubts hears of a row with no tags that could be empty or absent
    * @return the keys of the merged rows that are past the limit
    */
-  List<EncodedRow> keep(int partition, Part part, Rows next, Rows base, RollForward log) {
+  List<EncodedRow> keep(
+      int partition,
+      Part part,
+      Rows next,
+      Rows base,
+      RollForward log,
+      Consumer<EncodedRow> doubts) {
     long time = log.time();
     Map<EncodedRow, Edit> edits = part.edits;
-    var bare = new Keys();
+    var bare = new HashMap<EncodedRow, List<BareRows.Entry>>();
     var earlier = new HashMap<Long, Keys>();
     edits.forEach((key, edit) -> {
       if (!next.knows(key)) {
@@ -128,7 +132,7 @@ final class LaterBuilds implements AutoCloseable {
           boolean exists = later != null && (next.at(key, time) != null || tags(later).isEmpty());
           next.set(key, exists ? EncodedRow.ofKey(key.key()) : null);
         } else if (tags.equals(Tags.EMPTY)) {
-          bare.add(key);
+          bare.put(key, edit.entries);
         } else {
           next.set(key, EncodedRow.of(key.key(), tags));
         }
@@ -138,56 +142,15 @@ final class LaterBuilds implements AutoCloseable {
         earlier.computeIfAbsent(edit.intactIn, _ -> new Keys()).add(key);
       }
     });
-    Rows replayed = replayed(partition, part, bare, log);
-    for (EncodedRow key : bare.all()) {
-      next.set(key, replayed.at(key, time) == null ? null : EncodedRow.ofKey(key.key()));
+    EncodedRow doubted = bareRows.settle(partition, bare, part.built, next, base, log);
+    if (doubted != null) {
+      doubts.accept(doubted);
     }
     earlier.forEach((version, keys) -> {
       Rows rows = intactRows(version, partition, keys);
       keys.all().forEach(key -> next.set(key, rows.get(key)));
     });
     return edits.keySet().stream().filter(key -> Misfits.isOverfull(next.get(key))).toList();
-  }
-
-  /**
-   * The job's rows, with the edits as writes among the changes that it lacks. A row with no tags is
-   * absent if its last one expired and empty if that was removed, which only their order shows.
-   */
-  private Rows replayed(int partition, Part part, Keys keys, RollForward log) {
-    var rows = new Rows(keys);
-    var changes = new ArrayList<Logged>();
-    log.stretch(partition, keys)
-        .forEachPiece(piece -> piece.stream().filter(stamp::lacks).forEach(changes::add));
-    for (EncodedRow key : keys.all()) {
-      rows.set(key, part.built.get(key));
-      changes.addAll(Objects.requireNonNull(part.edits.get(key)).writes);
-    }
-    changes.sort(Comparator.comparingLong(Logged::position));
-    rows.apply(changes.stream().map(Logged::change).toList());
-    return rows;
-  }
-
-  /** What a build's record says of these tags of a row. */
-  private static List<Change> writes(EncodedRow row, Set<ByteBuffer> names) {
-    var set = new Tags.Builder();
-    var removed = new ArrayList<byte[]>();
-    Map<ByteBuffer, Value> recorded = tags(row);
-    for (ByteBuffer name : names) {
-      Value tag = recorded.get(name);
-      if (tag == null || !tag.bytes.hasRemaining()) {
-        removed.add(Counters.bytes(name));
-      } else {
-        set.put(Counters.bytes(name), new byte[] {'0'}, tag.deadline);
-      }
-    }
-    var changes = new ArrayList<Change>();
-    if (names.isEmpty() || removed.size() < names.size()) {
-      changes.add(Change.setTags(row.key(), set.build()));
-    }
-    if (!removed.isEmpty()) {
-      changes.add(Change.removeTags(row.key(), removed));
-    }
-    return changes;
   }
 
   private Map<EncodedRow, Edit> edits(int partition, RollForward log) {
@@ -215,11 +178,9 @@ final class LaterBuilds implements AutoCloseable {
             Edit edit = edits.computeIfAbsent(key, _ -> new Edit());
             edit.whole |= whole;
             edit.names.addAll(names);
-            List<Change> writes =
-                entry.kind() == RowChunk.Kind.TOMBSTONE
-                    ? List.of(Change.delete(row.key()))
-                    : writes(row, names);
-            writes.forEach(write -> edit.writes.add(record.atCut(write)));
+            Map<ByteBuffer, Value> recorded =
+                entry.kind() == RowChunk.Kind.TOMBSTONE ? null : tags(row);
+            edit.entries.add(new BareRows.Entry(build, record.cutTime, recorded, names));
             if (!build.passed()) {
               edit.passed = false;
               edit.intactIn = Math.max(edit.intactIn, build.intactIn());
@@ -313,5 +274,6 @@ final class LaterBuilds implements AutoCloseable {
     for (StoredChain stored : intact.values()) {
       stored.close();
     }
+    bareRows.close();
   }
 }

@@ -1,0 +1,189 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.core.Change;
+import io.tidemark.core.Tags;
+import io.tidemark.publish.build.EarlierRows.Dated;
+import io.tidemark.publish.build.LaterBuilds.Value;
+import io.tidemark.publish.build.Plan.Kept;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides about the rows that {@link LaterBuilds} leaves with no tags. Such a row is absent if its
+ * last tag expired and empty if that was removed, which only the order of events shows. So the
+ * edits are replayed as writes at their cuts, among the changes that the job lacks.
+ *
+ * <p>A record of release 0.4.1 names a tag, but does not say if it was set or removed. The version
+ * that it made shows a tag that was set, unless that had expired by then. For any other, every
+ * reading is replayed. Safe on any thread.
+ */
+final class BareRows implements Closeable {
+  /**
+   * One build's record of one row.
+   *
+   * @param recorded null for a deletion
+   * @param names the tags whose edits are kept
+   */
+  record Entry(
+      Kept build, long cutTime, @Nullable Map<ByteBuffer, Value> recorded, Set<ByteBuffer> names) {
+    private boolean isUnmarked() {
+      return recorded != null && recorded.values().stream().anyMatch(Edits::isUnmarked);
+    }
+  }
+
+  /** The deadline that stands for a removal. */
+  private static final long REMOVED = 0;
+
+  private final Stamp stamp;
+  private final boolean expiring;
+  private final PastVersions versions;
+
+  BareRows(BuildSite site, Stamp stamp, Job job) {
+    this.stamp = stamp;
+    expiring = site.sources().cursors().hasDeadlines();
+    versions = new PastVersions(site, job);
+  }
+
+  /**
+   * Makes each of these rows of the next version empty or absent.
+   *
+   * @param built the rows as the job gave them
+   * @return one that could be either, and is left absent; null if there is none
+   */
+  @Nullable EncodedRow settle(
+      int partition,
+      Map<EncodedRow, List<Entry>> bare,
+      Keys built,
+      Rows next,
+      Rows base,
+      RollForward log) {
+    long time = log.time();
+    Keys keys = Keys.of(bare.keySet());
+    var lacked = new HashMap<EncodedRow, List<Logged>>();
+    bare.keySet().forEach(key -> lacked.put(key, new ArrayList<>()));
+    log.stretch(partition, keys)
+        .forEachPiece(piece -> {
+          for (Logged one : piece) {
+            if (stamp.lacks(one)) {
+              Objects.requireNonNull(lacked.get(EncodedRow.ofKey(one.change().key()))).add(one);
+            }
+          }
+        });
+    var read = new HashMap<Long, Dated>();
+    Function<Entry, Dated> shown =
+        entry ->
+            read.computeIfAbsent(
+                entry.build.version(),
+                number -> versions.read(number, partition, keys).orElse(new Dated(base, time)));
+    EncodedRow doubted = null;
+    for (var each : bare.entrySet()) {
+      EncodedRow key = each.getKey();
+      List<Logged> changes = Objects.requireNonNull(lacked.get(key));
+      List<Boolean> exists =
+          deadlines(each.getValue(), changes, time)
+              .mapToObj(deadline -> {
+                var rows = new Rows(keys);
+                rows.set(key, built.get(key));
+                rows.apply(history(key, each.getValue(), changes, shown, deadline));
+                return rows.at(key, time) != null;
+              })
+              .distinct()
+              .toList();
+      boolean empty = exists.getFirst();
+      if (exists.size() > 1) {
+        // If the live row has no tags either, it went through the same, and readers see no change.
+        EncodedRow live = base.at(key, time);
+        doubted = LaterBuilds.tags(live).isEmpty() ? doubted : key;
+        empty = live != null && LaterBuilds.tags(live).isEmpty();
+      }
+      next.set(key, empty ? EncodedRow.ofKey(key.key()) : null);
+    }
+    return doubted;
+  }
+
+  /** A deadline for each way in which an unmarked edit that left no tag can have ended. */
+  private LongStream deadlines(List<Entry> entries, List<Logged> changes, long time) {
+    if (!expiring || entries.stream().noneMatch(Entry::isUnmarked)) {
+      return LongStream.of(REMOVED);
+    }
+    LongStream removals =
+        changes.stream()
+            .map(Logged::change)
+            .filter(change -> change.op() == Change.Op.REMOVE_TAGS)
+            .mapToLong(Change::time);
+    return LongStream.concat(LongStream.of(REMOVED, time), removals).distinct();
+  }
+
+  private List<Change> history(
+      EncodedRow key,
+      List<Entry> entries,
+      List<Logged> changes,
+      Function<Entry, Dated> shown,
+      long deadline) {
+    var all = new ArrayList<>(changes);
+    for (Entry entry : entries) {
+      Dated version = expiring && entry.isUnmarked() ? shown.apply(entry) : null;
+      long cut = entry.build.cut();
+      for (Change write : writes(key, entry, version, deadline)) {
+        all.add(new Logged(cut, "", cut, false, write.at(entry.cutTime)));
+      }
+    }
+    all.sort(Comparator.comparingLong(Logged::position));
+    return all.stream().map(Logged::change).toList();
+  }
+
+  /**
+   * An entry as changes, with the tags' deadlines but not their values.
+   *
+   * @param version rows from after its build; null if the record says enough
+   * @param assumed the deadline of a tag that those lack, if it had passed by their time
+   */
+  private static List<Change> writes(
+      EncodedRow key, Entry entry, @Nullable Dated version, long assumed) {
+    if (entry.recorded == null) {
+      return List.of(Change.delete(key.key()));
+    }
+    Map<ByteBuffer, Value> kept =
+        LaterBuilds.tags(version == null ? null : version.rows().get(key));
+    var set = new Tags.Builder();
+    var removed = new ArrayList<byte[]>();
+    for (ByteBuffer name : entry.names) {
+      Value tag = entry.recorded.get(name);
+      long deadline = tag != null && Edits.isSet(tag) ? tag.deadline() : REMOVED;
+      if (version != null) {
+        Value seen = kept.get(name);
+        deadline = seen != null ? seen.deadline() : Math.min(assumed, version.time());
+        deadline = deadline > entry.cutTime ? deadline : REMOVED;
+      }
+      if (deadline == REMOVED) {
+        removed.add(Counters.bytes(name));
+      } else {
+        set.put(Counters.bytes(name), new byte[] {'0'}, deadline);
+      }
+    }
+    var changes = new ArrayList<Change>();
+    if (entry.names.isEmpty() || removed.size() < entry.names.size()) {
+      changes.add(Change.setTags(key.key(), set.build()));
+    }
+    if (!removed.isEmpty()) {
+      changes.add(Change.removeTags(key.key(), removed));
+    }
+    return changes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    versions.close();
+  }
+}

@@ -105,6 +105,10 @@ void tidemark_matcher_free(tidemark_matcher *matcher);
 tidemark_status tidemark_match(tidemark_view *view, const tidemark_row *row, tidemark_matcher *matcher,
                                tidemark_tags *tags);
 
+// Returns how many floats a packed value holds, and copies them if `room` has space for all.
+// It is -1 if the value's size is no multiple of four bytes.
+ptrdiff_t tidemark_floats(tidemark_bytes value, float *into, size_t room);
+
 // Lists the rows of one shard below TIDEMARK_SHARDS, in the order of their keys. The list lasts until the view's
 // next scan. A large table takes longer to scan than a view lasts, so open the view again between shards.
 tidemark_status tidemark_scan(tidemark_view *view, uint32_t shard, tidemark_entries *entries);

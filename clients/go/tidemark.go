@@ -36,7 +36,9 @@ static answer read_row(tidemark_view *view, tidemark_row row, tidemark_matcher *
   return out;
 }
 
-static answer read_key(tidemark_view *view, _GoString_ key, tidemark_matcher *matcher) {
+static answer read_key(uintptr_t handle, _GoString_ key, uintptr_t names) {
+  tidemark_view *view = (tidemark_view *)handle;
+  tidemark_matcher *matcher = (tidemark_matcher *)names;
   tidemark_row row;
   tidemark_status status = tidemark_get(view, _GoStringPtr(key), _GoStringLen(key), &row);
   return status ? (answer){status} : read_row(view, row, matcher);
@@ -278,8 +280,38 @@ func (v *View) Get(key string, matcher *Matcher) (Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, errno := C.read_key(v.handle, key, names)
+	found, errno := v.readKey(key, names)
 	return copyRow(found, errno, matcher)
+}
+
+func (v *View) readKey(key string, names *C.tidemark_matcher) (C.answer, error) {
+	found, errno := C.read_key(C.uintptr_t(uintptr(unsafe.Pointer(v.handle))), key, C.uintptr_t(uintptr(unsafe.Pointer(names))))
+	return found, errno
+}
+
+// Floats returns how many floats the key's packed tag holds, and copies them if they fit. It allocates nothing.
+// The matcher has only that tag's name. The count is -1 if there is no such row or tag, or its length is no multiple
+// of four bytes.
+func (v *View) Floats(key string, matcher *Matcher, into []float32) (int, error) {
+	if v.handle == nil {
+		return -1, ErrExpired
+	}
+	if matcher == nil || matcher.handle == nil || len(matcher.names) != 1 {
+		return -1, ErrInvalid
+	}
+	found, errno := v.readKey(key, matcher.handle)
+	if err := check(found.status, errno); err != nil || found.tags.count == 0 {
+		return -1, err
+	}
+	value := found.tags.items.value
+	count := int(value.size / 4)
+	if value.size%4 != 0 {
+		return -1, nil
+	}
+	if count > 0 && count <= len(into) {
+		copy(unsafe.Slice((*byte)(unsafe.Pointer(&into[0])), 4*count), unsafe.Slice((*byte)(unsafe.Pointer(value.data)), 4*count))
+	}
+	return count, nil
 }
 
 // GetAll is Get for many keys, with their cache misses overlapping. If one fails, all do.

@@ -246,3 +246,10 @@ HOT tidemark_status tidemark_match(tidemark_view *view, const tidemark_row *row,
                                    tidemark_tags *tags) {
   return copy_tags(view, row, matcher, tags);
 }
+
+ptrdiff_t tidemark_floats(tidemark_bytes packed, float *into, size_t room) {
+  if (packed.size % sizeof *into) return -1;
+  size_t count = packed.size / sizeof *into;
+  if (count && count <= room) memcpy(into, packed.data, packed.size);
+  return count;
+}

@@ -44,6 +44,19 @@ static tidemark_status print_row(const tidemark_row *row, bool matching) {
   return status;
 }
 
+static tidemark_status print_floats(tidemark_bytes key) {
+  enum { ROOM = 4 };
+  float floats[ROOM];
+  tidemark_row row;
+  tidemark_tags tags = {0};
+  tidemark_status status = tidemark_get(view, key.data, key.size, &row);
+  if (!status && row.exists) status = tidemark_match(view, &row, matcher, &tags);
+  ptrdiff_t count = tags.count ? tidemark_floats(tags.items[0].value, floats, ROOM) : -1;
+  printf("%td:", count);
+  print_bytes((tidemark_bytes){(char *)floats, count > 0 && count <= ROOM ? count * sizeof(float) : 0}, ' ');
+  return status;
+}
+
 static tidemark_status scan(void) {
   for (uint32_t shard = 0; shard < TIDEMARK_SHARDS; shard++) {
     tidemark_entries entries;
@@ -88,6 +101,8 @@ static tidemark_status answer(const char *folder, const char *command, const tid
     setrlimit(RLIMIT_AS, &(struct rlimit){1, usual.rlim_max});
     status = tidemark_get(view, words[0].data, words[0].size, rows);
     setrlimit(RLIMIT_AS, &usual);
+  } else if (!strcmp(command, "floats")) {
+    for (size_t i = 0; i < count && !status; i++) status = print_floats(words[i]);
   } else if (!strcmp(command, "scan")) {
     status = scan();
   } else {

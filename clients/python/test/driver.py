@@ -1,6 +1,7 @@
 """Answers the commands that ReaderProcess, in the store's tests, describes."""
 
 import sys
+from array import array
 
 import tidemark
 
@@ -29,6 +30,11 @@ def show(row: tidemark.Row | None, names: list[bytes] | None = None) -> str:
 
 
 class Driver:
+    def floats(self, key: bytes) -> str:
+        into = array("f", [0] * 4)
+        count = self.view.floats(key, self.matcher, into)
+        return "-1:" if count is None else f"{count}:{into[:count].tobytes().hex() if count <= len(into) else ''}"
+
     def answer(self, command: str, words: list[bytes]) -> list[object]:
         match command:
             case "attach":
@@ -49,6 +55,8 @@ class Driver:
                 return [f"{key.hex()}:{show(row)}" for key, row in self.table.scan()]
             case "get":
                 return [show(self.view.get(key)) for key in words]
+            case "floats":
+                return [self.floats(key) for key in words]
             case "batch":
                 return [show(row) for row in self.view.get_all(words)]
             case "match":

@@ -117,6 +117,7 @@ class Matcher(_Owner):
         arguments = _arguments(names)
         handle = ctypes.c_void_p()
         _check(_library.tidemark_matcher_new(arguments, len(arguments), handle))
+        self._count = len(arguments)
         self._handle = handle.value
 
     def __del__(self) -> None:
@@ -157,6 +158,25 @@ class View(_Owner):
         rows = (_c.Row * len(arguments))()
         _check(_library.tidemark_get_all(self._open(), arguments, len(arguments), rows))
         return [self._copy(row, matcher) if row.exists else None for row in rows]
+
+    def floats(self, key: bytes | str, matcher: Matcher, into: Any) -> int | None:
+        """How many floats the key's packed tag holds. If they fit, it copies them into a buffer of 32-bit floats.
+
+        The matcher has only that tag's name. None if there is no such row or tag, or its length is no multiple of four.
+        """
+        room = memoryview(into)
+        if room.format not in ("f", "<f") or matcher._count != 1:
+            raise ValueError("expected a matcher of one name, and a buffer such as array('f') or NumPy's float32")
+        key = _bytes(key)
+        row, tags = _c.Row(), _c.Tags()
+        _check(_library.tidemark_get(self._open(), key, len(key), row))
+        if row.exists:
+            _check(_library.tidemark_match(self._open(), row, matcher._handle, tags))
+        if not tags.count:
+            return None
+        start = ctypes.byref(ctypes.c_char.from_buffer(room)) if room.nbytes else None
+        count: int = _library.tidemark_floats(tags.items[0].value, start, room.nbytes // 4)
+        return None if count < 0 else count
 
     def scan(self, shard: int, matcher: Matcher | None = None) -> list[tuple[bytes, Row]]:
         """The keys and rows of one shard."""

@@ -3,11 +3,13 @@ package main
 
 import (
 	"bufio"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"log"
 	"os"
 	"strings"
+	"testing"
 
 	"tidemark"
 )
@@ -57,6 +59,25 @@ func getEach(keys []string, only *tidemark.Matcher) error {
 	return nil
 }
 
+func showFloats(keys []string) error {
+	into := make([]float32, 4)
+	for _, key := range keys {
+		count, err := view.Floats(key, matcher, into)
+		if err != nil {
+			return err
+		}
+		if testing.AllocsPerRun(10, func() { view.Floats(key, matcher, into) }) > 0 {
+			log.Fatal("Floats allocates")
+		}
+		fmt.Fprintf(out, "%d:", count)
+		if count > 0 && count <= len(into) {
+			binary.Write(hex.NewEncoder(out), binary.LittleEndian, into[:count])
+		}
+		fmt.Fprint(out, " ")
+	}
+	return nil
+}
+
 func answer(command string, words []string) (err error) {
 	switch command {
 	case "attach":
@@ -100,6 +121,8 @@ func answer(command string, words []string) (err error) {
 		return getEach(words, nil)
 	case "match":
 		return getEach(words, matcher)
+	case "floats":
+		return showFloats(words)
 	case "batch":
 		var rows []tidemark.Row
 		rows, err = view.GetAll(words, nil)

@@ -17,6 +17,9 @@ import java.util.Map;
  * refuses a name given twice, and reuses its buffers from row to row, so it belongs to one thread.
  */
 public final class RowBuilder {
+  /** The deadline that marks a tag as one to remove. It has passed for every table. */
+  public static final long REMOVAL = 1;
+
   /** Text up to this size is copied as whole words, which is quicker than a call. */
   private static final int SHORT_BYTES = 2 * Long.BYTES;
 
@@ -123,6 +126,12 @@ public final class RowBuilder {
   public void put(byte[] name, byte[] value) {
     add(name, 0, name.length);
     add(value, 0, value.length);
+  }
+
+  /** Adds a tag that stands for a null, in a row that will be laid over another. */
+  public void remove(byte[] name) {
+    put(name, new byte[0]);
+    expire(name, REMOVAL);
   }
 
   /** Gives a deadline to a tag, which the row must have by the time that it is written. */

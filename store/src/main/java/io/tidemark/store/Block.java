@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import static io.tidemark.store.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.tidemark.core.Encoder;
@@ -258,6 +259,10 @@ final class Block {
 
   static void read(long address, byte[] into, int offset, int length) {
     MemorySegment.copy(MEMORY, JAVA_BYTE, address, into, offset, length);
+  }
+
+  static void read(long address, float[] into, int count) {
+    MemorySegment.copy(MEMORY, JAVA_FLOAT_UNALIGNED, address, into, 0, count);
   }
 
   static void write(long address, byte[] from, int offset, int length) {

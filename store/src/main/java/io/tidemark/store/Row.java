@@ -142,6 +142,21 @@ public final class Row {
         : TagValue.toDouble(value.digits, value.scale);
   }
 
+  /**
+   * Returns how many floats a packed tag holds, and copies them if they fit. It is {@link #ABSENT}
+   * if the row lacks the tag, or its length is no multiple of four bytes.
+   */
+  public int floats(TagName name, float[] into) {
+    TagValue value = find(name);
+    int size = value == null ? ABSENT : value.measure();
+    int count = size % Float.BYTES == 0 ? size / Float.BYTES : ABSENT;
+    if (value != null && count > 0 && count <= into.length) {
+      value.copyTo(into);
+    }
+    validView();
+    return count;
+  }
+
   /** The Unix second from which a tag is gone, {@link Deadlines#NEVER}, or {@link #ABSENT}. */
   public long deadline(TagName name) {
     return deadlineOf(find(name));

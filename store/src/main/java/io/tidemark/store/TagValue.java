@@ -59,6 +59,22 @@ final class TagValue {
     }
   }
 
+  /** Comes after {@link #measure}. */
+  void copyTo(float[] into) {
+    if (scale == TEXT && !nibbles) {
+      Block.read(address, into, length / Float.BYTES);
+      return;
+    }
+    // Its bytes happen to spell a number.
+    for (int i = 0; i < length; i += Float.BYTES) {
+      int bits = 0;
+      for (int at = i + Float.BYTES - 1; at >= i; at--) {
+        bits = bits << Byte.SIZE | (scale == TEXT ? charAt(at) : printed[at]);
+      }
+      into[i / Float.BYTES] = Float.intBitsToFloat(bits);
+    }
+  }
+
   private int charAt(int index) {
     return nibbles
         ? Numerals.fromNibble((byte) Block.u8(address + (index >>> 1)), index)

@@ -445,11 +445,16 @@ class CompactRowTest {
   void matchingAndNumbersAllocateNothing() {
     var changes = new ArrayList<Change>();
     for (String key : List.of("a", "b", "k")) {
-      changes.add(Change.put(key, Map.of("seen", "17", "score", "0.25", "only-" + key, "007")));
+      changes.add(
+          Change.put(
+              key,
+              Map.of("seen", "17", "score", "0.25", "only-" + key, "007", "packed", "abcdefgh")));
     }
     table.apply(changes, 3);
     TagName seen = TagName.of("seen");
     var matcher = TagMatcher.of("score", "only-k", "missing");
+    TagName packed = TagName.of("packed");
+    var floats = new float[2];
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     TableView view = table.newView();
     var row = new Row();
@@ -460,6 +465,7 @@ class CompactRowTest {
       view.open().get(KEY, 0, 1, row);
       sum +=
           row.number(seen, 0) + row.match(matcher) + matcher.decimal(0, 0) + matcher.number(1, 0);
+      sum += row.floats(packed, floats) - 2;
     }
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100_000);
     assertThat(sum).isEqualTo(101_000 * 26.25);

@@ -19,6 +19,8 @@ import io.tidemark.store.ReaderProcess.Answer;
 import io.tidemark.store.ReaderProcess.Language;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -100,6 +102,44 @@ class OtherLanguagesTest {
   private void lookFor(List<byte[]> wanted) {
     names = wanted;
     reader.ask("names", wanted).ok();
+  }
+
+  /**
+   * The store keeps the second and third as a number and as nibbles. Readers have room for four.
+   */
+  @Test
+  void packedFloatsAreReadHoweverTheirBytesAreKept() {
+    List<String> values =
+        List.of("\0\0 ?abcd", "1234", "1:2,3_4|", "", "odd", "five floats are more");
+    var keys = new ArrayList<String>(List.of("no such row", "other"));
+    apply(table, Change.put("other", Map.of("b", "abcd")));
+    for (String value : values) {
+      keys.add("k" + value);
+      apply(table, Change.put(keys.getLast(), Map.of("a", "x", "vector", value)));
+    }
+    var expected =
+        List.of(
+            "-1:",
+            "-1:",
+            "2:0000203f61626364",
+            "1:31323334",
+            "2:313a322c335f347c",
+            "0:",
+            "-1:",
+            "5:");
+    lookFor(List.of(bytes("vector")));
+    try (TableView view = openBoth()) {
+      assertThat(reader.ask("floats", keys.toArray(String[]::new)).ok()).isEqualTo(expected);
+      assertThat(keys.stream().map(key -> floats(view.get(bytes(key))))).isEqualTo(expected);
+    }
+  }
+
+  private static String floats(Row row) {
+    var into = new float[4];
+    int count = row == null ? Row.ABSENT : row.floats(TagName.of("vector"), into);
+    var bytes = ByteBuffer.allocate(count > into.length ? 0 : Float.BYTES * Math.max(0, count));
+    bytes.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().put(into, 0, bytes.limit() / Float.BYTES);
+    return count + ":" + HEX.formatHex(bytes.array());
   }
 
   private void passALifetime() {

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Assumptions;
  *
  * <p>A command is a line, with its arguments in hex: {@code attach TABLE}, {@code detach}, {@code
  * open}, {@code staleness}, {@code scan}, {@code names NAME...}, or {@code slices}, {@code get},
- * {@code batch} or {@code match} with keys. The answer is a line whose last word is the status.
+ * {@code batch}, {@code match} or {@code floats} with keys. The answer is a line whose last word is
+ * the status.
  */
 public final class ReaderProcess implements AutoCloseable {
   static final HexFormat HEX = HexFormat.of();

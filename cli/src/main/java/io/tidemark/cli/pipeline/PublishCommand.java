@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -144,9 +145,16 @@ public final class PublishCommand extends Action {
   @Nullable String tagsColumn;
 
   @Option(
+      names = "--prefix",
+      paramLabel = "COLUMN=TEXT",
+      description =
+          "How the tags of a Parquet list or map begin, such as segments=seg:. Default: the column's name and a colon.")
+  Map<String, String> prefixes = new HashMap<>();
+
+  @Option(
       names = "--name-field",
       paramLabel = "NAME",
-      description = "The field that is a tag's name, if --tags-column is a list of pairs.")
+      description = "The field that is a tag's name, in a list of pairs.")
   @Nullable String nameField;
 
   @Option(
@@ -191,7 +199,14 @@ public final class PublishCommand extends Action {
       List<TableFile> files = TableFile.find(paths, format);
       var options =
           new TableOptions(
-              keyColumn, tagsColumn, nameField, changedOnly, expiresColumn, valuesAreDeadlines);
+              keyColumn,
+              tagsColumn,
+              nameField,
+              changedOnly,
+              expiresColumn,
+              valuesAreDeadlines,
+              prefixes,
+              false);
       Set<String> timestamps = TimestampColumns.of(files, options, PublishRequest.ANY_TAG);
       // Origins of 0.4.1 refuse a request with either.
       boolean tells =

@@ -17,11 +17,13 @@ final class DeadlineColumns {
   private final byte @Nullable [] column;
 
   private final boolean values;
+  private final boolean merges;
 
   DeadlineColumns(TableOptions options) {
     String name = options.tagsColumn() == null ? options.expiresColumn() : null;
     column = name == null ? null : name.getBytes(UTF_8);
     values = options.valuesAreDeadlines();
+    merges = options.merges();
   }
 
   /** Whether a row of this format means something else than it would in an export. */
@@ -35,15 +37,19 @@ final class DeadlineColumns {
       return;
     }
     Tags read = row.tags();
-    if (read.hasDeadlines()) {
-      throw new FormatException("it has deadlines already, so leave out --values-are-deadlines");
-    }
     row.clear().cameInOrder();
     for (TagCursor tag = read.cursor(); tag.next(); ) {
-      if (values) {
+      boolean isColumn = Arrays.equals(tag.name(), column);
+      if (tag.deadline() == RowBuilder.REMOVAL && merges) {
+        if (!isColumn) {
+          row.remove(tag.name());
+        }
+      } else if (tag.deadline() != Deadlines.NEVER) {
+        throw new FormatException("it has deadlines already, so leave out --values-are-deadlines");
+      } else if (values) {
         row.put(tag.name(), ParquetTags.NO_VALUE);
         row.expire(tag.name(), parse(tag.value()));
-      } else if (Arrays.equals(tag.name(), column)) {
+      } else if (isColumn) {
         row.expireAll(parse(tag.value()));
       } else {
         row.put(tag.name(), tag.value());

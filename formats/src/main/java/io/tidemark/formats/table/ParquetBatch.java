@@ -1,5 +1,8 @@
 package io.tidemark.formats.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.formats.RowBuilder;
 import java.util.Arrays;
@@ -14,6 +17,8 @@ final class ParquetBatch {
 
   /** Stands for a name among the {@link #deadlines}. */
   static final byte[] EVERY_TAG = {};
+
+  private static final byte[] REMOVAL = Long.toString(RowBuilder.REMOVAL).getBytes(UTF_8);
 
   /** Places of text. The arrays must not change while they are held. */
   final class Cells {
@@ -83,6 +88,9 @@ final class ParquetBatch {
   /** A name and then its deadline, again and again. */
   final Cells deadlines = new Cells();
 
+  /** Holds the names and values that are put together from several cells. */
+  final Encoder joined = new Encoder(0);
+
   private int[] deadlineStarts = new int[16];
 
   private ParquetDictionary dictionary = ParquetDictionary.NONE;
@@ -101,6 +109,7 @@ final class ParquetBatch {
     names.clear();
     values.clear();
     deadlines.clear();
+    joined.length(0);
     rows = 0;
     bytes = 0;
   }
@@ -116,6 +125,14 @@ final class ParquetBatch {
   /** Says which dictionary the names may be from. */
   void namesFrom(ParquetDictionary source) {
     dictionary = source;
+  }
+
+  /** Adds what {@link RowBuilder#remove} would. */
+  void addRemoval(byte[] array, int offset, int length) {
+    names.add(array, offset, length);
+    values.add(ParquetTags.NO_VALUE, 0, 0);
+    deadlines.add(array, offset, length);
+    deadlines.add(REMOVAL, 0, REMOVAL.length);
   }
 
   void endRow() {

@@ -12,10 +12,12 @@ import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.ColumnSchema;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.formats.FormatException;
+import io.tidemark.formats.PackedFloats;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
@@ -38,7 +40,6 @@ final class ParquetColumn {
   /** About what a column holds: a page and a dictionary, which most writers keep to 1 MB each. */
   private static final long USUAL_BYTES = 3 << 20;
 
-  private static final int NULL = -1;
   private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
   private final ColumnSchema schema;
@@ -62,7 +63,8 @@ final class ParquetColumn {
 
   private boolean ended;
 
-  // The window: each cell's level of repetition, and where its text lies in the array.
+  // The window: each cell's level of repetition, and where its text lies in the array. The
+  // length of a null is negative: how far short of a value its level of definition falls.
   private final int[] depths = new int[WINDOW];
   private final int[] offsets = new int[WINDOW];
   private final int[] lengths = new int[WINDOW];
@@ -126,7 +128,12 @@ final class ParquetColumn {
 
   /** Also true of the one cell that stands for an empty or null list. */
   boolean isNull() {
-    return ended || lengths[cell] == NULL;
+    return ended || lengths[cell] < 0;
+  }
+
+  /** Whether it is a null within a list. */
+  boolean isNullItem() {
+    return !ended && lengths[cell] == -1 && schema.repetitionType() == RepetitionType.OPTIONAL;
   }
 
   boolean isEmpty() {
@@ -140,6 +147,10 @@ final class ParquetColumn {
   /** Adds the cell's text. */
   void addTo(ParquetBatch.Cells to) {
     to.add(array, offsets[cell], lengths[cell]);
+  }
+
+  void appendTo(Encoder text) {
+    text.raw(array, offsets[cell], lengths[cell]);
   }
 
   /**
@@ -157,7 +168,7 @@ final class ParquetColumn {
 
   private int streak(int most) {
     int count = 1;
-    while (count < most && depths[cell + count] != 0 && lengths[cell + count] != NULL) {
+    while (count < most && depths[cell + count] != 0 && lengths[cell + count] >= 0) {
       count++;
     }
     return count;
@@ -187,7 +198,7 @@ final class ParquetColumn {
     int present = 0;
     for (int i = 0, level = schema.maxDefinitionLevel(); i < cells; i++) {
       present += lengths[i] == level ? 1 : 0;
-      lengths[i] = lengths[i] == level ? 0 : NULL;
+      lengths[i] = -Math.abs(level - lengths[i]);
     }
     if (entries != null) {
       lookUp(entries, present);
@@ -205,7 +216,7 @@ final class ParquetColumn {
     numbers.next(offsets, present);
     array = dictionary.text();
     for (int i = cells - 1, next = present; i >= 0; i--) {
-      if (lengths[i] != NULL) {
+      if (lengths[i] >= 0) {
         int entry = offsets[--next];
         offsets[i] = dictionary.offset(entry);
         lengths[i] = dictionary.length(entry);
@@ -217,7 +228,7 @@ final class ParquetColumn {
     array = values.array();
     int at = values.position();
     for (int i = 0; i < cells; i++) {
-      if (lengths[i] != NULL) {
+      if (lengths[i] >= 0) {
         int length = values.getInt(at);
         at += Integer.BYTES;
         require(length >= 0 && length <= values.limit() - at, "a value passes the end of its page");
@@ -232,7 +243,7 @@ final class ParquetColumn {
   private void printWindow() throws IOException {
     var text = new Encoder(16 * cells);
     for (int i = 0; i < cells; i++) {
-      if (lengths[i] != NULL) {
+      if (lengths[i] >= 0) {
         offsets[i] = text.length();
         lengths[i] = print(pageCellsLeft, text).length() - offsets[i];
       }
@@ -247,7 +258,10 @@ final class ParquetColumn {
       decoder = ParquetDecoder.of(schema, encoding, values, most);
     }
     Object value = logical(decoder.next());
-    if (type == ParquetValues.FLOATING && Double.isNaN(((Number) value).doubleValue())) {
+    if (type == ParquetValues.PACKED) {
+      PackedFloats.append(((Number) value).doubleValue(), text, schema.fieldPath().topLevelName());
+      return text;
+    } else if (type == ParquetValues.FLOATING && Double.isNaN(((Number) value).doubleValue())) {
       throw new FormatException(
           "the column %s holds NaN: if that means no value, write null (in Polars, fill_nan(None)), and otherwise cast the column to text"
               .formatted(TableOptions.quote(schema.name())));

@@ -41,6 +41,9 @@ final class ParquetGroup {
   /** The key's, and then the tags'. */
   private final List<ParquetColumn> columns = new ArrayList<>();
 
+  /** For each of the layout's lists. */
+  private final List<List<ParquetColumn>> lists = new ArrayList<>();
+
   private final List<ParquetColumn> deadlines = new ArrayList<>();
   private final AtomicInteger heldMegabytes = new AtomicInteger();
   private long nextRow;
@@ -104,9 +107,11 @@ final class ParquetGroup {
       }
       if (nextRow == endRow) {
         ParquetColumn.require(
-            columns.stream().allMatch(ParquetColumn::ended),
+            columns.stream().allMatch(ParquetColumn::ended)
+                && lists.stream().flatMap(List::stream).allMatch(ParquetColumn::ended),
             "it has more rows than its footer counts");
         columns.clear();
+        lists.clear();
         deadlines.clear();
         ended = true;
       }
@@ -134,28 +139,36 @@ final class ParquetGroup {
   private void open() throws IOException {
     var whole = new ParquetBytes(path);
     long bytes = 0;
-    for (SchemaNode.PrimitiveNode leaf : layout.leaves()) {
+    for (SchemaNode.PrimitiveNode leaf : layout.allLeaves()) {
       bytes += ParquetColumn.heapBytes(whole, group.columns().get(leaf.columnIndex()));
     }
     int megabytes = Math.clamp(bytes >> 20, 1, HEAP_MEGABYTES);
     HEAP.acquireUninterruptibly(megabytes);
     heldMegabytes.set(megabytes);
     for (SchemaNode.PrimitiveNode leaf : layout.leaves()) {
-      columns.add(open(whole, leaf, layout.listsTags() && columns.size() == 1));
+      columns.add(
+          open(whole, leaf, ParquetValues.ofEach(leaf), layout.listsTags() && columns.size() == 1));
+    }
+    for (ParquetList list : layout.lists()) {
+      lists.add(new ArrayList<>());
+      for (SchemaNode.PrimitiveNode leaf : list.leaves()) {
+        lists.getLast().add(open(whole, leaf, list.typeOf(leaf), false));
+      }
     }
     for (SchemaNode.PrimitiveNode leaf : layout.deadlineLeaves()) {
-      deadlines.add(open(whole, leaf, false));
+      deadlines.add(open(whole, leaf, ParquetValues.ofEach(leaf), false));
     }
   }
 
-  private ParquetColumn open(ParquetBytes whole, SchemaNode.PrimitiveNode leaf, boolean sorted)
+  private ParquetColumn open(
+      ParquetBytes whole, SchemaNode.PrimitiveNode leaf, ParquetValues type, boolean sorted)
       throws IOException {
     int index = leaf.columnIndex();
     return new ParquetColumn(
         whole,
         group.columns().get(index),
         schema.getColumn(index),
-        ParquetValues.ofEach(leaf),
+        type,
         layout.calendar(),
         sorted);
   }
@@ -197,8 +210,13 @@ final class ParquetGroup {
         if (layout.keepsEmpty() ? !tag.isNull() : !tag.isEmpty()) {
           rows.names.add(names.get(i), 0, names.get(i).length);
           tag.addTo(rows.values);
+        } else if (layout.merges()) {
+          rows.addRemoval(names.get(i), 0, names.get(i).length);
         }
         tag.advance();
+      }
+      for (int i = 0; i < lists.size(); i++) {
+        layout.lists().get(i).addTo(rows, lists.get(i), layout);
       }
     }
     if (!deadlines.isEmpty()) {
@@ -212,11 +230,15 @@ final class ParquetGroup {
     boolean namesAlone = columns.size() == 2;
     rows.namesFrom(name.dictionary());
     do {
-      if (!value.isNull() || (layout.valuesAreDeadlines() && !name.isNull())) {
+      if (!value.isNull() || (layout.keepsNullValues() && !name.isNull())) {
         if (name.isNull()) {
           throw ParquetTags.nameless();
         }
-        if (namesAlone || value.isNull()) {
+        if (value.isNull() && layout.merges()) {
+          int start = rows.joined.length();
+          name.appendTo(rows.joined);
+          rows.addRemoval(rows.joined.array(), start, rows.joined.length() - start);
+        } else if (namesAlone || value.isNull()) {
           name.addTo(rows.names);
           rows.values.add(ParquetTags.NO_VALUE, 0, 0);
         } else {

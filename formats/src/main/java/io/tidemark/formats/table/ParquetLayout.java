@@ -24,10 +24,12 @@ final class ParquetLayout {
   private final SchemaNode keyColumn;
   private final boolean keepsEmpty;
   private final ParquetTags tags;
+  private final List<ParquetList> lists;
   private final List<SchemaNode> deadlines;
 
   private final SparkCalendar calendar;
   private final boolean valuesAreDeadlines;
+  private final boolean merges;
 
   ParquetLayout(List<SchemaNode> columns, FileMetaData footer, TableOptions options) {
     Map<String, String> notes = footer.keyValueMetadata();
@@ -35,6 +37,7 @@ final class ParquetLayout {
     List<String> names = columns.stream().map(SchemaNode::name).toList();
     options.checkColumns(names);
     valuesAreDeadlines = options.valuesAreDeadlines();
+    merges = options.merges();
     keyColumn =
         columns.get(TableOptions.indexOf(options.keyColumn(), names, "--key-column picks the key"));
     if (ParquetValues.of(keyColumn) == ParquetValues.FLOATING) {
@@ -47,14 +50,29 @@ final class ParquetLayout {
             ? null
             : columns.get(TableOptions.indexOf(nested, names, "check --tags-column"));
     keepsEmpty = tagsColumn != null;
+    List<SchemaNode> own =
+        columns.stream().filter(column -> nested == null && isTag(column.name(), notes)).toList();
     tags =
         tagsColumn == null
-            ? ParquetTags.flat(
-                columns.stream().filter(column -> isTag(column.name(), notes)).toList())
+            ? ParquetTags.flat(own.stream().filter(column -> !ParquetList.isList(column)).toList())
             : ParquetTags.nested(tagsColumn, options);
+    lists =
+        own.stream()
+            .filter(ParquetList::isList)
+            .map(list -> ParquetList.of(list, options))
+            .toList();
+    for (String name : options.prefixes().keySet()) {
+      if (lists.stream().noneMatch(list -> list.column().equals(name))) {
+        throw new FormatException(
+            "no list or map is named %s: check --prefix".formatted(TableOptions.quote(name)));
+      }
+    }
+    if (lists.stream().anyMatch(list -> list.column().equals(options.expiresColumn()))) {
+      throw new FormatException("a map of deadlines needs --tags-column");
+    }
     deadlines = deadlines(columns, options);
     if (String.valueOf(footer.createdBy()).startsWith("Polars")) {
-      leaves().forEach(ParquetLayout::refuseWideIntegers);
+      allLeaves().forEach(ParquetLayout::refuseWideIntegers);
     }
   }
 
@@ -126,12 +144,27 @@ final class ParquetLayout {
         .toList();
   }
 
+  /** Those that stand beside the columns of {@link #leaves}. */
+  List<ParquetList> lists() {
+    return lists;
+  }
+
+  List<SchemaNode.PrimitiveNode> allLeaves() {
+    return Stream.concat(leaves().stream(), lists.stream().flatMap(list -> list.leaves().stream()))
+        .toList();
+  }
+
   /** See {@link TimestampColumns#of}. */
   List<String> timestampTags(String anyTag) {
-    return leaves().stream()
-        .skip(listsTags() ? 2 : 1)
-        .filter(ParquetValues::holdsTimestamps)
-        .map(leaf -> listsTags() ? anyTag : leaf.name())
+    return Stream.concat(
+            leaves().stream()
+                .skip(listsTags() ? 2 : 1)
+                .filter(ParquetValues::holdsTimestamps)
+                .map(leaf -> listsTags() ? anyTag : leaf.name()),
+            lists.stream()
+                .flatMap(list -> list.leaves().stream().skip(1))
+                .filter(ParquetValues::holdsTimestamps)
+                .map(_ -> anyTag))
         .toList();
   }
 
@@ -147,8 +180,12 @@ final class ParquetLayout {
     return new FormatException("the key is null or empty");
   }
 
-  /** If so, a listed tag with a null value is one that never expires. */
-  boolean valuesAreDeadlines() {
-    return valuesAreDeadlines;
+  /** Whether a listed tag with a null value is a removal, or else one that never expires. */
+  boolean keepsNullValues() {
+    return merges || valuesAreDeadlines;
+  }
+
+  boolean merges() {
+    return merges;
   }
 }

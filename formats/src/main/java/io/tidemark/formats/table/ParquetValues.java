@@ -21,6 +21,8 @@ enum ParquetValues {
   BYTES,
   UNSIGNED,
   FLOATING,
+  /** The items of a list of floats, which {@link #of} never gives. */
+  PACKED,
   /** Integers, booleans, decimals, dates, times and UUIDs. */
   PRINTED;
 
@@ -30,7 +32,7 @@ enum ParquetValues {
       throw new FormatException(
           "the column "
               + TableOptions.quote(column.name())
-              + " is nested: if it holds the tags as a map or a list, give --tags-column");
+              + " is nested: flatten it, or if it holds all the tags, give --tags-column");
     }
     return ofEach(leaf);
   }

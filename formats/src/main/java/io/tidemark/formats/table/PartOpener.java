@@ -25,6 +25,10 @@ final class PartOpener implements Closeable {
     if (options.tagsColumn() != null && file.format() == TableFile.Format.CSV) {
       throw new FormatException("--tags-column is for Parquet; in CSV every other column is a tag");
     }
+    if (!options.prefixes().isEmpty() && options.tagsColumn() != null) {
+      throw new FormatException(
+          "--prefix is for lists beside other columns, so leave out --tags-column");
+    }
     if (file.format() == TableFile.Format.JSONL
         && options.expiresColumn() != null
         && !options.expiresColumn().equals("expires")) {

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.FormatException;
+import io.tidemark.formats.RowBuilder;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param deletions whether a line of JSON may delete its key's row
  * @param expiresColumn the column, or the field of a list's entries, that holds deadlines
  * @param valuesAreDeadlines whether each tag's value is its deadline, and the tag has none
+ * @param prefixes for some Parquet lists and maps, how the names of their tags begin
+ * @param merges whether a null is a {@link RowBuilder#remove removal}, and not just no tag
  */
 public record TableOptions(
     String keyColumn,
@@ -24,7 +28,9 @@ public record TableOptions(
     @Nullable String nameField,
     boolean deletions,
     @Nullable String expiresColumn,
-    boolean valuesAreDeadlines) {
+    boolean valuesAreDeadlines,
+    Map<String, String> prefixes,
+    boolean merges) {
   public static final TableOptions DEFAULTS = new TableOptions("key", null);
 
   private static final int NAMES_SHOWN = 8;
@@ -43,6 +49,24 @@ public record TableOptions(
       @Nullable String nameField,
       boolean deletions) {
     this(keyColumn, tagsColumn, nameField, deletions, null, false);
+  }
+
+  public TableOptions(
+      String keyColumn,
+      @Nullable String tagsColumn,
+      @Nullable String nameField,
+      boolean deletions,
+      @Nullable String expiresColumn,
+      boolean valuesAreDeadlines) {
+    this(
+        keyColumn,
+        tagsColumn,
+        nameField,
+        deletions,
+        expiresColumn,
+        valuesAreDeadlines,
+        Map.of(),
+        false);
   }
 
   /**

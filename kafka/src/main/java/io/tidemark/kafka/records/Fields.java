@@ -94,10 +94,6 @@ record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
     return node.isString() ? node.asString() : null;
   }
 
-  Fields withItem(JsonNode next) {
-    return new Fields(value, key, next);
-  }
-
   /** A missing node if there is no such field. Whatever is inside a null is null. */
   JsonNode find(Name name) {
     JsonNode node = at(name);
@@ -105,10 +101,20 @@ record Fields(JsonNode value, Supplier<JsonNode> key, JsonNode item) {
     return node;
   }
 
-  /** As {@link #require}, but a list's items are judged only as a rule reads them. */
-  JsonNode requireItems(Name name) {
-    JsonNode node = at(name);
-    return node.isArray() ? node : require(name);
+  /** These fields with each item of a list. The items are judged only as a rule reads them. */
+  List<Fields> each(Name list) {
+    JsonNode node = at(list);
+    return items(list.text, node.isArray() ? node : require(list)).stream()
+        .map(next -> new Fields(value, key, next))
+        .toList();
+  }
+
+  /** A null has none. */
+  static List<JsonNode> items(String field, JsonNode list) {
+    if (!list.isArray() && !list.isNull()) {
+      throw new FormatException(field + " is not a list");
+    }
+    return list.valueStream().toList();
   }
 
   private JsonNode at(Name name) {

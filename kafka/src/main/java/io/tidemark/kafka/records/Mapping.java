@@ -63,24 +63,12 @@ public final class Mapping {
       if (!when.stream().allMatch(condition -> condition.isOfItem() || condition.holds(fields))) {
         return false;
       }
-      for (JsonNode item : items(fields)) {
-        Fields one = fields.withItem(item);
+      for (Fields one : each == null ? List.of(fields) : fields.each(each)) {
         if (when.stream().allMatch(condition -> !condition.isOfItem() || condition.holds(one))) {
           filled.accept(part.fill(one));
         }
       }
       return true;
-    }
-
-    private Iterable<JsonNode> items(Fields fields) {
-      if (each == null) {
-        return List.of(Fields.NODES.missingNode());
-      }
-      JsonNode list = fields.requireItems(each);
-      if (!list.isArray() && !list.isNull()) {
-        throw new FormatException(each.text() + " is not a list");
-      }
-      return list;
     }
   }
 

@@ -1,7 +1,11 @@
 package io.tidemark.kafka.records;
 
+import io.tidemark.core.Encoder;
 import io.tidemark.formats.FormatException;
+import io.tidemark.formats.PackedFloats;
+import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -9,18 +13,20 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * JSON whose strings may hold <code>${field}</code>, <code>${field:iso}</code>, or either with
- * <code>:-default</code>.
+ * JSON whose strings may hold <code>${field}</code>, <code>${field:iso}</code> or <code>
+ * ${field:floats}</code>, or any of those with <code>:-default</code>. A name with <code>
+ * ${field:each}</code> is repeated for each item of that list.
  */
 interface Template {
-  Pattern PART = Pattern.compile("\\$\\$|\\$\\{([^}]*?)(:iso)?(?::-([^}]*))?}|\\$\\{|\\$|[^$]+");
+  Pattern PART =
+      Pattern.compile("\\$\\$|\\$\\{([^}]*?)(:iso|:floats|:each)?(?::-([^}]*))?}|\\$\\{|\\$|[^$]+");
 
   JsonNode fill(Fields fields);
 
   /** Tells {@code named} of each field that it uses. */
   static Template of(JsonNode json, Consumer<Fields.Name> named) {
     if (json.isString()) {
-      return ofText(json.asString(), named);
+      return ofText(json.asString(), false, named);
     } else if (json.isArray()) {
       List<Template> items = json.valueStream().map(item -> of(item, named)).toList();
       return fields ->
@@ -31,27 +37,46 @@ interface Template {
 
   /** An entry whose value is null is left out. */
   private static Template ofObject(JsonNode json, Consumer<Fields.Name> named) {
-    record Entry(String source, Template name, Template value) {}
+    record Entry(String source, List<Fields.Name> lists, Template name, Template value) {}
     List<Entry> entries =
         json.propertyStream()
             .map(each ->
-                new Entry(each.getKey(), ofText(each.getKey(), named), of(each.getValue(), named)))
+                new Entry(
+                    each.getKey(),
+                    listsIn(each.getKey()),
+                    ofText(each.getKey(), true, named),
+                    of(each.getValue(), named)))
             .toList();
     return fields -> {
       var object = Fields.NODES.objectNode();
       for (Entry entry : entries) {
-        JsonNode value = entry.value.fill(fields);
-        if (!value.isNull()
-            && object.replace(text(entry.name, fields, entry.source), value) != null) {
-          throw new FormatException("\"%s\" gives a name twice".formatted(entry.source));
+        for (Fields one :
+            entry.lists.isEmpty() ? List.of(fields) : fields.each(entry.lists.getFirst())) {
+          JsonNode value = entry.value.fill(one);
+          if (!value.isNull()
+              && object.replace(text(entry.name, one, entry.source), value) != null) {
+            throw new FormatException("\"%s\" gives a name twice".formatted(entry.source));
+          }
         }
       }
       return object;
     };
   }
 
+  private static List<Fields.Name> listsIn(String source) {
+    return PART.matcher(source)
+        .results()
+        .filter(part -> ":each".equals(part.group(2)))
+        .map(part -> Fields.Name.of(part.group(1)))
+        .toList();
+  }
+
   /** A field that stands alone keeps its type, so it can give all tags or a list of names. */
-  private static Template ofText(String source, Consumer<Fields.Name> named) {
+  private static Template ofText(String source, boolean isName, Consumer<Fields.Name> named) {
+    if (listsIn(source).size() > (isName ? 1 : 0)) {
+      throw new FormatException(
+          "\"%s\" cannot have that :each. It can stand once in a tag's name".formatted(source));
+    }
     List<Template> parts = PART.matcher(source).results().map(part -> ofPart(part, named)).toList();
     if (parts.size() == 1) {
       return parts.getFirst();
@@ -70,17 +95,40 @@ interface Template {
       JsonNode literal = Fields.NODES.stringNode(part.group().equals("$$") ? "$" : part.group());
       return _ -> literal;
     }
-    var name = Fields.Name.of(part.group(1));
-    named.accept(name);
-    boolean iso = part.group(2) != null;
+    var field = Fields.Name.of(part.group(1));
+    named.accept(field);
+    String form = Objects.requireNonNullElse(part.group(2), "");
+    Fields.Name name = form.equals(":each") ? Fields.Name.of("@item") : field;
     String otherwise = part.group(3);
     return fields -> {
       JsonNode found = otherwise == null ? fields.require(name) : fields.find(name);
       if (otherwise != null && (found.isNull() || found.isMissingNode())) {
         return Fields.NODES.stringNode(otherwise);
       }
-      return iso ? Timestamp.asText(name.text(), found) : withoutNulls(found);
+      return switch (form) {
+        case ":iso" -> Timestamp.asText(name.text(), found);
+        case ":floats" -> packed(name.text(), found);
+        default -> withoutNulls(found);
+      };
     };
+  }
+
+  /** An empty list is null, and so no tag, as in Parquet. */
+  private static JsonNode packed(String field, JsonNode list) {
+    var bytes = new Encoder();
+    for (JsonNode item : Fields.items(field, list)) {
+      try {
+        double number = Double.parseDouble(Objects.requireNonNullElse(Fields.text(item), ""));
+        PackedFloats.append(number, bytes, field);
+      } catch (NumberFormatException e) {
+        throw new FormatException(field + " has an item that is no number", e);
+      }
+    }
+    return list.isEmpty()
+        ? Fields.NODES.nullNode()
+        : Fields.NODES
+            .objectNode()
+            .put("base64", Base64.getEncoder().encodeToString(bytes.toBytes()));
   }
 
   private static JsonNode withoutNulls(JsonNode field) {

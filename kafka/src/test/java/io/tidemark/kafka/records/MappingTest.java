@@ -36,6 +36,28 @@ class MappingTest {
   }
 
   @Test
+  void listsStandBesideOtherFields() {
+    String mapping =
+        "{'op': 'put', 'key': 'k', 'tags': {'age': '${age}', 'seg:${ids:each}': '', 'v': '${v:floats}'}}";
+    gives(
+        mapping,
+        "{'age': 3, 'ids': [7, 'auto'], 'v': [0.1, -0.0, 2, 5.0E-4]}",
+        "{'op': 'put', 'key': 'k', 'tags': {'age': 3, 'seg:7': '', 'seg:auto': '', 'v': {'base64': 'zczMPQAAAAAAAABAbxIDOg=='}}}");
+    for (String none : List.of("[]", "null")) {
+      gives(
+          mapping,
+          "{'age': 3, 'ids': %s, 'v': %s}".formatted(none, none),
+          "{'op': 'put', 'key': 'k', 'tags': {'age': 3}}");
+    }
+    for (String bad : List.of("[1, null]", "[1e99]", "['x']", "3")) {
+      assertThatThrownBy(() -> gives(mapping, "{'age': 3, 'ids': [], 'v': " + bad + "}", "[]"))
+          .hasMessageMatching("(the list )?v .*");
+    }
+    assertThatThrownBy(() -> reader("{'op': 'delete', 'key': '${ids:each}'}"))
+        .hasMessageContaining("in a tag's name");
+  }
+
+  @Test
   void aTombstoneThatNoRuleIsForDeletesNothing() {
     var mapping =
         new Mapping(json("{'when': {'@key.kind': 'user'}, 'op': 'delete', 'key': 'u-${@key.id}'}"));

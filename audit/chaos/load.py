@@ -28,6 +28,7 @@ from .tail import Tail
 from .watchers import watch
 
 Jobs = list[Callable[[], object]]
+TURN_SECONDS = 50
 SMALL_JVM = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1 -Xms16m -Xmx128m"
 
 
@@ -71,7 +72,7 @@ def _work(run: Run, name: str, jobs: Jobs) -> None:
     os.nice(0 if first else 8)
     until(lambda: run.stage and (first or run.up.value or run.stage > Stage.LOAD), 200)
     threads = [run.thread(job) for job in jobs]
-    until(lambda: run.stage == Stage.OVER, run.options.seconds + 900)
+    until(lambda: run.stage == Stage.OVER, run.options.most_seconds() + 900)
     end = now() + 3
     for thread in threads:
         thread.join(max(0, end - now()))
@@ -155,6 +156,16 @@ def _upgrade_the_rest(fleet: Fleet) -> None:
             fleet.run.add("healed", what="term", nodes=[node.name], role=role, t0=t0)
 
 
+def _awaits_features(fleet: Fleet) -> bool:
+    """Whether an upgrade has yet to enable the new formats, for which a leader may listen for ten minutes."""
+    run = fleet.run
+    if not run.options.former:
+        return False
+    features = [each for table in run.lasting for each in fleet.origin().ask("GET /v1/fleet", table).get("features", [{}])]
+    run.note("features", [each.get("enabled") for each in features])
+    return any(node.former.value for node in fleet.nodes) or not all(each.get("enabled") for each in features)
+
+
 def _require_recovery(fleet: Fleet, final: bool) -> None:
     """Every sidecar must reach the head by itself. At the end it must also be on the newest version."""
     run, t0 = fleet.run, now()
@@ -217,16 +228,18 @@ def play(run: Run) -> None:
     run.record_as("main", buffering=1)
     for number in (signal.SIGTERM, signal.SIGALRM):
         signal.signal(number, lambda *_: sys.exit(2))
-    signal.alarm(options.seconds + 480)
+    signal.alarm(options.most_seconds() + 480)
     try:
         run.add("begin", wall=time.time() - now(), options=dataclasses.asdict(options), t0=run.began)
         attached = _start(fleet)
         finish, turn, run.up.value = now() + options.seconds, 0, 1
         run.note("up")
         while now() < finish:
-            _strike(fleet, turn := turn + 1, min(finish, now() + 50))
+            _strike(fleet, turn := turn + 1, min(finish, now() + TURN_SECONDS))
             if run.age() > options.upgrade_at + 30:
                 _upgrade_the_rest(fleet)
+            if _awaits_features(fleet):
+                finish = max(finish, now() + TURN_SECONDS + 60)
             if now() < finish:
                 _require_recovery(fleet, final=False)
         _finish(fleet)

@@ -58,6 +58,10 @@ class Options:
     between: int = 1  # Whether hourly builds go out while a nightly job runs.
     expired_by: int = 1  # Whether stamps say that the job drops no expired tags.
 
+    def most_seconds(self) -> int:
+        """An upgrade goes on until its features have been enabled for a turn."""
+        return self.seconds + (1200 if self.former else 0)
+
     def has_deadlines(self, table: str) -> bool:
         return table != "ids" or bool(self.ids_deadlines)
 

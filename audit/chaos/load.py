@@ -161,7 +161,9 @@ def _awaits_features(fleet: Fleet) -> bool:
     run = fleet.run
     if not run.options.former:
         return False
-    features = [each for table in run.lasting for each in fleet.origin().ask("GET /v1/fleet", table).get("features", [{}])]
+    features = [
+        each for table in run.lasting for each in fleet.origin().ask("GET /v1/fleet", table).get("features", [{}])
+    ]
     run.note("features", [each.get("enabled") for each in features])
     return any(node.former.value for node in fleet.nodes) or not all(each.get("enabled") for each in features)
 
@@ -236,10 +238,11 @@ def play(run: Run) -> None:
         run.note("up")
         while now() < finish:
             _strike(fleet, turn := turn + 1, min(finish, now() + TURN_SECONDS))
+            upgrading = _awaits_features(fleet)
             if run.age() > options.upgrade_at + 30:
                 _upgrade_the_rest(fleet)
-            if _awaits_features(fleet):
-                finish = max(finish, now() + TURN_SECONDS + 60)
+            if upgrading:
+                finish = max(finish, now() + TURN_SECONDS + 20)
             if now() < finish:
                 _require_recovery(fleet, final=False)
         _finish(fleet)

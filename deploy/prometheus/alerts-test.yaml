@@ -154,3 +154,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidemarkFleetStale", table="ids"}', value: 1}
           - {labels: '{alertname="TidemarkTableOld", table="ids"}', value: 1}
+  - name: of two tables on a full host, the one that grows is named
+    interval: 30s
+    input_series:
+      - {series: 'tidemark_fleet_short_of_memory_subscribers{cluster="c", instance="a", table="caps"}', values: 2x10}
+      - {series: 'tidemark_fleet_short_of_memory_subscribers{cluster="c", instance="a", table="users"}', values: 2x10}
+      - {series: 'tidemark_table_size_bytes{cluster="c", instance="a", table="caps"}', values: 1000000000+100000000x10}
+      - {series: 'tidemark_table_size_bytes{cluster="c", instance="a", table="users"}', values: 9000000000x10}
+      - {series: 'tidemark_table_max_size_bytes{cluster="c", instance="a", table="caps"}', values: 1500000000x10}
+    promql_expr_test:
+      - expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="TidemarkHostsShortOfMemory", table="caps"}', value: 1}
+          - {labels: '{alertname="TidemarkHostsShortOfMemory", table="users"}', value: 1}
+          - {labels: '{alertname="TidemarkTableFillsHosts", table="caps"}', value: 1}
+          - {labels: '{alertname="TidemarkTableNearLimit", table="caps"}', value: 1}

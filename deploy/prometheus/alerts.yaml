@@ -102,6 +102,29 @@ groups:
         annotations:
           summary: Feeds could not use {{ $value }} records, which wait to be replayed or dismissed.
           runbook: docs/runbook.md#tidemarkrecordssetaside
+      - alert: TidemarkHostsShortOfMemory
+        expr: min by (cluster, table) (tidemark_fleet_short_of_memory_subscribers) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} subscribers have under a fifth of their memory cap left."
+          runbook: docs/runbook.md#tidemarkhostsshortofmemory
+      - alert: TidemarkTableFillsHosts
+        expr: >-
+          max by (cluster, table) (delta(tidemark_table_size_bytes[10m]) > tidemark_table_size_bytes / 1000) > 1e6
+          and min by (cluster, table) (tidemark_fleet_short_of_memory_subscribers) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The table {{ $labels.table }} has grown by {{ $value | humanize }}B in ten minutes, on hosts that are nearly full.
+          runbook: docs/runbook.md#tidemarktablefillshosts
+      - alert: TidemarkTableNearLimit
+        expr: min by (cluster, table) (tidemark_table_size_bytes / tidemark_table_max_size_bytes) > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The table takes {{ $value | humanizePercentage }} of its limit of size.
+          runbook: docs/runbook.md#tidemarktablenearlimit
       - alert: TidemarkTableOld
         expr: min by (cluster, table) (tidemark_version_age_seconds) > 36 * 3600
         labels: {severity: warning}

@@ -18,6 +18,7 @@ import io.tidemark.cli.fleet.TableCommand;
 import io.tidemark.cli.fleet.TableServersCommand;
 import io.tidemark.cli.fleet.VersionsCommand;
 import io.tidemark.cli.fleet.WatchCommand;
+import io.tidemark.cli.fleet.WritersCommand;
 import io.tidemark.cli.follow.FollowCommand;
 import io.tidemark.cli.ingest.IngestCommand;
 import io.tidemark.cli.ingest.SetAsideCommand;
@@ -89,6 +90,7 @@ public final class Main {
     commands.put("write", WriteCommand.class);
     commands.put("ingest", IngestCommand.class);
     commands.put("follow", FollowCommand.class);
+    commands.put("writers", WritersCommand.class);
     commands.put("sources", SourcesCommand.class);
     commands.put("set-aside", SetAsideCommand.class);
 

@@ -186,7 +186,7 @@ class TableGrantsTest {
     assertForbidden("owner", "cut", "--table", "spend");
     assertForbidden("owner", "table", "create", "more");
     assertForbidden("owner", "table", "drop", "users", "--yes");
-    assertForbidden("owner", "table", "limit", "users", "--max-rate", "0");
+    assertForbidden("owner", "table", "limit", "users", "--max-rate", "none");
     issue("first=admin:default");
     assertForbidden("first", "origins", "remove", "origin");
   }

@@ -82,7 +82,7 @@ public final class ClusterFollower {
     this.progress = progress;
     tables = new Tables(upstream, origins, progress);
     word = new LevelWord(upstream, origins);
-    features = new FeatureWord(upstream, origins);
+    features = new FeatureWord(upstream, origins, progress);
     log = begin();
   }
 

@@ -1,26 +1,37 @@
 package io.tidemark.follow;
 
+import io.tidemark.api.status.WriterList;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Features;
+import io.tidemark.core.Restriction;
+import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.Ticket;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Tells this cluster which features the followed one has enabled. It enables no others, as it must
- * be able to serve that cluster's subscribers. For one thread.
+ * Tells this cluster what the followed one's catalog says: its restrictions, and which features it
+ * has enabled. This one enables no others, as it must be able to serve that cluster's subscribers.
+ * For one thread.
  */
 final class FeatureWord {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final Upstream upstream;
   private final Origins origins;
+  private final Consumer<String> progress;
   private long dueNanos = System.nanoTime();
+  private boolean refused;
 
-  FeatureWord(Upstream upstream, Origins origins) {
+  FeatureWord(Upstream upstream, Origins origins, Consumer<String> progress) {
+    this.progress = progress;
     this.upstream = upstream;
     this.origins = origins;
   }
@@ -51,11 +62,36 @@ final class FeatureWord {
       return;
     }
     dueNanos = System.nanoTime() + PAUSE.toNanos();
-    List<String> enabled =
+    Catalog there =
         Catalog.fromBytesOrTree(
-                upstream.origins().callAt(look.origin(), brief(Call.get("/v1/catalog"))))
-            .features();
-    origins.call(brief(Call.post("/v1/copies/features").query("names", String.join(",", enabled))));
+            upstream.origins().callAt(look.origin(), brief(Call.get("/v1/catalog"))));
+    origins.call(
+        brief(Call.post("/v1/copies/features").query("names", String.join(",", there.features()))));
+    if (there.features().contains(Features.RELEASE_5)) {
+      copy(there.policy().restrictions());
+    }
+  }
+
+  /** A failover must not let a blocked writer in. The copy of the log goes on in any case. */
+  private void copy(List<Restriction> theirs) {
+    Catalog here = Catalog.fromBytesOrTree(origins.call(brief(Call.get("/v1/catalog"))));
+    if (here.policy().restrictions().equals(theirs)) {
+      return;
+    }
+    try {
+      Ticket.once(
+          origins,
+          Call.post(WriterList.RESTRICTIONS_PATH + "/copy")
+              .query("following", true)
+              .json(Json.bytes(theirs)));
+      refused = false;
+    } catch (RefusedException e) {
+      if (!refused) {
+        progress.accept(
+            "the blocks, freezes and limit of size are not copied yet: " + e.getMessage());
+      }
+      refused = true;
+    }
   }
 
   private static Call brief(Call call) {

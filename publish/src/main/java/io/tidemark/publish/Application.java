@@ -38,10 +38,13 @@ final class Application {
   private final Set<String> unheard;
   private final boolean inThisLog;
   private final long read;
+  private final String publisher;
 
   /** {@code standing} has the offsets against which the stamp was checked. */
-  Application(BuildSite site, PublishRequest request, Map<String, Long> standing) {
+  Application(
+      BuildSite site, PublishRequest request, Map<String, Long> standing, String publisher) {
     this.site = site;
+    this.publisher = publisher;
     this.request = request;
     if (request.followed() == null && Copy.VERSION_ID.matcher(request.id()).matches()) {
       throw new RefusedException(
@@ -180,7 +183,8 @@ final class Application {
         request.hold(),
         request.oneWave(),
         basis,
-        Objects.requireNonNullElse(request.ageMs(), 0L));
+        Objects.requireNonNullElse(request.ageMs(), 0L),
+        publisher);
   }
 
   private Premises premises(long position, boolean hasDeadlines) {

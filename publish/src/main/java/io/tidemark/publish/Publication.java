@@ -8,6 +8,7 @@ import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Restriction;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
@@ -98,7 +99,7 @@ public final class Publication implements Closeable {
       known = new Seam.Known(head, site.lastChanges().get());
       Map<String, Long> standing = site.sources().offsets();
       Seam.check(Stamp.of(request), lease.after(), head, standing);
-      application = new Application(site, request, standing);
+      application = new Application(site, request, standing, job.sender());
       application.trial(head, null, job);
       application.checkBase(site.versions().history());
       Received kept = earlier.get();
@@ -377,6 +378,14 @@ public final class Publication implements Closeable {
       }
       // The upload does not show the rows that were sent as prints, or left as they are.
       checkLimit(draft.measures().totals().bytes());
+      Restriction limit =
+          Restriction.find(site.catalog().policy().restrictions(), Restriction.Kind.SIZE);
+      // A table that another cluster has served is taken as it is.
+      if (limit != null
+          && request.ageMs() == null
+          && draft.measures().growsPast(limit.maxBytes())) {
+        throw new RefusedException(limit.kind().code(), limit.refusal());
+      }
       byte[] overfull = draft.findings().newlyOverfull();
       if (overfull != null && !request.forces(Guess.SIZE)) {
         throw rows.tooLarge(overfull);

@@ -2,7 +2,6 @@ package io.tidemark.replica;
 
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
-import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Point;
 import io.tidemark.core.Problem;
 import io.tidemark.core.VersionId;
@@ -142,7 +141,7 @@ final class ReplicaHealth {
         known.problems(),
         known.history(),
         known.rejected().commit(),
-        new MemoryUse(known.counts().memoryBytes(), table.memoryCapBytes()),
+        table.memoryUse(known.counts().memoryBytes()),
         known.drainRequest());
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.MemoryUse;
 import io.tidemark.core.io.Clock;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -44,6 +45,11 @@ final class Allowance {
     return tmpfs == null
         ? settings.capBytes()
         : Math.min(settings.capBytes(), mostFileBytes() - FileLayout.SLABS + heapBytes);
+  }
+
+  MemoryUse use(long usedBytes) {
+    SharedCap.Share limit = tmpfs != null && isLimitedByTmpfs() ? tmpfs.share : settings.share();
+    return limit == null ? new MemoryUse(usedBytes, capBytes()) : limit.use(usedBytes, capBytes());
   }
 
   /** The table's settings, with the cap as of now. */

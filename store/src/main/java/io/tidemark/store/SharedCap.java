@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.MemoryUse;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -62,6 +63,7 @@ public final class SharedCap {
   /** One table's part. A table that takes another's place goes on with its share. */
   public final class Share {
     private final long leastBytes;
+    private volatile long takenBytes;
     private volatile long claimedBytes;
     private volatile long reservedBytes;
     private volatile long fileBytes;
@@ -77,6 +79,9 @@ public final class SharedCap {
      * @param file the size of its shared file, all of which it claims, whatever is left
      */
     void take(long bytes, long file) {
+      if (bytes != takenBytes) {
+        takenBytes = bytes;
+      }
       long bySize = Math.max(bytes / 10, Math.min(bytes, SMALL * leastRoomBytes));
       long needed = Math.max(file, bytes + (keepsRoomBySize ? bySize : 0)) + leastRoomBytes;
       long wanted = Math.max(needed, Math.max(leastBytes, reservedBytes));
@@ -95,6 +100,16 @@ public final class SharedCap {
 
     void endReservation() {
       reservedBytes = 0;
+    }
+
+    /** The use of a table that has this share, beside the others. */
+    MemoryUse use(long usedBytes, long capBytes) {
+      List<Share> others = shares.stream().filter(each -> !each.equals(this)).toList();
+      return new MemoryUse(
+          usedBytes,
+          capBytes,
+          others.stream().mapToLong(each -> each.takenBytes).sum(),
+          others.stream().mapToLong(each -> each.claimedBytes).sum());
     }
 
     public long claimedBytes() {

@@ -7,6 +7,7 @@ import io.tidemark.core.Footprint;
 import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
+import io.tidemark.core.MemoryUse;
 import io.tidemark.core.PackedChunk;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
@@ -207,6 +208,11 @@ public final class Table implements AutoCloseable {
   /** The most that it may take for now. Safe on any thread. */
   public long memoryCapBytes() {
     return engine.allowance.capBytes();
+  }
+
+  /** So many bytes, beside its cap and the tables that share that. Safe on any thread. */
+  public MemoryUse memoryUse(long usedBytes) {
+    return engine.allowance.use(usedBytes);
   }
 
   /** Whether {@link #work} has yet to free what a switch replaced, or a dropped stage made. */

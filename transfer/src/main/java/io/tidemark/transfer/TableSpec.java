@@ -1,21 +1,36 @@
 package io.tidemark.transfer;
 
 import io.tidemark.api.status.TableList;
+import io.tidemark.api.status.WriterList;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Features;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.TableName;
 import io.tidemark.core.TablePolicy;
+import io.tidemark.formats.Json;
+import io.tidemark.transfer.backup.Seeding;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** What a table is created with. A rate of 0 is no cap. */
-public record TableSpec(String name, boolean builds, long maxRate, long maxWriterRate) {
+public record TableSpec(
+    String name, boolean builds, long maxRate, long maxWriterRate, List<Restriction> restrictions) {
   /** Origins that have just started change no table until they have heard from the fleet. */
   public static final Duration PATIENCE = Duration.ofSeconds(30);
 
   public TableSpec {
     var _ = new TableName(name);
+    // The backups of release 0.4.1 have none.
+    restrictions = List.copyOf(Objects.requireNonNullElse(restrictions, List.of()));
+  }
+
+  public TableSpec(String name, boolean builds, long maxRate, long maxWriterRate) {
+    this(name, builds, maxRate, maxWriterRate, List.of());
   }
 
   /** With the defaults. */
@@ -24,15 +39,17 @@ public record TableSpec(String name, boolean builds, long maxRate, long maxWrite
   }
 
   public static TableSpec of(TableList.Table table) {
-    return new TableSpec(table.name(), table.builds(), table.maxRate(), table.maxWriterRate());
+    return new TableSpec(
+        table.name(), table.builds(), table.maxRate(), table.maxWriterRate(), table.restrictions());
   }
 
   public static TableSpec of(String name, TablePolicy policy) {
-    return new TableSpec(name, policy.builds(), policy.maxRate(), policy.maxWriterRate());
+    return new TableSpec(
+        name, policy.builds(), policy.maxRate(), policy.maxWriterRate(), policy.restrictions());
   }
 
   public TableSpec named(TableName other) {
-    return new TableSpec(other.value(), builds, maxRate, maxWriterRate);
+    return new TableSpec(other.value(), builds, maxRate, maxWriterRate, restrictions);
   }
 
   public String describe() {
@@ -58,6 +75,21 @@ public record TableSpec(String name, boolean builds, long maxRate, long maxWrite
     return Ticket.onceForTables(cluster, call.patience(PATIENCE).retryFor(PATIENCE));
   }
 
+  /** Gives an empty table these restrictions, where it has none of its own in their place. */
+  public void restrict(Origins table, List<Restriction> own) {
+    List<Restriction> lacked =
+        restrictions.stream().filter(each -> own.stream().noneMatch(each::hasTargetOf)).toList();
+    if (!lacked.isEmpty()) {
+      // The former cluster could not have had them without these.
+      Seeding.inherit(table, Features.supported());
+      Ticket.once(
+          table,
+          Call.post(WriterList.RESTRICTIONS_PATH + "/copy")
+              .json(Json.bytes(Stream.concat(own.stream(), lacked.stream()).toList()))
+              .retryFor(PATIENCE));
+    }
+  }
+
   /**
    * Gives an empty table those of these caps that it lacks, and returns its settings then.
    *
@@ -74,12 +106,13 @@ public record TableSpec(String name, boolean builds, long maxRate, long maxWrite
             name,
             existing.builds,
             existing.maxRate == 0 ? maxRate : existing.maxRate,
-            existing.maxWriterRate == 0 ? maxWriterRate : existing.maxWriterRate);
-    if (!guarded.equals(existing)) {
+            existing.maxWriterRate == 0 ? maxWriterRate : existing.maxWriterRate,
+            restrictions);
+    if (guarded.maxRate != existing.maxRate || guarded.maxWriterRate != existing.maxWriterRate) {
       Call call =
           Call.post(TableList.PATH + "/" + name + "/limits")
-              .query("max_rate", guarded.maxRate)
-              .query("max_writer_rate", guarded.maxWriterRate);
+              .query("max_rate", guarded.maxRate == 0 ? null : guarded.maxRate)
+              .query("max_writer_rate", guarded.maxWriterRate == 0 ? null : guarded.maxWriterRate);
       Ticket.onceForTables(cluster, call.patience(PATIENCE).retryFor(PATIENCE));
     }
     return guarded;

@@ -3,11 +3,13 @@ package io.tidemark.api.status;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
+import io.tidemark.core.Restriction;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -69,9 +71,28 @@ public record FleetStatus(
    * One table, summed up.
    *
    * @param unused whether it is the default table of a cluster that uses only others
+   * @param restrictions its blocks, freezes and limit of size
+   * @param sizeBytes what it takes of a host that holds it whole; null while that is not known
+   * @param grownBytes how much of that it has gained in the last ten minutes
+   * @param shortOfMemory how many of its subscribers have under a fifth of their memory cap left
    */
   public record Table(
-      String name, Level verdict, boolean unused, long head, long version, Totals totals) {}
+      String name,
+      Level verdict,
+      boolean unused,
+      long head,
+      long version,
+      Totals totals,
+      List<Restriction> restrictions,
+      @Nullable Long sizeBytes,
+      @Nullable Long grownBytes,
+      Integer shortOfMemory) {
+    /** An earlier release gives none. */
+    public Table {
+      restrictions = List.copyOf(Objects.requireNonNullElse(restrictions, List.of()));
+      shortOfMemory = Objects.requireNonNullElse(shortOfMemory, 0);
+    }
+  }
 
   /**
    * The same, with the problems of all these tables, the worst first, and the releases and

@@ -1,5 +1,6 @@
 package io.tidemark.api.status;
 
+import io.tidemark.core.Restriction;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableList(List<Table> tables) {
   public static final String PATH = "/v1/tables";
+
+  public static final String NO_RATE_OF_ZERO =
+      "a rate of 0 is refused. To stop writes, use `tidemark table freeze` or `tidemark writers block`. To remove the cap, give none";
 
   /** Where the tickets for changes to the list are, whichever tables the caller may use. */
   public static final String TICKETS_PATH = "/v1/table-tickets";
@@ -29,10 +33,12 @@ public record TableList(List<Table> tables) {
       long maxRate,
       long maxWriterRate,
       long position,
-      @Nullable Boolean placed) {
+      @Nullable Boolean placed,
+      List<Restriction> restrictions) {
     /** An earlier release does not say. */
     public Table {
       placed = Objects.requireNonNullElse(placed, false);
+      restrictions = List.copyOf(Objects.requireNonNullElse(restrictions, List.of()));
     }
 
     public boolean onTableServers() {

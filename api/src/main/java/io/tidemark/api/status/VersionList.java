@@ -17,6 +17,7 @@ public record VersionList(List<Entry> versions, Instant now) {
    * @param snapshotBytes those of its whole chain
    * @param deltaBytes of its smallest delta that is still kept
    * @param commit its point, which tells it from a lost version with its number; null before 0.4.0
+   * @param publisher null if it gave no name
    */
   public record Entry(
       long version,
@@ -30,5 +31,6 @@ public record VersionList(List<Entry> versions, Instant now) {
       @Nullable Long rollbackOf,
       String id,
       String note,
-      @Nullable String commit) {}
+      @Nullable String commit,
+      @Nullable String publisher) {}
 }

@@ -5,9 +5,11 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.RowEditor;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one numbered write saved: {@code count} changes, at the positions after {@code after}.
@@ -17,8 +19,28 @@ import java.util.Locale;
 public record Receipt(long after, int count, List<Fault> faults) {
   private static final int FORMAT = 1;
 
-  /** The first change of a part that cannot be saved. Both are counted from 0. */
-  public record Fault(int part, int change, RowEditor.Outcome outcome) {
+  /**
+   * The first change of a part that cannot be saved. Both are counted from 0.
+   *
+   * @param restriction what stops it, if its row could take it
+   */
+  public record Fault(
+      int part, int change, RowEditor.Outcome outcome, Restriction.@Nullable Kind restriction) {
+    /** The byte of a restriction's kind counts from here, well past those of the outcomes. */
+    private static final int RESTRICTED = 64;
+
+    public Fault(int part, int change, RowEditor.Outcome outcome) {
+      this(part, change, outcome, null);
+    }
+
+    public static Fault restricted(int part, Restriction.Kind kind) {
+      return new Fault(part, 0, RowEditor.Outcome.APPLIED, kind);
+    }
+
+    public Fault inPart(int place) {
+      return new Fault(place, change, outcome, restriction);
+    }
+
     /**
      * Its row could take it, but it may be older than its key's erasure. A writer of release 0.2.0
      * reads that as a refusal too.
@@ -28,14 +50,20 @@ public record Receipt(long after, int count, List<Fault> faults) {
     }
 
     public void encode(Encoder out) {
-      out.varint(part).varint(change).constant(outcome);
+      out.varint(part)
+          .varint(change)
+          .u8(restriction == null ? outcome.ordinal() : RESTRICTED + restriction.ordinal());
     }
 
     public static Fault decode(Decoder in) {
-      return new Fault(
-          in.upTo(Submission.MAX_PARTS),
-          in.upTo(Limits.WRITE_CHANGES),
-          in.constant(RowEditor.Outcome.values()));
+      int part = in.upTo(Submission.MAX_PARTS);
+      int change = in.upTo(Limits.WRITE_CHANGES);
+      int cause = in.u8();
+      if (cause >= RESTRICTED && cause < RESTRICTED + Restriction.Kind.values().length) {
+        return restricted(part, Restriction.Kind.values()[cause - RESTRICTED]);
+      }
+      Decoder.require(cause < RowEditor.Outcome.values().length, "unknown constant");
+      return new Fault(part, change, RowEditor.Outcome.values()[cause]);
     }
 
     /** The status for HTTP. */
@@ -45,6 +73,9 @@ public record Receipt(long after, int count, List<Fault> faults) {
 
     /** The error code for HTTP. */
     public String code() {
+      if (restriction != null) {
+        return restriction.code();
+      }
       return outcome == RowEditor.Outcome.APPLIED
           ? "key_erased"
           : outcome.name().toLowerCase(Locale.ROOT);
@@ -56,6 +87,11 @@ public record Receipt(long after, int count, List<Fault> faults) {
     }
 
     private String problem() {
+      if (restriction != null) {
+        return restriction == Restriction.Kind.SIZE
+            ? "it would grow the table past its limit of size"
+            : "the table's writes are frozen";
+      }
       return switch (outcome) {
         case NOT_A_NUMBER -> "it increments a tag that is not a number";
         case OVERFLOW -> "the counter would overflow 64 bits";

@@ -280,6 +280,10 @@ public final class RestoreCommand extends TablesAction {
         table.named(name).create(origins, awaitRestore);
       }
     }
+    try (Origins origins = cluster.connect(name)) {
+      table.restrict(origins, found == null ? List.of() : found.restrictions());
+    }
+    table.restrictions().forEach(each -> progress("as in the backup, " + each.describe()));
   }
 
   private boolean isInUse(TableName name, TableSpec table) throws IOException {

@@ -97,6 +97,14 @@ final class FleetText {
             + (fleet.tables().size() > 1
                 ? ", of the table " + fleet.tables().getFirst().name()
                 : ""));
+    for (FleetStatus.Table table : fleet.tables()) {
+      String where = fleet.tables().size() > 1 ? "in " + table.name() + ", " : "";
+      table.restrictions().forEach(each -> lines.add("restricted   " + where + each.describe()));
+    }
+    Long size = fleet.tables().getFirst().sizeBytes();
+    if (size != null) {
+      lines.add("size         " + Words.bytes(size) + " on a host that holds the whole table");
+    }
     Long memory = fleet.totals().leastMemoryLeftBytes();
     if (memory != null) {
       lines.add("memory       " + Words.bytes(memory) + " left on the fullest subscriber");

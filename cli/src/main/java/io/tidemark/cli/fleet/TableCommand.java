@@ -2,10 +2,13 @@ package io.tidemark.cli.fleet;
 
 import io.tidemark.api.status.TableList;
 import io.tidemark.api.status.Words;
+import io.tidemark.api.status.WriterList;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Quantities;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.TableName;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
@@ -26,11 +29,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Changes and shows a cluster's list of tables. */
 @Command(
-    description = "Create, list, cap or drop tables.",
+    description = "Create, list, cap, freeze or drop tables.",
     subcommands = {
       TableCommand.Create.class,
       TableCommand.Listing.class,
       TableCommand.Limit.class,
+      FreezeCommand.class,
+      FreezeCommand.Unfreeze.class,
       TableCommand.Drop.class
     },
     footer = {
@@ -39,6 +44,7 @@ import tools.jackson.databind.JsonNode;
       "  tidemark table create users",
       "  tidemark table create spend --no-builds",
       "  tidemark table limit users --max-rate 50000",
+      "  tidemark table freeze users --builds --reason 'bad scores'",
       "  tidemark table drop users"
     })
 public final class TableCommand extends Action {
@@ -46,7 +52,7 @@ public final class TableCommand extends Action {
 
   @Override
   public Integer call() {
-    throw usage("say which: create, list, limit or drop");
+    throw usage("say which: create, list, limit, freeze, unfreeze or drop");
   }
 
   abstract static class OnOne extends Action {
@@ -54,6 +60,13 @@ public final class TableCommand extends Action {
 
     @Parameters(paramLabel = "NAME")
     TableName name;
+
+    /** For a call to the table itself. */
+    JsonNode order(Call call) throws IOException {
+      try (Origins origins = cluster.connect(name)) {
+        return Ticket.once(origins, call);
+      }
+    }
 
     JsonNode send(Call call) throws IOException {
       try (Origins origins = cluster.connectToCluster()) {
@@ -66,20 +79,26 @@ public final class TableCommand extends Action {
   abstract static class Capping extends OnOne {
     @Option(
         names = "--max-rate",
-        paramLabel = "N",
-        description = "The most changes a second that the table takes; 0 for no cap.")
+        paramLabel = "N|none",
+        converter = Quantities.CountOrNone.class,
+        description = "The most changes a second that the table takes.")
     @Nullable Long maxRate;
 
     @Option(
         names = "--max-writer-rate",
-        paramLabel = "N",
+        paramLabel = "N|none",
+        converter = Quantities.CountOrNone.class,
         description = "The same for each writer.")
     @Nullable Long maxWriterRate;
 
     void checkRates() {
-      if ((maxRate != null && maxRate < 0) || (maxWriterRate != null && maxWriterRate < 0)) {
-        throw usage("a rate must not be negative");
+      if (Objects.equals(maxRate, 0L) || Objects.equals(maxWriterRate, 0L)) {
+        throw usage(TableList.NO_RATE_OF_ZERO);
       }
+    }
+
+    static @Nullable Object orNone(@Nullable Long limit) {
+      return limit != null && limit == Quantities.NONE ? "none" : limit;
     }
   }
 
@@ -106,8 +125,8 @@ public final class TableCommand extends Action {
           new TableSpec(
               name.value(),
               !noBuilds,
-              Objects.requireNonNullElse(maxRate, 0L),
-              Objects.requireNonNullElse(maxWriterRate, 0L));
+              Math.max(0, Objects.requireNonNullElse(maxRate, 0L)),
+              Math.max(0, Objects.requireNonNullElse(maxWriterRate, 0L)));
       String next =
           awaitRestore
               ? "It waits for `restore` or `follow`."
@@ -140,7 +159,14 @@ public final class TableCommand extends Action {
       List<TableList.Table> tables = cluster.listTables();
       var columns =
           new Columns(
-              "TABLE", "BUILDS", "POSITION", "MAX RATE", "MAX WRITER RATE", "LOG", "PLACED");
+              "TABLE",
+              "BUILDS",
+              "POSITION",
+              "MAX RATE",
+              "MAX WRITER RATE",
+              "MAX SIZE",
+              "LOG",
+              "PLACED");
       for (TableList.Table table : tables) {
         columns.add(
             table.name(),
@@ -148,11 +174,17 @@ public final class TableCommand extends Action {
             Words.count(table.position()),
             rate(table.maxRate()),
             rate(table.maxWriterRate()),
+            maxSize(table),
             table.logId(),
             table.onTableServers() ? "yes" : "no");
       }
       return result(new TableList(tables), columns.toString());
     }
+  }
+
+  private static String maxSize(TableList.Table table) {
+    Restriction limit = Restriction.find(table.restrictions(), Restriction.Kind.SIZE);
+    return limit == null ? "none" : Words.bytes(limit.maxBytes());
   }
 
   private static String rate(long changes) {
@@ -161,29 +193,51 @@ public final class TableCommand extends Action {
 
   @Command(
       name = "limit",
-      description = "Cap a table's rate of changes. Past it, writers are told to wait.",
+      description =
+          "Cap a table's rate of changes, or its size. Past a rate, writers are told to wait.",
       footer = {
         "",
         "Example:",
         "  tidemark table limit users --max-rate 50000 --max-writer-rate 10000"
       })
   static final class Limit extends Capping {
+    @Option(
+        names = "--max-size",
+        paramLabel = "SIZE|none",
+        converter = Quantities.BytesOrNone.class,
+        description =
+            "The most memory that it may take on a host that holds it whole. Writes and builds that would grow it past that are refused.")
+    @Nullable Long maxSize;
+
     @Override
     public Integer call() throws IOException {
-      if (maxRate == null && maxWriterRate == null) {
-        throw usage("give --max-rate, --max-writer-rate or both");
+      if (maxRate == null && maxWriterRate == null && maxSize == null) {
+        throw usage("give --max-rate, --max-writer-rate or --max-size");
+      } else if (Objects.equals(maxSize, 0L)) {
+        throw usage(
+            "a size of 0 is refused. To stop writes, use `tidemark table freeze`. To remove the limit, give none");
       }
       checkRates();
+      if (maxSize != null) {
+        Call call =
+            maxSize == Quantities.NONE
+                ? Call.of("DELETE", WriterList.RESTRICTIONS_PATH)
+                : Call.post(WriterList.RESTRICTIONS_PATH).query("max_bytes", maxSize);
+        JsonNode answer = order(call.query("kind", Restriction.Kind.SIZE));
+        if (maxRate == null && maxWriterRate == null) {
+          return result(answer, FreezeCommand.inForce(name, answer));
+        }
+      }
       JsonNode answer =
           send(
               Call.post(TableList.PATH + "/" + name + "/limits")
-                  .query("max_rate", maxRate)
-                  .query("max_writer_rate", maxWriterRate));
+                  .query("max_rate", orNone(maxRate))
+                  .query("max_writer_rate", orNone(maxWriterRate)));
       var table = Replies.as(TableList.Table.class, answer);
       return result(
           answer,
-          "The cap of %s: %s. Of each writer: %s."
-              .formatted(name, rate(table.maxRate()), rate(table.maxWriterRate())));
+          "The cap of %s: %s. Of each writer: %s. Its limit of size: %s."
+              .formatted(name, rate(table.maxRate()), rate(table.maxWriterRate()), maxSize(table)));
     }
   }
 

@@ -24,7 +24,8 @@ public final class VersionsCommand extends Action {
     JsonNode answer = cluster.ask(Call.get("/v1/versions"));
     List<VersionList.Entry> versions = Replies.as(VersionList.class, answer).versions();
     var table =
-        new Columns("VERSION", "STATE", "PUBLISHED", "ROWS", "SIZE", "SNAPSHOT", "DELTA", "NOTE");
+        new Columns(
+            "VERSION", "STATE", "PUBLISHED", "BY", "ROWS", "SIZE", "SNAPSHOT", "DELTA", "NOTE");
     for (VersionList.Entry version : versions) {
       String restores =
           version.rollbackOf() == null ? "" : "restores version " + version.rollbackOf() + " ";
@@ -32,6 +33,7 @@ public final class VersionsCommand extends Action {
           version.version(),
           version.state(),
           version.published().truncatedTo(ChronoUnit.SECONDS),
+          version.publisher(),
           Words.count(version.rows()),
           Words.bytes(version.rowBytes()),
           Columns.maybe(version.snapshotBytes(), Words::bytes),

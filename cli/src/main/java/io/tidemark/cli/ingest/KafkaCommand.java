@@ -143,7 +143,7 @@ public final class KafkaCommand extends Action {
                 Objects.requireNonNullElse(source, topic),
                 patiently(() -> Topic.find(admin, brokers, topic)),
                 origins,
-                new WriteSender(origins),
+                new WriteSender(origins).waitingWhileRestricted(),
                 reader,
                 skipExpired,
                 new Usability(skipUnusable, records.fingerprint()),

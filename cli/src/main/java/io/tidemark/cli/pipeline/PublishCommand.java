@@ -125,6 +125,13 @@ public final class PublishCommand extends Action {
   String id = UUID.randomUUID().toString();
 
   @Option(
+      names = "--writer",
+      paramLabel = "NAME",
+      description =
+          "The publisher's name, for `versions` and blocks. A certificate's own name wins.")
+  @Nullable String writer;
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       defaultValue = "6h",
@@ -217,7 +224,7 @@ public final class PublishCommand extends Action {
         LostParts.check(paths, files.stream().map(TableFile::path).toList());
       }
       String advice = "Run it again with --id " + id + ", which publishes it at most once";
-      var upload = new Upload(origins, timeout, advice, this::progress);
+      var upload = new Upload(origins, timeout, advice, this::progress).by(writer);
       JsonNode outcome = upload.publish(request, files, options);
       long version;
       Object forPrograms;

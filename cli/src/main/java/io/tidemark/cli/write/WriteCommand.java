@@ -298,8 +298,9 @@ public final class WriteCommand extends TablesAction {
   }
 
   private WriteSender sender(Origins origins) {
-    return WriteSender.loyal(
-        origins, timeout == null ? WriteSender.DEFAULT_LOADING : Duration.ZERO);
+    WriteSender sender =
+        WriteSender.loyal(origins, timeout == null ? WriteSender.DEFAULT_LOADING : Duration.ZERO);
+    return follow ? sender.waitingWhileRestricted() : sender;
   }
 
   private Bookmarks bookmarks(Origins origins, WriteSender sender, String under) {

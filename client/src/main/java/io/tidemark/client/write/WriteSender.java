@@ -9,6 +9,7 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Restriction;
 import io.tidemark.net.SocketFailures;
 import java.io.IOException;
 import java.net.URI;
@@ -62,6 +63,7 @@ public final class WriteSender implements Carrier {
   private @Nullable Future<?> idleLook;
   private OriginUrls namedOrigins = OriginUrls.NONE;
   private boolean looking;
+  private volatile boolean waitsWhileRestricted;
   private long lookedNanos;
   private @Nullable Throwable shaken;
   private volatile LineMessage.@Nullable Standing log;
@@ -98,6 +100,12 @@ public final class WriteSender implements Carrier {
             lines,
             new LogPin(lines.size(), loyal, (from, former) -> onNewLog.accept(from, former)));
     origins.loop().terminationFuture().addListener(_ -> failAll(stopped()));
+  }
+
+  /** For a feed. A block, a freeze or a full table is then waited out, and is no refusal. */
+  public WriteSender waitingWhileRestricted() {
+    waitsWhileRestricted = true;
+    return this;
   }
 
   /** Starts to connect now, so that the first call does not wait for that. */
@@ -255,6 +263,14 @@ public final class WriteSender implements Carrier {
         clock.onTableBehind();
       }
       boolean current = line.equals(route.current());
+      if (waitsWhileRestricted && Restriction.isCode(error.code())) {
+        // The origins answer, so the allowance for waiting starts again.
+        clock.onSaved();
+        clock.onTableBehind();
+        route.failed(line, error, now, false);
+        errand.pause(now);
+        return;
+      }
       if (Origins.isPassing(error)) {
         if (answer.status() != 429) {
           errand.doubt();

@@ -11,12 +11,14 @@ import io.tidemark.core.Features;
 import io.tidemark.core.Node;
 import io.tidemark.core.PeerClock;
 import io.tidemark.core.Point;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.Rope;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Standing;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
+import io.tidemark.origin.ledger.Activity;
 import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.Feeds;
 import io.tidemark.origin.ledger.Gate;
@@ -37,6 +39,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,6 +76,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> awaited =
       new ConcurrentSkipListMap<>();
   private volatile @Nullable RestorePoint seed;
+  private volatile Supplier<OptionalLong> tableBytes = OptionalLong::empty;
   private volatile long heldSeconds;
   private volatile boolean following;
   private volatile boolean takenOver;
@@ -284,6 +288,20 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return has(Features.RELEASE_5);
   }
 
+  @Override
+  public List<Restriction> restrictions() {
+    return control.restrictions();
+  }
+
+  void measureBy(Supplier<OptionalLong> bytes) {
+    tableBytes = bytes;
+  }
+
+  @Override
+  public OptionalLong tableBytes() {
+    return tableBytes.get();
+  }
+
   synchronized long datingMillis() {
     return ledger.earliestNextMillis();
   }
@@ -402,6 +420,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   synchronized long offset(String source) {
     return ledger.offset(source);
+  }
+
+  synchronized List<Activity.Tally> activity() {
+    return ledger.activity();
   }
 
   synchronized List<Source> sources() {

@@ -15,11 +15,13 @@ import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
 import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.ledger.Activity;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.ReplicatedState;
 import io.tidemark.origin.ledger.RestorePoint;
+import io.tidemark.origin.ledger.Restrictions;
 import io.tidemark.origin.ledger.Source;
 import io.tidemark.origin.ledger.StandbyState;
 import io.tidemark.origin.writes.EntryBatcher;
@@ -35,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -42,6 +45,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -205,6 +209,11 @@ public final class Consensus {
     votersHoldTime = test;
   }
 
+  /** Says how to tell what the table takes of a host, for its limit of size. It must not block. */
+  public void measureBy(Supplier<OptionalLong> tableBytes) {
+    applier.measureBy(tableBytes);
+  }
+
   /** Takes a proposal as the leader. */
   private CompletableFuture<Outcome> lead(Proposal proposal) {
     if (proposal instanceof Proposal.Sweep sweep && isLeader()) {
@@ -221,9 +230,10 @@ public final class Consensus {
         && votersHoldTime.getAsBoolean()) {
       proposer.submit(new Proposal.AllowHeldTime());
     }
-    if (!(proposal instanceof Proposal.Save save) || !isLeader()) {
+    if (!(proposal instanceof Proposal.Save sent) || !isLeader()) {
       return proposer.submit(proposal, () -> needsTime(proposal));
     }
+    Proposal.Save save = Restrictions.sparingErasures(control.restrictions(), sent);
     RateLimits limits = limits();
     // A retry of a saved write adds nothing. The ledger is not asked while that would block.
     return limits.equals(RateLimits.NONE) || (!applier.isBusy() && applier.isSpent(save.claim()))
@@ -547,6 +557,10 @@ public final class Consensus {
 
   public Proofs proofs() {
     return proofs;
+  }
+
+  public List<Activity.Tally> activity() {
+    return applier.activity();
   }
 
   public List<Source> sources() {

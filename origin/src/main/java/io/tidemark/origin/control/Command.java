@@ -7,9 +7,11 @@ import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.HeldState;
 import io.tidemark.core.Node;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.TablePolicy;
 import io.tidemark.core.VersionChain;
 import io.tidemark.origin.ledger.Premises;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +140,28 @@ public sealed interface Command {
   /** Tells the fleet what the directory of tables says of this one. */
   record Announce(TablePolicy policy) implements Command {}
 
+  /**
+   * Lifts exactly these restrictions, so that it spares one which was set again meanwhile, and then
+   * sets those. Needs the feature {@code release-5}.
+   */
+  record Restrict(List<Restriction> lifted, List<Restriction> set) implements Command {
+    List<Restriction> applyTo(List<Restriction> before) {
+      var after = new ArrayList<>(before);
+      after.removeAll(lifted);
+      for (Restriction next : set) {
+        after.removeIf(next::hasTargetOf);
+        after.add(next);
+      }
+      if (after.size() > Restriction.MOST) {
+        throw new RefusedException(
+            "too_many_blocks",
+            "a table has at most %d blocks: unblock a writer, or freeze the table"
+                .formatted(Restriction.MOST));
+      }
+      return after;
+    }
+  }
+
   /** Changes nothing unless their serial is the next. Needs the feature {@code release-5}. */
   record SetPermits(Permits permits) implements Command {}
 
@@ -218,6 +242,12 @@ public sealed interface Command {
       case EnableFeature c -> out.message(31, to -> to.string(1, c.name));
       case SetPermits c -> out.message(45, c.permits::write);
       case Announce c -> out.message(32, c.policy::write);
+      case Restrict c ->
+          out.message(
+              60,
+              to ->
+                  to.messages(1, c.lifted, Restriction::write)
+                      .messages(2, c.set, Restriction::write));
       case Ticketed c -> out.message(22, to -> to.string(1, c.ticket).message(2, c.command::write));
     }
   }
@@ -266,6 +296,7 @@ public sealed interface Command {
       case 31 -> new EnableFeature(in.string(1));
       case 45 -> new SetPermits(Permits.read(in));
       case 32 -> new Announce(TablePolicy.read(in));
+      case 60 -> new Restrict(in.messages(1, Restriction::read), in.messages(2, Restriction::read));
       default -> null;
     };
   }

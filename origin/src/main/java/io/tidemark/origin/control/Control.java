@@ -65,6 +65,7 @@ public record Control(
       case Command.Barrier _,
           Command.EnableFeature _,
           Command.Announce _,
+          Command.Restrict _,
           Command.OpenTicket _,
           Command.RenewTicket _,
           Command.EndTicket _ ->

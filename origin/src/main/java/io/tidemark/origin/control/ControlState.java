@@ -10,6 +10,7 @@ import io.tidemark.core.FieldWriter;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.MissingFeatureException;
 import io.tidemark.core.Point;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.TablePolicy;
 import io.tidemark.origin.ledger.ReplicatedState;
 import java.util.List;
@@ -114,7 +115,11 @@ public final class ControlState implements ReplicatedState {
       if (read instanceof Command.EnableFeature(String name)) {
         features = enabling(name, context.head());
       } else if (read instanceof Command.Announce announced) {
-        policy = announced.policy();
+        policy = announced.policy().with(policy.restrictions());
+      } else if ((read instanceof Command.Ticketed order ? order.command() : read)
+          instanceof Command.Restrict change) {
+        policy = policy.with(change.applyTo(policy.restrictions()));
+        logChanges(restrictions(), policy.restrictions(), context.head());
       } else if (read instanceof Command.Enrol enrol) {
         departures.note(enrol, before.control().roster());
       }
@@ -164,6 +169,12 @@ public final class ControlState implements ReplicatedState {
   public TablePolicy policy() {
     Catalog catalog = applied.catalog();
     return catalog == null ? TablePolicy.DEFAULT : catalog.policy();
+  }
+
+  /** Safe on any thread. */
+  @Override
+  public List<Restriction> restrictions() {
+    return policy().restrictions();
   }
 
   /** The fleet must know of an epoch before it is sent any batch or tick of it. */
@@ -261,6 +272,15 @@ public final class ControlState implements ReplicatedState {
     Basis basis = history.get(build).map(known -> known.terms().basis()).orElse(null);
     String id = history.get(version).orElseThrow().terms().id();
     return new Stamped(version, build, basis == null ? null : basis.offsets(), basis == null, id);
+  }
+
+  private static void logChanges(List<Restriction> before, List<Restriction> after, long head) {
+    before.stream()
+        .filter(old -> !after.contains(old))
+        .forEach(old -> LOG.info("lifted at position {}: {}", head, old.describe()));
+    after.stream()
+        .filter(next -> !before.contains(next))
+        .forEach(next -> LOG.info("from position {}, {}", head, next.describe()));
   }
 
   private static void logChanges(Control before, Control after, long head) {

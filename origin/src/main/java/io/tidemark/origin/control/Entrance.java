@@ -33,7 +33,13 @@ public record Entrance(VersionHistory history, Gate gate) {
   private Gate.Build build(Terms terms, Premises premises) {
     Basis basis = Objects.requireNonNullElse(terms.basis(), new Basis(0, null, 0, ""));
     return new Gate.Build(
-        history.next(), terms.id(), basis.at(), basis.offsets(), premises, basis.isChangedOnly());
+        history.next(),
+        terms.id(),
+        basis.at(),
+        basis.offsets(),
+        premises,
+        basis.isChangedOnly(),
+        terms.publisher());
   }
 
   void judge(Terms terms, Premises premises) {

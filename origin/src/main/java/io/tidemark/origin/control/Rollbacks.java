@@ -36,7 +36,13 @@ public final class Rollbacks {
    * @param to 0 for the version that was the previous one at the id's first try
    */
   public CompletableFuture<Published> start(String id, long to, boolean oneWave) {
-    return start(id, to, oneWave, this::overtaking);
+    return start(id, to, oneWave, "");
+  }
+
+  /** The same, which the new version records as sent by this name. */
+  public CompletableFuture<Published> start(String id, long to, boolean oneWave, String sender) {
+    return start(
+        id, to, oneWave, (number, terms, consent) -> overtaking(number, terms.by(sender), consent));
   }
 
   private synchronized CompletableFuture<Published> start(

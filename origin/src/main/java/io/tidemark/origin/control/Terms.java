@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param oneWave whether the whole fleet switches at once, without canaries
  * @param basis null for a rollback, and for a version that 0.1.0 published
  * @param ageMillis how old its table was by then, if that was restored or followed
+ * @param publisher who sent it, as a writer is named; empty if that is not known
  */
 public record Terms(
     String id,
@@ -22,10 +23,21 @@ public record Terms(
     boolean hold,
     boolean oneWave,
     @Nullable Basis basis,
-    long ageMillis) {
+    long ageMillis,
+    String publisher) {
   private static final int ONE_WAVE = 1;
   private static final int HAS_BASIS = 2;
   private static final int HAS_AGE = 4;
+
+  public Terms(
+      String id,
+      long rollbackOf,
+      boolean hold,
+      boolean oneWave,
+      @Nullable Basis basis,
+      long ageMillis) {
+    this(id, rollbackOf, hold, oneWave, basis, ageMillis, "");
+  }
 
   public Terms(String id, long rollbackOf, boolean hold, boolean oneWave, @Nullable Basis basis) {
     this(id, rollbackOf, hold, oneWave, basis, 0);
@@ -40,13 +52,18 @@ public record Terms(
     return basis == null ? null : basis.edits();
   }
 
+  /** A name needs the feature {@code release-5}. */
+  public Terms by(String name) {
+    return new Terms(id, rollbackOf, hold, oneWave, basis, ageMillis, name);
+  }
+
   Terms with(Basis other) {
-    return new Terms(id, rollbackOf, hold, oneWave, other, ageMillis);
+    return new Terms(id, rollbackOf, hold, oneWave, other, ageMillis, publisher);
   }
 
   void write(FieldWriter out) {
     out.string(1, id).uint(2, rollbackOf).bool(3, hold).bool(4, oneWave);
-    out.message(5, basis, Basis::write).uint(6, ageMillis);
+    out.message(5, basis, Basis::write).uint(6, ageMillis).string(20, publisher);
   }
 
   static Terms read(FieldReader in) {
@@ -56,7 +73,8 @@ public record Terms(
         in.bool(3),
         in.bool(4),
         in.optionalMessage(5, Basis::read),
-        in.uint(6));
+        in.uint(6),
+        in.string(20));
   }
 
   /** The first format has a boolean for the flags, and so reads the same way. */

@@ -147,6 +147,11 @@ public final class Feeds {
         .orElse("");
   }
 
+  boolean lists(String feed, String source) {
+    Feed known = byName.get(feed);
+    return known != null && known.sources.contains(source);
+  }
+
   /** Declares the feed of a former log's source, whose lag is then unknown until it proves. */
   void seed(Cursors.Source source) {
     if (!source.feed().isEmpty() && !source.retired()) {

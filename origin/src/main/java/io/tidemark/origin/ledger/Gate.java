@@ -19,7 +19,8 @@ public interface Gate {
       long at,
       @Nullable Map<String, Long> offsets,
       Premises premises,
-      boolean changedOnly) {}
+      boolean changedOnly,
+      String publisher) {}
 
   /** The message says what happened and what to do. */
   record Refusal(String code, String message) {}

@@ -80,6 +80,7 @@ public final class Ledger {
   private Feeds feeds = new Feeds();
   private Handover handover = new Handover();
   private HeldTime heldTime = new HeldTime();
+  private Activity activity = new Activity();
   private LedgerEpochs epochs = new LedgerEpochs();
   private List<Long> marks = List.of();
   private @Nullable UUID logId;
@@ -172,6 +173,9 @@ public final class Ledger {
         } else if (settled == null) {
           settled = refusedRecords.earlier(save);
         }
+        if (settled == null) {
+          settled = Restrictions.refusal(control.restrictions(), save, feeds);
+        }
         long before = head;
         outcomes[i] = settled != null ? settled : save(save, entry, saved);
         if (settled == null && statesCursors) {
@@ -257,7 +261,14 @@ public final class Ledger {
   private Gate gate() {
     return !sources.level().has(SENDER_HISTORY)
         ? Gate.OPEN
-        : new LedgerGate(sources, seed, head, wallMillis, isStrict(), cursorDeltas::described);
+        : new LedgerGate(
+            sources,
+            seed,
+            head,
+            wallMillis,
+            isStrict(),
+            control.restrictions(),
+            cursorDeltas::described);
   }
 
   /** Whether a write with this claim would be saved if it came next. It changes nothing. */
@@ -267,7 +278,8 @@ public final class Ledger {
 
   /**
    * The refusal that an earlier try of a source's write has left for it, or that the strict rules
-   * would give. The leader declines such a write, which needs no feature. Null if there is none.
+   * or a restriction would give. The leader declines such a write, which needs no feature. Null if
+   * there is none.
    */
   public Outcome.@Nullable Refused keptRefusal(Proposal.Save save) {
     Outcome strict =
@@ -284,6 +296,9 @@ public final class Ledger {
         };
     if (strict == null && !(save.claim() instanceof IdempotencyKey.Copied)) {
       strict = heldTime.refusalIfLate(save.parts(), feeds);
+    }
+    if (strict == null) {
+      strict = Restrictions.refusal(control.restrictions(), save, feeds);
     }
     return strict instanceof Outcome.Refused refused ? refused : refusedRecords.earlier(save);
   }
@@ -346,6 +361,9 @@ public final class Ledger {
         } else {
           heldTime.saved(part, feeds, wallMillis);
           append(heldTime.dated(signed, unixMillis / 1000), datingMillis(), unixMillis, saved);
+        }
+        if (control.features().contains(Features.RELEASE_5) && !part.isSweep()) {
+          activity.saved(signed.writer(), part.changes().size(), unixMillis, head);
         }
         if (seed != null && !copy && entry.level().has(SENDER_HISTORY)) {
           seed = seed.after(part, head);
@@ -717,6 +735,10 @@ public final class Ledger {
     return sources.list();
   }
 
+  public List<Activity.Tally> activity() {
+    return activity.all();
+  }
+
   public LedgerRoom taken() {
     return new LedgerRoom(
         writers.faultBytes(), sources.count(), sources.setAsideBytes(), writers.namedCount());
@@ -761,7 +783,7 @@ public final class Ledger {
    */
   public Cursors cursorsAfter(Consumer<Gate> commit) {
     Sources trial = sources.copy();
-    commit.accept(new LedgerGate(trial, seed, head, wallMillis, isStrict(), _ -> {}));
+    commit.accept(new LedgerGate(trial, seed, head, wallMillis, isStrict(), List.of(), _ -> {}));
     return cursors(new Senders(trial, feeds, writers, bookmarks, handover, trial::build), 1);
   }
 
@@ -812,6 +834,7 @@ public final class Ledger {
     out.message(16, epochs::write).message(17, refusals::write).bytes(18, control.snapshot());
     out.message(19, refusedRecords::write).uint(30, unixMillis).uint(31, writeTime);
     out.message(32, heldTime::write);
+    activity.write(out, 60);
   }
 
   private void read(FieldReader in, Decoder rings) {
@@ -826,6 +849,7 @@ public final class Ledger {
     unixMillis = in.uint(30);
     writeTime = in.uint(31);
     heldTime = Objects.requireNonNullElseGet(in.optionalMessage(32, HeldTime::read), HeldTime::new);
+    activity = Activity.read(in, 60);
     marks = in.uints(6);
     // The heap need not have room for the old writers beside the new.
     writers = new Writers();

@@ -6,6 +6,7 @@ import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Epochs;
 import io.tidemark.core.Elections;
 import io.tidemark.core.Holders;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
 import io.tidemark.core.Unusable;
@@ -29,6 +30,7 @@ record LedgerGate(
     long head,
     long nowMillis,
     boolean strict,
+    List<Restriction> restrictions,
     Consumer<String> moved)
     implements Gate {
   private static final String ROLLED_BACK = "rolled_back";
@@ -36,6 +38,7 @@ record LedgerGate(
   @Override
   public @Nullable Refusal judge(Build build) {
     Refusal refusal = judgeTurn(build);
+    refusal = refusal != null ? refusal : Restrictions.refusal(restrictions, build, isCopy(build));
     refusal = refusal != null ? refusal : judgeTimestamps(build);
     Map<String, Long> offsets = build.offsets();
     if (refusal != null) {

@@ -4,6 +4,7 @@ import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Restriction;
 import java.util.List;
 import java.util.Locale;
 
@@ -46,7 +47,10 @@ public sealed interface Outcome {
     TAKEN_OVER(409),
     TIMESTAMP_SPELLING(409),
     OUTDATED_WRITE(409),
-    RESENT_LATE(409);
+    RESENT_LATE(409),
+    WRITER_BLOCKED(403),
+    TABLE_FROZEN(409),
+    TABLE_FULL(409);
 
     private final int status;
 
@@ -95,6 +99,12 @@ public sealed interface Outcome {
 
     public Refused(Reason reason, String message) {
       this(reason, message, 0);
+    }
+
+    public static Refused by(Restriction restriction) {
+      return new Refused(
+          Reason.valueOf(restriction.kind().code().toUpperCase(Locale.ROOT)),
+          restriction.refusal());
     }
 
     public static Refused secondSpelling(String table, String tag, String source) {

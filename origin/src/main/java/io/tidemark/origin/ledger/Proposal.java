@@ -100,7 +100,7 @@ public sealed interface Proposal {
           all.add(faults.get(old++));
         } else if (added < more.size() && more.get(added).part() == part) {
           Receipt.Fault fault = more.get(added++);
-          all.add(new Receipt.Fault(place, fault.change(), fault.outcome()));
+          all.add(fault.inPart(place));
         } else {
           kept.add(parts.get(part));
         }

@@ -3,6 +3,7 @@ package io.tidemark.origin.ledger;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Point;
+import io.tidemark.core.Restriction;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -110,6 +111,11 @@ public interface ReplicatedState {
 
   /** The names of the {@link io.tidemark.core.Features} that the log has enabled. */
   default List<String> features() {
+    return List.of();
+  }
+
+  /** What operators have stopped. Safe on any thread. */
+  default List<Restriction> restrictions() {
     return List.of();
   }
 

@@ -33,6 +33,7 @@ final class RecentWrites {
     private int count;
     private long heapBytes;
     private long widestBytes;
+    private long growth;
     private long through = -1;
 
     private Entry(String writer, List<RowWrite> rows, long cost, long atNanos) {
@@ -52,6 +53,7 @@ final class RecentWrites {
   private long savedThrough;
   private long missedThrough;
   private long passedBytes;
+  private long growth;
 
   private long after;
 
@@ -70,11 +72,13 @@ final class RecentWrites {
       }
       entry.widestBytes = Math.max(entry.widestBytes, write.bytes());
       entry.count += write.changes.size();
+      entry.growth += write.mostGrowth();
       entry.heapBytes += write.bytes() + (long) HEAP_BYTES_PER_CHANGE * write.changes.size();
     }
     entries.add(entry);
     costs.merge(writer, cost, Long::sum);
     heapBytes += entry.heapBytes;
+    growth += entry.growth;
     inFlight++;
     return entry;
   }
@@ -139,6 +143,7 @@ final class RecentWrites {
       return;
     }
     heapBytes -= entry.heapBytes;
+    growth -= entry.growth;
     passedBytes += entry.widestBytes;
     costs.computeIfPresent(
         entry.writer, (_, cost) -> cost == entry.cost ? null : cost - entry.cost);
@@ -178,6 +183,11 @@ final class RecentWrites {
   /** Each write up to this position is known to be saved, and where. */
   long savedThrough() {
     return savedThrough;
+  }
+
+  /** The most that they add to the table: see {@link Headroom}. */
+  long mostGrowth() {
+    return growth;
   }
 
   boolean isEmpty() {

@@ -68,24 +68,34 @@ final class RowCheck implements AutoCloseable {
   private final RowWrite.Grouped grouped;
   private final BitSet overgrown;
   private final List<Risk> risks = new ArrayList<>();
+
+  /** Null unless the write may not fit the table's limit of size. All its rows are then read. */
+  private final @Nullable Headroom tight;
+
   private long applyBytes;
   private long checkBytes;
 
   /**
    * @param table closed with this; null to check against an empty table
    * @param recent leads from each row's position to the head
+   * @param room null if the table may grow
    */
-  RowCheck(WriteSurvey survey, @Nullable CheckedRows table, RecentWrites recent) {
+  RowCheck(
+      WriteSurvey survey,
+      @Nullable CheckedRows table,
+      RecentWrites recent,
+      @Nullable Headroom room) {
     this.save = survey.save();
     this.table = table;
     grouped = survey.grouped();
     overgrown = survey.overgrown();
-    long safeBytes = Limits.ROW_BYTES - survey.slackBytes(recent);
+    tight = room == null ? null : room.ifTight(recent, grouped.rows());
+    long safeBytes = tight != null ? -1 : Limits.ROW_BYTES - survey.slackBytes(recent);
     for (int i = 0; i < grouped.rows().size(); i++) {
       RowWrite own = grouped.rows().get(i);
       long bytes = own.bytes() + survey.liveBytes()[i];
       applyBytes += ROW_OVERHEAD_BYTES + bytes;
-      if (own.increments() || own.setsTags()) {
+      if (own.increments() || own.setsTags() || tight != null) {
         List<RowWrite> earlier = recent.before(own, table == null ? 0 : table.position(own));
         for (RowWrite write : earlier) {
           bytes += write.bytes();
@@ -131,8 +141,22 @@ final class RowCheck implements AutoCloseable {
     return (kept.faults().isEmpty() ? grouped : RowWrite.group(kept)).rows();
   }
 
+  boolean isTight() {
+    return tight != null;
+  }
+
   /** The write without its parts at fault, or its refusal. */
   Proposal run() {
+    Proposal verdict = judgeRows();
+    if (tight == null || !(verdict instanceof Proposal.Save kept)) {
+      return verdict;
+    }
+    var drafts = HashMap.<RowWrite, RowDraft>newHashMap(risks.size());
+    risks.forEach(risk -> drafts.put(risk.own, trial(risk).draft));
+    return tight.fit(kept, key -> drafts.get(new RowWrite(key)), this::timed);
+  }
+
+  private Proposal judgeRows() {
     // Faults are rare. Without one, the parts do not matter and each row can be tried by itself.
     if (risks.stream().allMatch(this::passes)) {
       return save;

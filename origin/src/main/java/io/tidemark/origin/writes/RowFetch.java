@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +83,8 @@ final class RowFetch {
   boolean hasWhole(List<RowWrite> rows, CheckedRows found, RecentWrites recent) {
     boolean had = true;
     for (RowWrite row : rows) {
-      if (Objects.requireNonNull(wanted.put(row, WantedRow.whole(row.key))).counters() != null) {
+      WantedRow before = wanted.put(row, WantedRow.whole(row.key));
+      if (before == null || before.counters() != null) {
         had = false;
         wholeBytes += found.storedBytes(row);
       }

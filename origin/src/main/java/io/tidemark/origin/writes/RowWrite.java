@@ -43,6 +43,7 @@ final class RowWrite implements Comparable<RowWrite> {
   private boolean increments;
   private boolean sets;
   private boolean replaces;
+  private boolean puts;
 
   RowWrite(byte[] key) {
     this.key = key;
@@ -83,6 +84,7 @@ final class RowWrite implements Comparable<RowWrite> {
     increments |= change.op() == Change.Op.INCREMENT;
     sets |= change.op() == Change.Op.SET_TAGS;
     replaces |= change.op().replaces();
+    puts |= change.op() == Change.Op.PUT;
     bytes += change.size() + (change.op() == Change.Op.INCREMENT ? COUNTER_BYTES : 0);
   }
 
@@ -114,6 +116,11 @@ final class RowWrite implements Comparable<RowWrite> {
   /** The most that it can add to the row. */
   long bytes() {
     return bytes;
+  }
+
+  /** The most that it can add to the table: see {@link Headroom}. */
+  long mostGrowth() {
+    return sets || increments || puts ? bytes + Headroom.ROW_BYTES : 0;
   }
 
   @Override

@@ -46,7 +46,7 @@ final class Vetting {
   record Check(Proposal.Save save, RowCheck rows, @Nullable String lack) {
     /** Whether it can only turn the write down, for want of the table. */
     boolean isFutile() {
-      return lack != null && isChecked(save);
+      return lack != null && (isChecked(save) || rows.isTight());
     }
   }
 
@@ -145,8 +145,9 @@ final class Vetting {
         save =
             new CounterWindows(rows, heldSeconds, recent, openers, rows.time(), true).place(save);
       }
-      var check = new RowCheck(WriteSurvey.of(save, rows, recent), rows, recent);
-      return !isChecked(save) || fetch.hasWhole(check.readWhole(), rows, recent)
+      var check = new RowCheck(WriteSurvey.of(save, rows, recent), rows, recent, headroom(save));
+      return !(isChecked(save) || check.isTight())
+              || fetch.hasWhole(check.readWhole(), rows, recent)
           ? new Check(save, check, null)
           : null;
     } catch (NotReadyException e) {
@@ -155,7 +156,15 @@ final class Vetting {
   }
 
   private Check blind(Proposal.Save save, String lack) {
-    return new Check(save, new RowCheck(WriteSurvey.of(save, null, recent), null, recent), lack);
+    return new Check(
+        save, new RowCheck(WriteSurvey.of(save, null, recent), null, recent, headroom(save)), lack);
+  }
+
+  /** Asked after the recent writes are trimmed, so that each counts at least once. */
+  private @Nullable Headroom headroom(Proposal.Save save) {
+    return save.claim() instanceof IdempotencyKey.Copied
+        ? null
+        : Headroom.of(applied.restrictions(), applied::tableBytes);
   }
 
   /** The check must be run, or its rows closed. */
@@ -173,7 +182,7 @@ final class Vetting {
                 (!held && ahead != null && ahead.slackBytes(recent) <= MAX_SLACK_BYTES)
                     ? ahead
                     : WriteSurvey.of(save, rows, recent);
-            return new Check(save, new RowCheck(survey, rows, recent), null);
+            return new Check(save, new RowCheck(survey, rows, recent, headroom(save)), null);
           } catch (RuntimeException e) {
             if (view != null) {
               view.close();
@@ -272,7 +281,7 @@ final class Vetting {
 
   private Proposal unchecked(Check check) {
     Proposal.Save save = check.save;
-    if (!needsRows(save)) {
+    if (!needsRows(save) && !check.rows.isTight()) {
       return save;
     }
     tablelessAtNanos = clock.nanos();

@@ -4,6 +4,7 @@ import io.tidemark.api.write.Copy;
 import io.tidemark.core.Batch;
 import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Loop;
@@ -25,6 +26,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -145,6 +147,16 @@ public final class WriterQueues {
     /** What its set-aside records weigh. It never waits. */
     default long setAsideBytes() {
       return 0;
+    }
+
+    /** It never waits. */
+    default List<Restriction> restrictions() {
+      return List.of();
+    }
+
+    /** What the table takes of a host, if that is known. It never waits. */
+    default OptionalLong tableBytes() {
+      return OptionalLong.empty();
     }
 
     /** Names the members whose disks are nearly full, if they leave no majority with room. */

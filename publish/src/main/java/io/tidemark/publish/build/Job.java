@@ -42,13 +42,24 @@ public final class Job {
   private final Map<String, Long> stepNanos = new LinkedHashMap<>();
   private long reportedNanos = System.nanoTime();
   private final Consent consent;
+  private final String sender;
 
   public Job() {
     this(Consent.ASSUMED);
   }
 
   public Job(Consent consent) {
+    this(consent, "");
+  }
+
+  /** {@code sender} is the name that a version of this job records; or empty. */
+  public Job(Consent consent, String sender) {
+    this.sender = sender;
     this.consent = consent;
+  }
+
+  public String sender() {
+    return sender;
   }
 
   public Consent consent() {

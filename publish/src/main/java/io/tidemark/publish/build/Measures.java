@@ -20,6 +20,13 @@ public record Measures(
     long deltaBytes,
     long compactBytes,
     long baseCompactBytes) {
+  /** Whether it takes more of a host than this, and has more rows or bytes than its base. */
+  public boolean growsPast(long memoryBytes) {
+    return Footprint.memoryBytes(totals.rows(), compactBytes) > memoryBytes
+        && Footprint.memoryBytes(totals.rows(), totals.bytes())
+            > Footprint.memoryBytes(base.rows(), base.bytes());
+  }
+
   /** For its publisher. */
   public PublishResult result(
       @Nullable Long version,

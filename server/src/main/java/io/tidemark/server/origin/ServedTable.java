@@ -31,6 +31,7 @@ import io.tidemark.origin.member.Chores;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.origin.tables.OriginVersions;
+import io.tidemark.origin.tables.TableSize;
 import io.tidemark.publish.DirectWrites;
 import io.tidemark.publish.Publisher;
 import io.tidemark.publish.build.EmptyVersion;
@@ -50,6 +51,7 @@ import io.tidemark.server.routes.FeedRoutes;
 import io.tidemark.server.routes.Lookups;
 import io.tidemark.server.routes.PublishRoutes;
 import io.tidemark.server.routes.RestoreRoutes;
+import io.tidemark.server.routes.RestrictionRoutes;
 import io.tidemark.server.routes.SpellingScreen;
 import io.tidemark.server.routes.StatusRoutes;
 import io.tidemark.server.routes.TicketRoutes;
@@ -148,6 +150,8 @@ final class ServedTable {
             withholder,
             new FeedRoutes(consensus)::catchUp);
     var directWrites = new DirectWrites(publisher.site());
+    var size = new TableSize(state, origin.rows(), origin.tableChunks());
+    consensus.measureBy(size::bytes);
     observer =
         new StatusAssembler(
             host.self().name(),
@@ -170,7 +174,8 @@ final class ServedTable {
                 () -> table == null && all.size() > 1 && consensus.lastChanges().isEmpty(),
                 directWrites::warning,
                 () -> followsDroppedTable(consensus),
-                origin::tableServers));
+                origin::tableServers,
+                size));
     var timeline = new FreshnessHistory(observer);
     status =
         new OriginStatus(
@@ -215,7 +220,19 @@ final class ServedTable {
     new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed, origin.features())
         .register(http);
 
+    var restrictions = new RestrictionRoutes(consensus, state, proposer, origin.features());
+    restrictions.register(http);
+
     Chores chores = origin.chores();
+    chores.every(
+        OFTEN,
+        "measure the table",
+        () -> {
+          if (consensus.caughtUp()) {
+            size.review(consensus.wallMillis());
+          }
+        });
+    chores.every(OFTEN, "lift the restrictions that have ended", restrictions::liftEnded);
     chores.every(FreshnessHistory.PERIOD, "sample the fleet", timeline::sample);
     state.listen(withholder::onListChange);
     chores.every(
@@ -317,7 +334,7 @@ final class ServedTable {
   private void announce(boolean takesBuilds) {
     RateLimits limits = origin.consensus().limits();
     var policy = new TablePolicy(takesBuilds, limits.table(), limits.writer(), erasedThrough());
-    if (origin.consensus().isLeader() && !policy.equals(origin.state().policy())) {
+    if (origin.consensus().isLeader() && !policy.equals(origin.state().policy().with(List.of()))) {
       origin.proposer().propose(new Command.Announce(policy)).join();
     }
   }

@@ -87,7 +87,11 @@ public record AdminRoutes(
     String name = TicketRoutes.rollbackId(request, state.control().history());
     CompletableFuture<Optional<Published>> built =
         rollbacks
-            .start(name, request.queryLong("to", 0), request.queryFlag("one_wave"))
+            .start(
+                name,
+                request.queryLong("to", 0),
+                request.queryFlag("one_wave"),
+                state.features().contains(Features.RELEASE_5) ? request.caller() : "")
             .thenApply(Optional::of);
     // Each request is the caller's word, and a 202 asks for the next. The id names the ticket.
     Consent consent = rollbacks.consent(name);

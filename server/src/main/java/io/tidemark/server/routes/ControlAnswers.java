@@ -1,6 +1,7 @@
 package io.tidemark.server.routes;
 
 import io.tidemark.core.Failures;
+import io.tidemark.core.Restriction;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.origin.consensus.DeclinedException;
 import io.tidemark.origin.control.Rebuilder;
@@ -31,6 +32,7 @@ public final class ControlAnswers {
   }
 
   public static ApiException refused(RefusedException refusal) {
-    return new ApiException(409, refusal.code(), String.valueOf(refusal.getMessage()));
+    int status = refusal.code().equals(Restriction.Kind.WRITER.code()) ? 403 : 409;
+    return new ApiException(status, refusal.code(), String.valueOf(refusal.getMessage()));
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.api.publish.Block;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
+import io.tidemark.core.Features;
 import io.tidemark.core.MalformedException;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
@@ -202,8 +203,8 @@ public final class PublishRoutes {
    * Stops the attempt before this one, which its command has given up on. The command names the
    * series, as it may never have heard the name of that attempt's upload.
    */
-  private Run begin(@Nullable String series, Consent consent) {
-    var run = new Run(new Job(consent), new CompletableFuture<>());
+  private Run begin(@Nullable String series, Job job) {
+    var run = new Run(job, new CompletableFuture<>());
     if (series != null) {
       Run before = latestBySeries.put(series, run);
       run.ended().thenRun(() -> latestBySeries.remove(series, run));
@@ -235,7 +236,7 @@ public final class PublishRoutes {
           "this `publish` is too old to confirm its commit: upgrade the command");
     }
     Consent consent = Consent.within(CONFIRMS_WITHIN);
-    Run run = begin(request.query("series"), consent);
+    Run run = begin(request.query("series"), new Job(consent, sender(request, site)));
     if (!room.tryAcquire()) {
       run.ended().complete(true);
       throw ApiException.busy("this origin is taking " + OPEN_UPLOADS + " publishes already");
@@ -295,6 +296,17 @@ public final class PublishRoutes {
     } finally {
       job.cancel();
     }
+  }
+
+  /** The name in its certificate, or else the one that it gives. */
+  static String sender(Request request, BuildSite site) {
+    String given = request.query("writer");
+    if (!site.catalog().features().contains(Features.RELEASE_5)) {
+      return "";
+    }
+    return !request.caller().isEmpty() || given == null
+        ? request.caller()
+        : WriteBody.checkedName("writer", given);
   }
 
   private static void send(OutputStream out, Object event) throws IOException {

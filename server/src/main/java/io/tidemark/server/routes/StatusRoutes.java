@@ -45,7 +45,10 @@ public record StatusRoutes(
   }
 
   private Response versions(Request request) {
-    List<VersionList.Entry> all = VersionLists.of(synced().control().history());
+    List<VersionList.Entry> all =
+        VersionLists.of(
+            synced().control().history(),
+            observer.table().builds() ? null : observer.table().figures().orElse(null));
     int last = Math.clamp(request.queryLong("last", all.size()), 0, all.size());
     var now = Instant.ofEpochMilli(observer.wallMillis().getAsLong());
     return Response.json(new VersionList(all.subList(all.size() - last, all.size()), now));

@@ -154,7 +154,8 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
         limits.table(),
         limits.writer(),
         head,
-        table.placed());
+        table.placed(),
+        named.get(name).map(origin -> origin.state().restrictions()).orElse(List.of()));
   }
 
   private static TableName nameIn(Request request) {
@@ -304,6 +305,12 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
   }
 
   private static @Nullable Long rate(Request request, String parameter) {
-    return request.query(parameter) == null ? null : request.queryLong(parameter);
+    String given = request.query(parameter);
+    if (given == null || given.equals("none")) {
+      return given == null ? null : 0L;
+    } else if (request.queryLong(parameter) == 0) {
+      throw ApiException.badRequest(TableList.NO_RATE_OF_ZERO);
+    }
+    return request.queryLong(parameter);
   }
 }

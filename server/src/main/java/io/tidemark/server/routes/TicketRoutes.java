@@ -3,6 +3,7 @@ package io.tidemark.server.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.status.TableList;
+import io.tidemark.api.status.WriterList;
 import io.tidemark.core.Limits;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -40,11 +41,14 @@ public record TicketRoutes(CommandSender proposer, LongSupplier ledgerMillis) {
         List.of(
             "/v1/rollout/resume",
             "/v1/adopt",
+            WriterList.RESTRICTIONS_PATH + "/copy",
             "/v1/sources/retire",
             "/v1/set-aside/replay",
             "/v1/set-aside/dismiss")) {
       http.require("POST", path, request -> require(http, request, LIFETIME));
     }
+    http.require(
+        "DELETE", WriterList.RESTRICTIONS_PATH, request -> require(http, request, LIFETIME));
     http.require("POST", "/v1/rollback", request -> require(http, request, ROLLBACK_LIFETIME));
     http.require(
         "DELETE",

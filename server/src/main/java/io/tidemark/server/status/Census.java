@@ -6,6 +6,7 @@ import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.FleetStatus.Member;
 import io.tidemark.api.status.FleetStatus.Spread;
 import io.tidemark.api.status.FleetStatus.Totals;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Node;
@@ -173,6 +174,24 @@ record Census(
         memory == null ? null : memory.leftBytes(),
         reason,
         texts(health.problems()));
+  }
+
+  /**
+   * The names of those with under a fifth of their cap left. A host also holds the next version or
+   * the last for a while, so it counts with no more than its share of the table's size.
+   */
+  List<String> shortOfMemory(List<Member> subscribers, @Nullable Long tableBytes) {
+    return subscribers.stream()
+        .filter(host -> host.memoryBytes() != null && tableBytes != null)
+        .map(host -> Objects.requireNonNull(survey.sightings().get(host.name())).report())
+        .filter(report ->
+            Objects.requireNonNull(report.health().memory())
+                .isShort(
+                    Objects.requireNonNull(tableBytes)
+                        * report.node().slice().groups().size()
+                        / Groups.COUNT))
+        .map(report -> report.node().name())
+        .toList();
   }
 
   private static List<String> texts(List<Problem> problems) {

@@ -6,11 +6,13 @@ import io.tidemark.api.status.FleetStatus.Member;
 import io.tidemark.api.status.FleetStatus.Problem;
 import io.tidemark.api.status.Words;
 import io.tidemark.core.Groups;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Roster;
 import io.tidemark.origin.placed.PlacedStanding;
+import io.tidemark.origin.tables.TableSize;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** Collects what is wrong with a fleet, in words. */
 final class Findings {
   private static final int NAMED = 3;
+
+  /** A table that has gained less is not what fills a host. */
+  private static final long GROWTH_BYTES = 1_000_000;
 
   /** It is critical when over one in so many subscribers are stale, and at least so many. */
   private static final int MANY_STALE = 10;
@@ -92,6 +97,50 @@ final class Findings {
   void closed(@Nullable String awaited) {
     if (awaited != null) {
       add(Level.CRITICAL, "the cluster takes no writes, and waits for " + awaited);
+    }
+  }
+
+  /** Frozen builds and a limit of size are meant to last. */
+  void restrictions(List<Restriction> all) {
+    all.stream()
+        .filter(each -> each.kind() == Restriction.Kind.WRITER)
+        .limit(NAMED)
+        .forEach(each -> add(Level.WARNING, each.describe() + ", and that stops its erasures too"));
+    Restriction frozen = Restriction.find(all, Restriction.Kind.WRITES);
+    if (frozen != null) {
+      add(Level.WARNING, frozen.describe());
+    }
+  }
+
+  /** Each table of a full host tells of it, and those that grow say so. */
+  void room(
+      TableName table,
+      TableSize.@Nullable Trend size,
+      @Nullable Restriction limit,
+      List<Member> subscribers,
+      List<String> shortOfMemory) {
+    if (size == null) {
+      return;
+    }
+    Set<String> names = Set.copyOf(shortOfMemory);
+    some(
+        "subscriber",
+        subscribers,
+        host -> names.contains(host.name()),
+        "with under a fifth of their memory cap left");
+    boolean nearLimit = limit != null && size.bytes() > limit.maxBytes() - limit.maxBytes() / 5;
+    if (limit != null && nearLimit) {
+      add(
+          Level.WARNING,
+          "the table takes %s of its limit of %s"
+              .formatted(Words.bytes(size.bytes()), Words.bytes(limit.maxBytes())));
+    }
+    if ((nearLimit || !names.isEmpty())
+        && size.grownBytes() > Math.max(GROWTH_BYTES, size.bytes() / 1000)) {
+      add(
+          Level.WARNING,
+          "the table %s is growing, by %s in ten minutes to %s: `tidemark writers` shows who writes to it"
+              .formatted(table, Words.bytes(size.grownBytes()), Words.bytes(size.bytes())));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.server.status;
 
 import io.tidemark.api.status.FleetStatus;
+import io.tidemark.core.Restriction;
 import io.tidemark.node.Metrics;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fleet's status as metrics. No series is per subscriber, so their number stays small. */
@@ -106,8 +108,41 @@ public final class FleetMetrics {
     gauge(
         metrics,
         "version_age_seconds",
-        "Time since the live table was published.",
-        fleet -> fleet.versionAgeMs() == null ? Double.NaN : fleet.versionAgeMs() / 1e3);
+        "Time since the live table was published; NaN while its builds are frozen.",
+        fleet ->
+            fleet.versionAgeMs() == null || restricted(fleet, Restriction.Kind.BUILDS) > 0
+                ? Double.NaN
+                : fleet.versionAgeMs() / 1e3);
+    gauge(
+        metrics,
+        "table_size_bytes",
+        "What the table takes of a host that holds it whole.",
+        fleet -> orNaN(fleet.tables().getFirst().sizeBytes()));
+    gauge(
+        metrics,
+        "table_max_size_bytes",
+        "Its limit; NaN if it has none.",
+        fleet ->
+            orNaN(
+                Optional.ofNullable(
+                        Restriction.find(
+                            fleet.tables().getFirst().restrictions(), Restriction.Kind.SIZE))
+                    .map(Restriction::maxBytes)
+                    .orElse(null)));
+    gauge(
+        metrics,
+        "fleet_short_of_memory_subscribers",
+        "Subscribers with under a fifth of their memory cap left.",
+        fleet -> fleet.tables().getFirst().shortOfMemory());
+    labelled(
+        metrics,
+        "restrictions",
+        "The blocks, freezes and limits of size in force.",
+        "kind",
+        fleet ->
+            Stream.of(Restriction.Kind.values())
+                .collect(
+                    Collectors.toMap(Restriction.Kind::toString, kind -> restricted(fleet, kind))));
     labelled(
         metrics,
         "source_silence_seconds",
@@ -164,6 +199,16 @@ public final class FleetMetrics {
                 .collect(
                     Collectors.groupingBy(
                         kind -> kind.name().toLowerCase(Locale.ROOT), Collectors.counting())));
+  }
+
+  private static double orNaN(@Nullable Long bytes) {
+    return bytes == null ? Double.NaN : bytes;
+  }
+
+  private static long restricted(FleetStatus fleet, Restriction.Kind kind) {
+    return fleet.tables().getFirst().restrictions().stream()
+        .filter(each -> each.kind() == kind)
+        .count();
   }
 
   private boolean lastBuildStopped() {

@@ -7,6 +7,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.origin.control.Audience;
@@ -21,6 +22,8 @@ import io.tidemark.origin.fleet.OriginStanding;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.origin.placed.PlacedStanding;
+import io.tidemark.origin.tables.TableFigures;
+import io.tidemark.origin.tables.TableSize;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,6 +66,7 @@ public record StatusAssembler(
    * @param nextBuild what will stop its next build; null if nothing is known to
    * @param followsDropped whether it is a standby's copy of a table that has been dropped
    * @param servers empty unless it is placed
+   * @param size null if it is not measured
    */
   public record Subject(
       TableName name,
@@ -70,7 +74,8 @@ public record StatusAssembler(
       BooleanSupplier optional,
       Supplier<@Nullable String> nextBuild,
       BooleanSupplier followsDropped,
-      Supplier<Optional<PlacedStanding>> servers) {
+      Supplier<Optional<PlacedStanding>> servers,
+      @Nullable TableSize size) {
     /** One that is not placed. */
     public Subject(
         TableName name,
@@ -78,7 +83,12 @@ public record StatusAssembler(
         BooleanSupplier optional,
         Supplier<@Nullable String> nextBuild,
         BooleanSupplier followsDropped) {
-      this(name, builds, optional, nextBuild, followsDropped, Optional::empty);
+      this(name, builds, optional, nextBuild, followsDropped, Optional::empty, null);
+    }
+
+    /** The live table's counts now, if they are at hand. */
+    public Optional<TableFigures> figures() {
+      return Optional.ofNullable(size).flatMap(TableSize::figures);
     }
   }
 
@@ -181,16 +191,28 @@ public record StatusAssembler(
     cluster.add(callers);
     List<FleetStatus.Expiry> expiring = inventory.expiring();
 
+    List<Restriction> restrictions = catalog.policy().restrictions();
+    boolean ages = table.builds && Restriction.find(restrictions, Restriction.Kind.BUILDS) == null;
     var verdict = new Findings();
     verdict.origins(self, watch.current(), origins);
     boolean unused = age == null && subscribers.isEmpty() && table.optional.getAsBoolean();
     // Even an unused table that waits stops every backup and erasure of all tables.
     verdict.closed(awaited.get());
+    verdict.restrictions(restrictions);
+    TableSize.Trend size = Optional.ofNullable(table.size).flatMap(TableSize::trend).orElse(null);
+    List<String> shortOfMemory =
+        census.shortOfMemory(subscribers, size == null ? null : size.bytes());
+    verdict.room(
+        table.name,
+        size,
+        Restriction.find(restrictions, Restriction.Kind.SIZE),
+        subscribers,
+        shortOfMemory);
     if (!unused) {
       verdict.slices(control.roster(), subscribers);
       verdict.table(
           age,
-          table.builds ? query.maxVersionAge() : null,
+          ages ? query.maxVersionAge() : null,
           totals,
           subscribers.stream().filter(census::isStarting).count());
     }
@@ -247,7 +269,11 @@ public record StatusAssembler(
                 unused,
                 census.head(),
                 catalog.live(),
-                totals)));
+                totals,
+                restrictions,
+                size == null ? null : size.bytes(),
+                size == null ? null : size.grownBytes(),
+                shortOfMemory.size())));
   }
 
   private Callers callers(Catalog catalog) {

@@ -274,7 +274,7 @@ class TablesTest {
     for (int retry = 0; retry < 4; retry++) {
       assertThat(count(retry % 3, "spend", 1, 1000).body.path("last").asLong(0)).isEqualTo(1000);
     }
-    call(0, "POST", "/v1/tables/spend/limits?max_writer_rate=0&max_rate=1", "");
+    call(0, "POST", "/v1/tables/spend/limits?max_writer_rate=none&max_rate=1", "");
     Stream.of(origins).forEach(OriginNode::close);
     FileTrees.delete(dir.resolve("o2"));
     for (int i = 0; i < 3; i++) {
@@ -288,7 +288,7 @@ class TablesTest {
       answer = count(2, "spend", ++seq, 1000);
     }
     assertThat(answer.refusal()).isEqualTo("429 rate_limited");
-    call(1, "POST", "/v1/tables/spend/limits?max_rate=0", "");
+    call(1, "POST", "/v1/tables/spend/limits?max_rate=none", "");
     assertThat(count(2, "spend", seq, 1000).body.get("last").asLong()).isEqualTo(seq * 1000);
     awaitCount(subscribe("s1", "spend"), seq * 1000);
   }

@@ -58,11 +58,7 @@ public final class Seeding {
     List<String> features = Objects.requireNonNullElse(backup.features(), List.of());
     if (!features.isEmpty()) {
       // The former cluster's subscribers have them, so there is no need to wait and see.
-      origins.call(
-          Call.post("/v1/copies/features")
-              .query("names", String.join(",", features))
-              .query("at_once", true)
-              .retryFor(RETRY));
+      inherit(origins, features);
     }
     for (Cursors part : plan.cursors().split(CURSORS_A_CALL)) {
       if (!startRestore(
@@ -90,6 +86,15 @@ public final class Seeding {
         .publish(request, table, TableOptions.DEFAULTS);
     origins.call(Call.post("/v1/seed/finish").query("id", id).retryFor(RETRY));
     return true;
+  }
+
+  /** Enables those of a former cluster's features that no node here lacks. */
+  public static void inherit(Origins origins, List<String> features) {
+    origins.call(
+        Call.post("/v1/copies/features")
+            .query("names", String.join(",", features))
+            .query("at_once", true)
+            .retryFor(RETRY));
   }
 
   /** For a table that had no version. Its first build takes the place of a backup's rows. */

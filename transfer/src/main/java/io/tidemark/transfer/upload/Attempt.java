@@ -69,6 +69,7 @@ public final class Attempt {
   private final Origins origins;
   private final PublishRequest request;
   private final UUID series;
+  private final @Nullable String writer;
   private final TableReader table;
   private final Consumer<IntToLongFunction> checkParts;
   private final AtomicLongArray rows;
@@ -87,6 +88,7 @@ public final class Attempt {
       Origins origins,
       PublishRequest request,
       UUID series,
+      @Nullable String writer,
       TableReader table,
       Consumer<IntToLongFunction> checkParts) {
     this.checkParts = checkParts;
@@ -94,6 +96,7 @@ public final class Attempt {
     this.origins = origins;
     this.request = request;
     this.series = series;
+    this.writer = writer;
     this.table = table;
   }
 
@@ -215,6 +218,7 @@ public final class Attempt {
     fields.putPOJO("files", new Places(request.files()).sent());
     return Call.post("/v1/publish")
         .query("series", series)
+        .query("writer", writer)
         .query("confirms", true)
         .json(Json.bytes(fields.removeNulls()))
         .patience(EVENT_PATIENCE);

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Publishes a table's files, trying again when a connection or an origin fails. */
@@ -42,6 +43,7 @@ public final class Upload {
   private final Consumer<String> progress;
   private final long startNanos = System.nanoTime();
   private long reportedNanos = startNanos;
+  private @Nullable String writer;
 
   /** {@code advice} says what to do if it ends with its outcome unknown. */
   public Upload(Origins origins, Duration timeout, String advice, Consumer<String> progress) {
@@ -49,6 +51,12 @@ public final class Upload {
     this.timeout = timeout;
     this.advice = advice;
     this.progress = progress;
+  }
+
+  /** Names the publisher, unless its certificate does. */
+  public Upload by(@Nullable String name) {
+    writer = name;
+    return this;
   }
 
   /** Returns the last event, which has a "result" or an "earlier" version. */
@@ -66,6 +74,7 @@ public final class Upload {
               origins,
               NumberedParts.endShort(files) ? request.forcing(Guess.PARTS) : request,
               series,
+              writer,
               new TableReader(files, options),
               rows -> NumberedParts.check(parts, rows));
       try {

@@ -42,7 +42,7 @@ public final class WholeUpload {
     try (var origins = new Origins(List.of(args[0]), null)) {
       for (int i = 0; i < 2 * ROUNDS; i++) {
         var table = new TableReader(files, TableOptions.DEFAULTS);
-        time(new Attempt(origins, request, UUID.randomUUID(), table, _ -> {}), i % 2 == 1);
+        time(new Attempt(origins, request, UUID.randomUUID(), null, table, _ -> {}), i % 2 == 1);
       }
     }
   }

@@ -1,0 +1,175 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.Writer;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
+import io.tidemark.core.Change;
+import io.tidemark.transfer.Replies;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Blocks, freezes and limits of size, through the commands and clients. */
+class RestrictionsTest extends TableStory {
+  private Outcome as(String writer, String table, String line) throws IOException {
+    String change = "{'op': %s}".formatted(line);
+    return origin.run("write", lines(change), "--table", table, "--name", writer, "--again");
+  }
+
+  private static void assertRefused(Outcome outcome, String why) {
+    assertThat(outcome.code()).as(outcome.out()).isOne();
+    assertThat(outcome.err()).contains(why);
+  }
+
+  /** Named writer etl's write of this number, whose answer or refusal's code is returned. */
+  private String numbered(int seq, String op) {
+    byte[] body =
+        "{'writer': 'etl', 'seq': %d, 'changes': [{'op': '%s', 'key': 'k'}]}"
+            .formatted(seq, op)
+            .replace('\'', '"')
+            .getBytes(UTF_8);
+    try (var origins = new Origins(List.of(origin.url()), null)) {
+      return "saved "
+          + Replies.tree(origins.call(Call.post("/v1/changes").json(body))).path("last");
+    } catch (RefusedException e) {
+      return e.status() + " " + e.code();
+    }
+  }
+
+  @Test
+  void aBlockStopsOneWriterInEveryTableAndStillAnswersItsRetries() throws IOException {
+    create("spend");
+    run("publish", build("1"), "--at", 0, "--writer", "etl");
+    assertThat(numbered(1, "delete")).isEqualTo("saved 1");
+
+    run("writers", "block", "etl", "--reason", "junk");
+
+    assertThat(numbered(1, "delete")).isEqualTo("saved 1");
+    assertThat(numbered(2, "delete")).isEqualTo("403 writer_blocked");
+    assertThat(numbered(2, "erase")).isEqualTo("403 writer_blocked");
+    assertRefused(as("etl", "spend", "'delete', 'key': 'k'"), "etl is blocked (junk)");
+    assertRefused(
+        origin.run("publish", build("2"), "--at", 0, "--writer", "etl"), "etl is blocked");
+    done(as("other", "default", "'delete', 'key': 'j'"));
+    assertThat(origin.run("check").out())
+        .contains("etl is blocked (junk), and that stops its erasures");
+    assertThat(run("versions", "--json").json().at("/versions/0/publisher").asString())
+        .isEqualTo("etl");
+    assertThat(
+            run("writers", "--table", "default", "--json")
+                .json()
+                .path("writers")
+                .valueStream()
+                .map(each ->
+                    each.path("name").asString()
+                        + " "
+                        + each.path("changes")
+                        + " "
+                        + each.path("blocked")))
+        .containsExactlyInAnyOrder("etl 1 true", "other 1 false");
+
+    run("writers", "unblock", "etl");
+    assertThat(numbered(2, "delete")).isEqualTo("saved 3");
+  }
+
+  @Test
+  void aFreezeLetsErasuresAndRollbacksThroughAndEndsByItself() throws IOException {
+    run("publish", build("1"), "--at", 0);
+    run("publish", build("2"), "--at", 0, "--wait");
+    run("table", "freeze", "default", "--reason", "looking");
+
+    assertThat(numbered(1, "delete")).isEqualTo("409 table_frozen");
+    assertRefused(origin.run("publish", build("3"), "--at", 0), "builds are frozen (looking)");
+    assertThat(origin.run("status").out()).contains("writes are frozen", "builds are frozen");
+    run("rollback");
+    try (var writer = Writer.builder().origins(List.of(origin.url())).connect()) {
+      var puts = new ArrayList<CompletableFuture<?>>();
+      var erasures = new ArrayList<CompletableFuture<?>>();
+      for (int i = 0; i < 50; i++) {
+        puts.add(writer.write(Change.put("p" + i, Map.of("v", "1"))));
+        erasures.add(writer.write(Change.erase("e" + i)));
+      }
+      assertThat(erasures).allSatisfy(each -> assertThat(each).succeedsWithin(LIMIT));
+      assertThat(puts)
+          .allSatisfy(each ->
+              assertThat(each)
+                  .failsWithin(LIMIT)
+                  .withThrowableThat()
+                  .withMessageContaining("frozen"));
+    }
+
+    run("table", "freeze", "default", "--writes", "--until", "1s", "--reason", "briefly");
+    await().atMost(LIMIT).until(() -> numbered(1, "delete").equals("saved 51"));
+    assertThat(run("check", "--max-version-age", "1ms").out()).startsWith("OK");
+  }
+
+  private static List<Change> rows(int from, int to, int bytes) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> Change.put("r" + i, Map.of("v", "x".repeat(bytes))))
+        .toList();
+  }
+
+  @Test
+  void aFullTableRefusesWhatGrowsItAndTakesTheRest() throws IOException {
+    create("caps");
+    write("caps", List.of(Change.increment("k", "n", 9)));
+    write("caps", rows(0, 1000, 1000));
+    run("table", "limit", "caps", "--max-size", "1MB");
+    await().atMost(LIMIT).until(() -> origin.run("check").out().contains("of its limit of 1.0 MB"));
+
+    assertThatThrownBy(() -> write("caps", rows(1000, 1001, 1)))
+        .hasMessageContaining("limited to 1.0 MB");
+    assertThatThrownBy(() -> write("caps", rows(0, 1, 1001))).hasMessageContaining("limited");
+    write("caps", rows(0, 10, 1000));
+    write("caps", List.of(Change.increment("k", "n", 1), Change.erase("r999")));
+    assertThat(run("versions", "--table", "caps", "--json").json().at("/versions/0/rows").asInt())
+        .isBetween(1000, 1001);
+
+    write("caps", rows(0, 900, 1));
+    await().atMost(LIMIT).ignoreExceptions().until(() -> write("caps", rows(1000, 1100, 1000)) > 0);
+    assertThatThrownBy(() -> write("caps", rows(2000, 3000, 1000))).hasMessageContaining("limited");
+    run("table", "limit", "caps", "--max-size", "none");
+    write("caps", rows(2000, 3000, 1000));
+  }
+
+  @Test
+  void aBuildMayShrinkATablePastItsLimitButNotGrowIt() throws IOException {
+    run("publish", build("1234"), "--at", 0);
+    run("table", "limit", "default", "--max-size", "1B");
+
+    assertRefused(origin.run("publish", build("12345"), "--at", 0), "would grow it past that");
+    run("publish", build("123"), "--at", 0);
+  }
+
+  @Test
+  void theyAreRestoredWithTheirTable() throws IOException {
+    create("spend");
+    run("writers", "block", "etl", "--table", "spend");
+    run("table", "freeze", "spend", "--reason", "looking");
+    run("backup", "--table", "spend", "--to", dir.resolve("backup"));
+
+    run("restore", "--from", dir.resolve("backup"), "--as", "again");
+
+    assertThat(value(origin, "again")).isEqualTo("spend");
+    assertRefused(as("etl", "again", "'erase', 'key': 'k'"), "etl is blocked");
+    assertRefused(as("other", "again", "'delete', 'key': 'k'"), "frozen");
+  }
+
+  @Test
+  void aRateOfZeroIsRefusedAndNamesWhatStopsWrites() {
+    Outcome zero = origin.run("table", "limit", "default", "--max-rate", 0);
+
+    assertThat(zero.code()).isEqualTo(2);
+    assertThat(zero.err()).contains("table freeze", "writers block");
+  }
+}

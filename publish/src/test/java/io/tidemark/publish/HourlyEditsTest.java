@@ -234,16 +234,23 @@ class HourlyEditsTest extends ExpiringStory {
     assertThat(nightly(cap(1))).isNull();
   }
 
-  @ParameterizedTest(name = "it was removed: {0}")
-  @ValueSource(booleans = {true, false})
-  void soDoesALiveRowWithNoTags(boolean removed) throws IOException {
+  @Test
+  void anEmptyLiveRowShowsThatItRemovedOne() throws IOException {
     write(count(1, 1));
-    oldHourly(removed ? Tags.EMPTY : cap(2).withDeadline(now + 5), Tags.EMPTY, 10);
-    assertThat(nightly(cap(1))).isEqualTo(removed ? Tags.EMPTY : null);
+    oldHourly(Tags.EMPTY, Tags.EMPTY, 10);
+    assertThat(nightly(cap(1))).isEqualTo(Tags.EMPTY);
   }
 
   @Test
-  void andATableWithNoDeadlines() throws IOException {
+  void butNotIfTheLogEmptiedIt() throws IOException {
+    write(count(1, 1));
+    oldHourly(cap(2).withDeadline(now + 5), OTHER, 10);
+    write(Change.removeTags("u", "b"));
+    assertThatThrownBy(() -> nightly(cap(1))).hasMessageContaining("empty or absent");
+  }
+
+  @Test
+  void aTableWithNoDeadlinesLeavesNoDoubt() throws IOException {
     oldHourly(Tags.EMPTY, OTHER, 10);
     assertThat(nightly(cap(1))).isEqualTo(Tags.EMPTY);
   }

@@ -71,12 +71,15 @@ final class BareRows implements Closeable {
     long time = log.time();
     Keys keys = Keys.of(bare.keySet());
     var lacked = new HashMap<EncodedRow, List<Logged>>();
+    var logged = new Keys();
     bare.keySet().forEach(key -> lacked.put(key, new ArrayList<>()));
     log.stretch(partition, keys)
         .forEachPiece(piece -> {
           for (Logged one : piece) {
+            EncodedRow key = EncodedRow.ofKey(one.change().key());
+            logged.add(key);
             if (stamp.lacks(one)) {
-              Objects.requireNonNull(lacked.get(EncodedRow.ofKey(one.change().key()))).add(one);
+              Objects.requireNonNull(lacked.get(key)).add(one);
             }
           }
         });
@@ -100,19 +103,24 @@ final class BareRows implements Closeable {
               })
               .distinct()
               .toList();
-      boolean empty = exists.getFirst();
-      if (exists.size() > 1) {
-        // If the live row has no tags either, it went through the same, and readers see no change.
-        EncodedRow live = base.at(key, time);
-        doubted = LaterBuilds.tags(live).isEmpty() ? doubted : key;
-        empty = live != null && LaterBuilds.tags(live).isEmpty();
-      }
+      // An edit alone can have left the live row empty only by a removal.
+      boolean alone = !logged.contains(key) && isAlone(each.getValue(), log);
+      EncodedRow live = base.at(key, time);
+      boolean removed = alone && live != null && LaterBuilds.tags(live).isEmpty();
+      boolean known = exists.size() == 1 || removed;
+      doubted = known ? doubted : key;
+      boolean empty = known && exists.getFirst();
       next.set(key, empty ? EncodedRow.ofKey(key.key()) : null);
     }
     return doubted;
   }
 
-  /** A deadline for each way in which an unmarked edit that left no tag can have ended. */
+  /** Whether one build edited the row, and the log shows all that has happened since its cut. */
+  private static boolean isAlone(List<Entry> entries, RollForward log) {
+    return entries.size() == 1 && entries.getFirst().build.cut() >= log.after();
+  }
+
+  /** A deadline for each way in which an unmarked edit can have ended, with a removal first. */
   private LongStream deadlines(List<Entry> entries, List<Logged> changes, long time) {
     if (!expiring || entries.stream().noneMatch(Entry::isUnmarked)) {
       return LongStream.of(REMOVED);

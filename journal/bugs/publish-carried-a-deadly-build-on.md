@@ -3,7 +3,9 @@
 - **Found by** an independent test of publishing.
 - **How it showed:** Wide rows ran two of three origins out of heap in turn.
 - **Cause:** The command went on to the next origin as soon as one refused connections.
-- **Fix:** It waits 15 s for that origin's restart, tries it again, and gives up if it stops again. One that stays down looks like a lost machine, which a publish must outlive, so the command then goes on, but only once: it gives up when a second stays down.
-- **Test:** `DeadlyBuildTest`.
-- **Left open:** The second origin still gets the build, and `norOneThatLeavesOneDown` is expected to fail. A build that kills its origin and a machine that is lost look the same to the command. To refuse both would fail `BadNightsTest.aPublishOutlives`.
-- **Cost:** A publish whose origin stays down takes 15 s longer.
+- **First fix:** It waits 15 s for that origin's restart, tries it again, and gives up if it stops again. One that stayed down looked like a killed one, which a publish must outlive, so a second origin still got the build.
+- **Fix:** An origin that runs out of heap or crashes now hangs for 5 s before it exits, and says so in its first event. A kill closes the connection at once, and a lost machine never does. So the command knows, and gives up. It also does for an origin that makes no such promise.
+- **Not taken:** Last words over the network, as the JVM runs no Java code after that error. A report of the heap's use, as one large allocation outruns it. Surviving the error, as it can strike Raft's threads. A process for each build, which would have to be sent the live table.
+- **Test:** `DeadlyBuildTest`, and `BadNightsTest.aPublishOutlives` for the other side.
+- **Left open:** The kernel's kill for lack of memory looks like any other. The heap is at most a quarter of the machine, so a build's own work should not cause one.
+- **Cost:** A publish whose origin stays down takes 15 s longer, and an origin that is out of heap restarts 5 s later. The others treat it as frozen meanwhile.

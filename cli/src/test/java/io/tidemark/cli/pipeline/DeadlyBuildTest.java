@@ -15,7 +15,6 @@ import java.util.StringJoiner;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeadlyBuildTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
@@ -28,9 +27,9 @@ class DeadlyBuildTest {
       int port = first.getLocalPort();
       var lives =
           new FutureTask<>(() -> {
-            dieOfAPublish(first);
+            dieOfAPublish(first, End.UNKNOWN);
             Thread.sleep(4_000); // Its restart.
-            dieOfAPublish(new ServerSocket(port, 1, LOOPBACK));
+            dieOfAPublish(new ServerSocket(port, 1, LOOPBACK), End.UNKNOWN);
             return true;
           });
       Thread.startVirtualThread(lives);
@@ -45,19 +44,28 @@ class DeadlyBuildTest {
 
   @Test
   void norDoesOneThatLeavesTwoOriginsDown(@TempDir Path dir) throws Exception {
-    assertThat(publishPastDying(2, dir)).contains("the second origin that stopped");
+    assertThat(publishPastDying(2, End.KILLED, dir)).contains("the second origin that stopped");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "that origin looks like a lost machine, which a publish must outlive",
-      withExceptions = AssertionError.class)
   void norOneThatLeavesOneDown(@TempDir Path dir) throws Exception {
-    publishPastDying(1, dir);
+    assertThat(publishPastDying(1, End.UNKNOWN, dir)).contains("which may be the cause");
+  }
+
+  @Test
+  void norOneWhoseOriginRanOutOfHeap(@TempDir Path dir) throws Exception {
+    assertThat(publishPastDying(1, End.OUT_OF_HEAP, dir)).contains("which may be the cause");
+  }
+
+  /** How long an origin says that it would hang, and how long it does. */
+  private record End(int statedMillis, int hangsMillis) {
+    static final End UNKNOWN = new End(0, 0);
+    static final End KILLED = new End(5000, 0);
+    static final End OUT_OF_HEAP = new End(500, 500);
   }
 
   /** Gives the command's errors, and asserts that the healthy origin after those has no version. */
-  private static String publishPastDying(int count, Path dir) throws IOException {
+  private static String publishPastDying(int count, End end, Path dir) throws IOException {
     var dying = new ArrayList<ServerSocket>();
     try (var healthy = new OneOrigin(dir)) {
       var origins = new StringJoiner(",");
@@ -67,7 +75,7 @@ class DeadlyBuildTest {
         origins.add("http://127.0.0.1:" + origin.getLocalPort());
         Thread.startVirtualThread(
             new FutureTask<>(() -> {
-              dieOfAPublish(origin);
+              dieOfAPublish(origin, end);
               return true;
             }));
       }
@@ -83,7 +91,8 @@ class DeadlyBuildTest {
     }
   }
 
-  private static void dieOfAPublish(ServerSocket origin) throws IOException {
+  private static void dieOfAPublish(ServerSocket origin, End end)
+      throws IOException, InterruptedException {
     while (!origin.isClosed()) {
       try (Socket caller = origin.accept()) {
         var request = new byte[1 << 16];
@@ -92,8 +101,10 @@ class DeadlyBuildTest {
           origin.close();
         }
         String answer =
-            "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 14\r\n\r\n{\"upload\":\"u\"}";
+            "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{\"upload\":\"u\"%s}\n"
+                .formatted(end.statedMillis == 0 ? "" : ",\"last_silence_ms\":" + end.statedMillis);
         caller.getOutputStream().write(answer.getBytes(UTF_8));
+        Thread.sleep(origin.isClosed() ? end.hangsMillis : 0);
         caller.shutdownOutput();
         caller.getInputStream().readAllBytes();
       }

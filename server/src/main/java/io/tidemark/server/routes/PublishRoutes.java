@@ -272,6 +272,8 @@ public final class PublishRoutes {
           Json.object(
               "upload",
               name,
+              "last_silence_ms",
+              LastSilence.MILLIS,
               "prints_first",
               publication.resumes() || preparation.isDone(asked.cut()),
               "names",

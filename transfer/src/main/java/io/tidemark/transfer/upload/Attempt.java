@@ -79,6 +79,7 @@ public final class Attempt {
   private final AtomicLong unparsed = new AtomicLong();
   private @Nullable URI server;
   private boolean turnedAway;
+  private final Silences silences = new Silences(EVENT_PATIENCE, System::nanoTime);
 
   /**
    * @param series the same for all of a command's attempts, so that an origin ends the one before
@@ -115,6 +116,11 @@ public final class Attempt {
     return turnedAway;
   }
 
+  /** How its origin ended, if that has stopped. */
+  Silences.Ending ending() {
+    return silences.ending();
+  }
+
   /**
    * Returns the last event, which has a "result" or an "earlier" version.
    *
@@ -136,6 +142,7 @@ public final class Attempt {
       } else if (!event.has("upload")) {
         return outcome(event);
       }
+      silences.begin(Duration.ofMillis(event.path("last_silence_ms").asLong(0)));
       String path = "/v1/publish/" + event.path("upload").asString();
       Consumer<byte[]> sender =
           slice -> send(reply, Call.post(path + "/rows").body(Call.BINARY, slice));
@@ -269,6 +276,8 @@ public final class Attempt {
       return Json.mapper().readTree(line);
     } catch (IOException | JacksonException e) {
       throw new UnavailableException(server + ": " + Failures.describe(e), e);
+    } finally {
+      silences.end();
     }
   }
 

@@ -99,14 +99,18 @@ public final class Upload {
         boolean moveOn =
             attempt.wasTurnedAway() || (before != null && failed.equals(before.server()));
         if (!attempt.wasTurnedAway() && refusesConnections(failed, Duration.ofMillis(200))) {
-          if (!died.add(failed)) {
+          if (attempt.ending() == Silences.Ending.FROM_WITHIN) {
+            throw suspected(failed);
+          } else if (!died.add(failed)) {
             throw unknown(
                 failed
                     + " has stopped twice while it took this build, so no other origin is given it. See that origin's log");
           }
           // The build may be the cause, and must then cost the cluster no second origin.
           moveOn = refusesConnections(failed, Collections.min(List.of(left(), RESTART)));
-          if (moveOn && ++stayedDown > 1) {
+          if (moveOn && attempt.ending() == Silences.Ending.UNKNOWN) {
+            throw suspected(failed);
+          } else if (moveOn && ++stayedDown > 1) {
             throw unknown(
                 failed
                     + " is the second origin that stopped while it took this build and stayed down, so no other is given it. See their logs");
@@ -117,6 +121,12 @@ public final class Upload {
         before = attempt;
       }
     }
+  }
+
+  private Failure suspected(URI origin) {
+    return unknown(
+        origin
+            + " stopped while it took this build, which may be the cause, so no other origin is given it. See that origin's log");
   }
 
   private boolean refusesConnections(URI origin, Duration throughout) {

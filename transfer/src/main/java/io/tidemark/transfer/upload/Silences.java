@@ -47,8 +47,7 @@ final class Silences {
   void end() {
     long now = nanos.getAsLong();
     long silence = now - heardNanos;
-    boolean hung =
-        silence >= MARGIN * statedNanos && silence < patience.minusSeconds(1).toNanos();
+    boolean hung = silence >= MARGIN * statedNanos && silence < patience.minusSeconds(1).toNanos();
     sinceHung = hung ? 0 : sinceHung + 1;
     heardNanos = now;
   }

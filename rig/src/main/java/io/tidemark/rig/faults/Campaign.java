@@ -150,8 +150,8 @@ final class Campaign {
         var soak = plan.soak() == null ? null : new Soak(cluster, plan.soak(), out);
         var log = new PrintWriter(Files.newBufferedWriter(out.resolve("logs/rounds.log")), true)) {
       if (plan.kinds().contains(FaultKind.FULL)) {
-        for (Kind kind : Kind.values()) {
-          volumes.add(Disks.mountSmall(cluster.members(kind).getFirst()));
+        for (List<Member> alike : cluster.byKind()) {
+          volumes.add(Disks.mountSmall(alike.getFirst()));
         }
       }
       cluster.startServers();

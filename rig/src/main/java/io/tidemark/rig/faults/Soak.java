@@ -29,7 +29,7 @@ final class Soak implements AutoCloseable {
     this.cluster = cluster;
     this.length = length;
     // The first of each kind has the disk that fills, which may end it.
-    spared = Stream.of(Kind.values()).map(kind -> cluster.members(kind).getLast()).toList();
+    spared = cluster.byKind().stream().map(List::getLast).toList();
     spared.forEach(Member::spare);
     samples = new PrintWriter(Files.newBufferedWriter(samplesIn(out)), true);
     samples.println(Flatness.HEADER);

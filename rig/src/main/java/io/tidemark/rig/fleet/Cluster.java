@@ -1,5 +1,6 @@
 package io.tidemark.rig.fleet;
 
+import java.util.stream.Stream;
 import io.tidemark.core.TableName;
 import io.tidemark.net.FileTrees;
 import io.tidemark.net.tls.Credentials;
@@ -137,6 +138,11 @@ public final class Cluster implements AutoCloseable {
         .toList();
   }
 
+  /** The members of each kind that it has. */
+  public List<List<Member>> byKind() {
+    return Stream.of(Kind.values()).map(this::members).filter(all -> !all.isEmpty()).toList();
+  }
+
   public List<Member> subscribers() {
     return members(Kind.SIDECAR, Kind.EMBEDDED);
   }
@@ -157,9 +163,9 @@ public final class Cluster implements AutoCloseable {
         .findFirst();
   }
 
-  /** Starts the origins and then the relays, and waits until they are ready. */
+  /** Starts the origins and then the other servers, and waits until they are ready. */
   public void startServers() throws IOException {
-    for (Kind kind : List.of(Kind.ORIGIN, Kind.RELAY)) {
+    for (Kind kind : List.of(Kind.ORIGIN, Kind.RELAY, Kind.TABLE_SERVER)) {
       for (Member member : members(kind)) {
         member.start();
       }

@@ -31,13 +31,15 @@ public final class Member {
   public enum Kind {
     ORIGIN,
     RELAY,
+    TABLE_SERVER,
     SIDECAR,
     /** {@code rig subscriber}, which keeps its own trace and has no HTTP port. */
     EMBEDDED;
 
     /** The role, as commands and traces spell it. */
     String role() {
-      return this == ORIGIN || this == RELAY ? name().toLowerCase(Locale.ROOT) : Trace.SUBSCRIBER;
+      return this == SIDECAR || this == EMBEDDED
+ ? Trace.SUBSCRIBER : name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
   }
 

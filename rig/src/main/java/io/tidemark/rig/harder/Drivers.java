@@ -1,5 +1,8 @@
 package io.tidemark.rig.harder;
 
+import io.tidemark.rig.fleet.Member.Kind;
+import io.tidemark.rig.roles.Pipeline;
+import io.tidemark.rig.workload.Churn;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -37,6 +40,8 @@ final class Drivers implements AutoCloseable {
   private final Layout layout;
   private final List<Place> origins;
   private final Timetable timetable;
+  private final Uploads uploads;
+  private final Tables.Table large;
   private final Map<TableName, Driver> byTable = new LinkedHashMap<>();
   private final List<Recorder> recorders = new ArrayList<>();
 
@@ -45,6 +50,8 @@ final class Drivers implements AutoCloseable {
     this.layout = layout;
     this.origins = origins;
     this.timetable = timetable;
+ uploads = new Uploads(plan, timetable);
+ large = plan.tables.all().getFirst();
   }
 
   /** Returns false if a {@link Stall} ended the script early. */
@@ -70,10 +77,12 @@ final class Drivers implements AutoCloseable {
     Target target = layout.target(origins);
     try (var cluster = new Origins(target.urls(), target.credentials())) {
       cluster.call(creation(Timetable.TABLE).query("builds", false));
+      timetable.set(Timetable.OPEN, Instant.now());
+      awaitTableServers();
       for (Tables.Table table : plan.tables.all()) {
         TableName name = table.name();
         if (!name.isDefault()) {
-          cluster.call(creation(name));
+          cluster.call(creation(name).query("placed", table.placed()));
         }
         var settings =
             new Driver.Settings(
@@ -84,8 +93,21 @@ final class Drivers implements AutoCloseable {
                 0,
                 layout.work().resolve("build-" + name),
                 plan.patience);
-        recorders.add(new Recorder(Recorder.folderOf(name, layout.traces()), "driver", "driver"));
+        recorders.add(new Recorder(Recorder.folderOf(table.equals(large) ? TableName.DEFAULT : name, layout.traces()), "driver", "driver"));
         byTable.put(name, new Driver(settings, target.of(name), recorders.getLast()));
+      }
+    }
+  }
+
+  /** Or the first to answer would be given every group, and then have to hand most on. */
+  private void awaitTableServers() throws IOException {
+    List<Place> servers = plan.places(layout).stream().filter(it -> it.kind() == Kind.TABLE_SERVER).toList();
+    Target target = layout.target(servers);
+    for (String url : target.urls()) {
+      try (var api = new NodeApi(url, target.credentials())) {
+        if (!Waits.until(plan.patience, api::ready)) {
+          throw new IOException("the table server at " + url + " did not get ready");
+        }
       }
     }
   }
@@ -101,12 +123,23 @@ final class Drivers implements AutoCloseable {
     phase("load");
     awaitLeaderAtHome();
     of(Tables.QUIET).atRandom(true);
+    for (Tables.Table table : plan.tables.placed()) {
+      phase("load-" + table.name());
+      uploads.publish(table, Churn.NONE, of(table.name()).pipeline());
+    }
     Together.each(
-        byTable.values().stream(),
-        driver -> {
-          driver.pipeline().build(0, false);
-          driver.start();
-          driver.pipeline().publish(false);
+        plan.tables.all().stream(),
+        table -> {
+          Driver driver = of(table.name());
+          if (table.placed()) {
+            driver.awaitLevel();
+            driver.pipeline().awaitLive();
+            driver.start();
+          } else {
+            driver.pipeline().build(0, false);
+            driver.start();
+            driver.pipeline().publish(false);
+          }
         });
     level();
     phase("warm-up");
@@ -118,15 +151,22 @@ final class Drivers implements AutoCloseable {
 
   /** Building has a phase of its own, as it takes the writers' processor. */
   private void refresh() throws IOException {
-    Driver small = of(Tables.IDS);
-    Driver large = of(TableName.DEFAULT);
+    Pipeline small = of(Tables.IDS).pipeline();
+    Pipeline whole = of(large.name()).pipeline();
     phase("build");
-    small.pipeline().build(0.01, false, true);
-    large.pipeline().build(1, true);
-    Waits.sleep(UNDER_WAY);
-    phase(Stage.REWRITE.word());
-    small.pipeline().publish(false);
-    large.pipeline().publish(false);
+    if (large.placed()) {
+      uploads.awaitFiles(large, Uploads.REWRITE);
+      phase(Stage.REWRITE.word());
+      timetable.set(Uploads.SERVER_DIES, Instant.now().plus(plan.serverDiesAfter));
+      uploads.publish(large, Uploads.REWRITE, whole);
+    } else {
+      small.build(0.01, false, true);
+      whole.build(1, true);
+      Waits.sleep(UNDER_WAY);
+      phase(Stage.REWRITE.word());
+      small.publish(false);
+      whole.publish(false);
+    }
     timetable.set(Stage.REWRITE, Instant.now().plus(NOTICE));
     Waits.sleep(NOTICE.multipliedBy(3));
     level();
@@ -152,7 +192,7 @@ final class Drivers implements AutoCloseable {
     List<NodeApi> apis = home.urls().stream().map(url -> new NodeApi(url, credentials)).toList();
     try {
       if (!Waits.until(plan.patience, () -> apis.stream().anyMatch(NodeApi::leads))) {
-        throw of(TableName.DEFAULT).ledger().stall("no preferred origin took the lead");
+        throw of(large.name()).ledger().stall("no preferred origin took the lead");
       }
     } finally {
       apis.forEach(NodeApi::close);
@@ -173,7 +213,7 @@ final class Drivers implements AutoCloseable {
   }
 
   private void phase(String name) {
-    System.err.printf("%4d s  %s%n", of(TableName.DEFAULT).elapsed().toSeconds(), name);
+    System.err.printf("%4d s  %s%n", of(large.name()).elapsed().toSeconds(), name);
     byTable.values().forEach(driver -> driver.phase(name));
   }
 
@@ -183,7 +223,7 @@ final class Drivers implements AutoCloseable {
     Together.each(
         all.stream(),
         driver -> {
-          Waits.sleep(Duration.ofMillis(plan.hosts).multipliedBy(all.indexOf(driver)));
+          Waits.sleep(Duration.ofMillis(plan.hosts / 4).multipliedBy(all.indexOf(driver)));
           driver.awaitLevel();
         });
   }

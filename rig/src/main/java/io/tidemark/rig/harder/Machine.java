@@ -18,6 +18,11 @@ record Machine(Plan plan, Cluster cluster, Timetable timetable) {
     Duration limit = plan.patience.plus(plan.steady).multipliedBy(STEPS);
     cluster.startServers();
     cluster.startSubscribers(Duration.ofMillis(100));
+    for (Member server : cluster.members(Kind.TABLE_SERVER)) {
+      if (server.name().equals(Plan.DOOMED_SERVER) && timetable.await(Uploads.SERVER_DIES, limit)) {
+        server.kill();
+      }
+    }
     for (Stage stage : Stage.values()) {
       if (!timetable.await(stage, limit)) {
         return;

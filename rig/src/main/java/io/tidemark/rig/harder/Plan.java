@@ -31,6 +31,9 @@ final class Plan {
   /** The relay that dies during the rewrite. It carries the stream into a far region. */
   static final String DOOMED_RELAY = "r2-relay-1";
 
+  /** The table server that dies while the rewrite is built, for good. */
+  static final String DOOMED_SERVER = "r2-server-1";
+
   /** How long the relays, and then the leader's region, stay lost. */
   static final Duration OUTAGE = Duration.ofSeconds(20);
 
@@ -55,6 +58,15 @@ final class Plan {
       description = "That of each relay.")
   private List<String> relays = List.of();
 
+  @Option(names = "--table-servers", split = ",", paramLabel = "MACHINE", description = "That of each table server, for --placed.")
+  private List<String> servers = List.of();
+
+  @Option(names = "--uploaders", split = ",", paramLabel = "MACHINE", description = "Those that each write and publish a part of the placed tables.")
+  List<String> uploaders = List.of();
+
+  @Option(names = "--server-dies-after", description = "From the start of the rewrite's upload.")
+  Duration serverDiesAfter = Duration.ofSeconds(30);
+
   @Option(
       names = "--fleet",
       split = ",",
@@ -73,7 +85,7 @@ final class Plan {
 
   @Option(
       names = "--agent-every",
-      description = "One host in so many is an agent with an attached reader. The rest embed.")
+      description = "One host in so many is an agent with an attached reader. The rest embed, and with 0 all do.")
   private int agentEvery = 3;
 
   @Option(names = "--may-lose", description = "Go on after 30 s without up to this many hosts.")
@@ -88,7 +100,7 @@ final class Plan {
   @Option(
       names = "--pki",
       description =
-          "For TLS: what `tidemark credentials --shared origin relay subscriber driver=admin+write+publish+read` wrote.")
+          "For TLS: what `tidemark credentials --shared origin relay table-server subscriber driver=admin+write+publish+read` wrote.")
   private @Nullable Path pki;
 
   @Option(names = "--one-clock", description = "The machines are only namespaces of one.")
@@ -115,14 +127,17 @@ final class Plan {
     if (origins.size() < regions
         || relays.size() < regions
         || hosts < regions
-        || agentEvery < 1
+        || agentEvery < 0
         || fleet.isEmpty()
         || fleet.size() % regions != 0
         || driver.isEmpty()) {
       throw new IllegalArgumentException(
           "give a --driver, three or more --origins, --relays and --hosts, and a --fleet of 3, 6, 9... machines");
     }
-    if (Stream.of(origins, relays, fleet, List.of(driver)).noneMatch(it -> it.contains(machine))) {
+    if (tables.placed && (servers.size() < regions || uploaders.isEmpty())) {
+      throw new IllegalArgumentException("--placed needs three or more --table-servers, and --uploaders");
+    }
+    if (Stream.of(origins, relays, servers, uploaders, fleet, List.of(driver)).noneMatch(it -> it.contains(machine))) {
       throw new IllegalArgumentException(machine + " is in no list of machines");
     }
     if (pki != null && !Files.isDirectory(pki)) {
@@ -151,6 +166,8 @@ final class Plan {
             Jvms.flags("origin"),
             Kind.RELAY,
             Jvms.flags("relay"),
+            Kind.TABLE_SERVER,
+            Jvms.flags("table-server"),
             Kind.SIDECAR,
             hostJvm,
             Kind.EMBEDDED,
@@ -159,6 +176,12 @@ final class Plan {
   }
 
   Part partOf(String machine, Layout layout) {
+    List<Place> all = places(layout);
+    return new Part(on(machine, all), all.subList(0, origins.size()), oneClock ? null : clock());
+  }
+
+  /** Those of all machines, the origins first. */
+  List<Place> places(Layout layout) {
     var all = new ArrayList<Place>();
     for (int i = 0; i < origins.size(); i++) {
       all.add(place(Kind.ORIGIN, name("origin", i), origins.get(i), List.of(), all, layout));
@@ -166,19 +189,22 @@ final class Plan {
     for (int i = 0; i < relays.size(); i++) {
       all.add(place(Kind.RELAY, name("relay", i), relays.get(i), List.of(), all, layout));
     }
+    for (int i = 0; i < servers.size(); i++) {
+      all.add(place(Kind.TABLE_SERVER, name("server", i), servers.get(i), List.of(), all, layout));
+    }
     for (int i = 0; i < hosts; i++) {
       int inRegion = i / REGIONS.size();
-      Kind kind = inRegion % agentEvery == 0 ? Kind.SIDECAR : Kind.EMBEDDED;
+      Kind kind = agentEvery > 0 && inRegion % agentEvery == 0 ? Kind.SIDECAR : Kind.EMBEDDED;
       all.add(
           place(
               kind,
               name("host", i),
               fleet.get(i % fleet.size()),
-              tables.heldBy(inRegion),
+              tables.heldBy(i % REGIONS.size(), inRegion),
               all,
               layout));
     }
-    return new Part(on(machine, all), all.subList(0, origins.size()), oneClock ? null : clock());
+    return all;
   }
 
   /** The names of the hosts that start cold during the rewrite. */

@@ -1,5 +1,7 @@
 package io.tidemark.rig.harder;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.rig.roles.HeldTable;
@@ -14,6 +16,9 @@ final class Tables {
   static final TableName IDS = new TableName("ids");
   static final TableName QUIET = new TableName("campaigns");
 
+  /** The large table, if it is placed: the default table cannot be created so. */
+  private static final TableName USERS = new TableName("users");
+
   private static final int LEAST = 4;
   private static final int SMALL_ROWS = 1000;
   private static final int QUIET_RATE = 20;
@@ -25,7 +30,7 @@ final class Tables {
   private static final int STRIDES_A_SECOND = 4;
 
   /** One table, of which each host holds one of so many slices. */
-  record Table(TableName name, Workload workload, int rate, int slices) {
+  record Table(TableName name, Workload workload, int rate, int slices, boolean placed) {
     int stride() {
       return rate > QUIET_RATE ? rate / STRIDES_A_SECOND : 1;
     }
@@ -41,18 +46,27 @@ final class Tables {
 
   @Option(
       names = "--rows",
-      description = "Rows of 1 KB in the large table, and of 40 bytes in another.")
+      description = "Rows of 1 KB in the large table.")
   private int rows = 100_000;
+
+  @Option(names = "--small-rows", description = "Rows of 40 bytes in another. By default as many.")
+  private @Nullable Integer smallRows;
+
+  @Option(names = "--large-idle", description = "So many of the idle tables are as large as the first.")
+  private int largeIdle;
+
+  @Option(names = "--placed", description = "The large tables are on table servers.")
+  boolean placed;
 
   @Option(names = "--rate", description = "Changes a second to the three busy tables together.")
   private int rate = 20_000;
 
-  @Option(names = "--tables", description = "How many. Those past four are small and nearly idle.")
+  @Option(names = "--tables", description = "How many. Those past four are nearly idle.")
   private int count = 10;
 
   @Option(
       names = "--slices",
-      description = "A host holds one of so many of each of the two large tables.")
+      description = "A host holds one of so many of each large table.")
   private int slices = 2;
 
   /** The large one first, and the quiet one last. */
@@ -62,19 +76,30 @@ final class Tables {
           "it needs at least 4 tables, 10 changes a second, a row and a slice");
     }
     var all = new ArrayList<Table>();
-    all.add(new Table(TableName.DEFAULT, new Workload(seed, rows), rate - 2 * (rate / 10), slices));
-    all.add(new Table(IDS, new Workload(seed + 1, rows, Shape.SMALL), rate / 10, slices));
+    all.add(large(placed ? USERS : TableName.DEFAULT, new Workload(seed, rows), rate - 2 * (rate / 10)));
+    all.add(large(IDS, new Workload(seed + 1, Objects.requireNonNullElse(smallRows, rows), Shape.SMALL), rate / 10));
     var expiring = new Workload(seed + 2, Math.min(rows, MOST_EXPIRING_ROWS), Shape.SEGMENTS, true);
-    all.add(new Table(new TableName("caps"), expiring, rate / 10, 1));
+    all.add(new Table(new TableName("caps"), expiring, rate / 10, 1, false));
     for (int i = 1; i <= count - LEAST; i++) {
-      all.add(new Table(new TableName("idle-" + i), new Workload(seed + 3 + i, SMALL_ROWS), 1, 1));
+      var name = new TableName("idle-" + i);
+      all.add(i <= largeIdle ? large(name, new Workload(seed + 3 + i, rows), 1) : new Table(name, new Workload(seed + 3 + i, SMALL_ROWS), 1, 1, false));
     }
-    all.add(new Table(QUIET, new Workload(seed + 3, SMALL_ROWS), QUIET_RATE, 1));
+    all.add(new Table(QUIET, new Workload(seed + 3, SMALL_ROWS), QUIET_RATE, 1, false));
     return all;
   }
 
-  /** Those of the host with this number in its region. */
-  List<HeldTable> heldBy(int host) {
+  private Table large(TableName name, Workload workload, int changesPerSecond) {
+    return new Table(name, workload, changesPerSecond, slices, placed);
+  }
+
+  /** Those on table servers. */
+  List<Table> placed() {
+    return all().stream().filter(Table::placed).toList();
+  }
+
+  /** Those of a host. Each region begins at another slice, so that few hosts cover them all. */
+  List<HeldTable> heldBy(int region, int inRegion) {
+    int host = inRegion + region * Math.ceilDiv(slices, Plan.REGIONS.size());
     return all().stream()
         .map(table ->
             new HeldTable(

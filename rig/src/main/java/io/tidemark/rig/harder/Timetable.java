@@ -22,6 +22,9 @@ import tools.jackson.databind.JsonNode;
 final class Timetable implements AutoCloseable {
   static final TableName TABLE = new TableName("timetable");
 
+  /** The first event, before which no other can be set. */
+  static final String OPEN = "open";
+
   private static final Duration READ_EVERY = Duration.ofSeconds(1);
   private static final String DUE = "due";
 
@@ -33,16 +36,25 @@ final class Timetable implements AutoCloseable {
   }
 
   void set(Stage stage, Instant due) {
-    var change = Map.of("op", "put", "key", stage.word(), "tags", Map.of(DUE, due.toString()));
+ set(stage.word(), due);
+}
+
+  /** Each event can be set once. */
+  void set(String event, Instant due) {
+    var change = Map.of("op", "put", "key", event, "tags", Map.of(DUE, due.toString()));
     origins.call(
         Call.post("/v1/changes")
-            .json(Json.bytes(Map.of("writer", stage.word(), "seq", 1, "changes", List.of(change))))
+            .json(Json.bytes(Map.of("writer", event, "seq", 1, "changes", List.of(change))))
             .retryFor(Duration.ofMinutes(1)));
   }
 
   /** Returns true once the stage is due, and false if the run ends without it. */
   boolean await(Stage stage, Duration limit) throws IOException {
-    byte[] keys = Json.bytes(Map.of("keys", List.of(stage.word(), Stage.END.word())));
+ return await(stage.word(), limit);
+}
+
+  boolean await(String event, Duration limit) throws IOException {
+    byte[] keys = Json.bytes(Map.of("keys", List.of(event, Stage.END.word())));
     String obstacle = "it is not in the timetable";
     for (Instant end = Instant.now().plus(limit);
         Instant.now().isBefore(end);
@@ -61,7 +73,7 @@ final class Timetable implements AutoCloseable {
         obstacle = String.valueOf(e.getMessage());
       }
     }
-    throw new IOException("the driver never came to " + stage.word() + ": " + obstacle);
+    throw new IOException("the run never came to " + event + ": " + obstacle);
   }
 
   @Override

@@ -30,9 +30,9 @@ record Verdict(Duration roundTrip, PrintStream out) {
   /** Returns whether every promise held. A target that is missed is only reported. */
   boolean print(Path folder, List<Tables.Table> tables) throws IOException {
     History large = read(folder, TableName.DEFAULT);
-    out.println("Table default");
+    out.println("Table " + tables.getFirst().name());
     boolean kept = Report.print(large, folder, out);
-    var all = new LinkedHashMap<TableName, History>(Map.of(TableName.DEFAULT, large));
+    var all = new LinkedHashMap<TableName, History>(Map.of(tables.getFirst().name(), large));
     for (Tables.Table table : tables.subList(1, tables.size())) {
       History history = read(folder, table.name()).withOutagesOf(large);
       all.put(table.name(), history);

@@ -56,7 +56,7 @@ public final class Pipeline {
   }
 
   /** Holds the log from its start, where the first table stands. */
-  void cutEmptyLog() {
+  public void cutEmptyLog() {
     if (cut() != 0) {
       throw ledger.stall("the cluster is not new: its log has changes that the model cannot know");
     }
@@ -83,9 +83,9 @@ public final class Pipeline {
               false);
       return;
     }
-    if (changedOnly && !Waits.until(patience, this::isNewestLive)) {
-      throw ledger.stall("version " + ledger.version() + " did not go live");
-    }
+    if (changedOnly) {
+ awaitLive();
+}
     var read = new State(ledger.version(), cut());
     if (!Waits.until(
         patience,
@@ -114,6 +114,13 @@ public final class Pipeline {
     ready = new Build(read, churn, files, changedOnly);
   }
 
+  /** Waits until a cut would name the newest version. */
+  public void awaitLive() {
+    if (!Waits.until(patience, this::isNewestLive)) {
+      throw ledger.stall("version " + ledger.version() + " did not go live");
+    }
+  }
+
   private boolean isNewestLive() {
     return Catalog.fromBytes(origins.call(Call.get("/v1/catalog").retryFor(patience))).live()
         == ledger.version();
@@ -134,10 +141,21 @@ public final class Pipeline {
     }
     build.files().forEach(file -> arguments.add(file.toString()));
     long started = Event.now();
-    long version = retried(arguments).get("version").asLong();
+    published(retried(arguments).get("version").asLong(), read, build.churn(), started);
+    for (Path file : build.files()) {
+      Files.delete(file);
+    }
+  }
+
+  /** Records the next version, which others built from the cut of the empty log. */
+  public void publishedElsewhere(Churn churn, long startedMicros) {
+    long base = ledger.version();
+    published(base + 1, new State(base, 0), churn, startedMicros);
+  }
+
+  private void published(long version, State read, Churn churn, long started) {
     long accepted = Event.now();
     List<Catalog.Transfer> transfers = transfers(version);
-    Churn churn = build.churn();
     ledger.built(
         new Built(
             accepted,
@@ -150,9 +168,6 @@ public final class Pipeline {
             churn.whole() ? 1 : 0,
             bytes(transfers, 0),
             read.version() == 0 ? 0 : bytes(transfers, read.version())));
-    for (Path file : build.files()) {
-      Files.delete(file);
-    }
     release(read.position());
   }
 

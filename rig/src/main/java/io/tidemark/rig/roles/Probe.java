@@ -1,5 +1,6 @@
 package io.tidemark.rig.roles;
 
+import io.tidemark.rig.check.Holding;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.client.Listener;
@@ -127,17 +128,27 @@ final class Probe implements Listener {
   }
 
   /** Records a table of any size once writes have ended. Rows under unknown keys spoil the hash. */
-  void scanAtRest(Subscriber from) {
+  void scanAtRest(Subscriber from, Holding held) {
     long asked = Event.now();
-    long sum = 0;
-    long strangers = from.status().rows();
+    long rows = from.status().rows();
+    long sum =
+        IntStream.range(0, Math.ceilDiv(workload.keys(), KEYS_PER_VIEW))
+            .parallel()
+            .mapToLong(block -> hashesLessRows(from, held, block * KEYS_PER_VIEW))
+            .sum();
     try (View view = from.view()) {
-      for (int key = 0; key < workload.keys(); key++) {
-        long hash = hashIfHeld(key % KEYS_PER_VIEW == 0 ? view.reopen() : view, key);
-        sum += hash;
-        strangers -= hash == 0 ? 0 : 1;
-      }
-      recordTable(asked, view, sum + strangers);
+      recordTable(asked, view, sum + rows);
+    }
+  }
+
+  private long hashesLessRows(Subscriber from, Holding held, int first) {
+    try (View view = from.view()) {
+      return IntStream.range(first, Math.min(workload.keys(), first + KEYS_PER_VIEW))
+          .filter(key -> held.has(workload.key(key)))
+          .mapToLong(key -> hashIfHeld(view, key))
+          .filter(hash -> hash != 0)
+          .map(hash -> hash - 1)
+          .sum();
     }
   }
 

@@ -56,7 +56,7 @@ public record Target(
   }
 
   /** Runs a {@code tidemark} command as a process of its own, and returns its JSON result. */
-  JsonNode command(List<String> arguments) throws IOException {
+  public JsonNode command(List<String> arguments) throws IOException {
     var all = new ArrayList<>(arguments);
     all.addAll(flags());
     all.add("--json");

@@ -27,6 +27,13 @@ public final class JsonLines {
   public static List<Path> writeTable(
       Workload workload, IntFunction<@Nullable Map<String, String>> rows, Path folder, int parts)
       throws IOException {
+    return writeShare(workload, rows, folder, parts, 0, 1);
+  }
+
+  /** Writes the part files that fall to one of so many machines, counted from 0. */
+  public static List<Path> writeShare(
+      Workload workload, IntFunction<@Nullable Map<String, String>> rows, Path folder, int parts, int machine, int machines)
+      throws IOException {
     Files.createDirectories(folder);
     var files =
         IntStream.range(0, parts).mapToObj(i -> folder.resolve("part-" + i + ".jsonl")).toList();
@@ -35,7 +42,7 @@ public final class JsonLines {
       IntStream.range(0, parts)
           .mapToObj(part ->
               CompletableFuture.runAsync(
-                  () -> writePart(workload, rows, files.get(part), part, parts), pool))
+                  () -> writePart(workload, rows, files.get(part), machine * parts + part, machines * parts), pool))
           .toList()
           .forEach(CompletableFuture::join);
     }

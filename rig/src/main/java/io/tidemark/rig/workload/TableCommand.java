@@ -29,16 +29,9 @@ public final class TableCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    JsonLines.writeTable(options.workload(), this::row, folder, parts);
-    return 0;
-  }
-
-  private @Nullable Map<String, String> row(int key) {
     Workload workload = options.workload();
-    Map<String, String> row = workload.initialRow(key);
-    if (row != null) {
-      workload.rebuild(key, row, new Churn(1, churn, rewrite));
-    }
-    return row;
+    var night = new Churn(1, churn, rewrite);
+    JsonLines.writeTable(workload, key -> workload.initialRow(key, night), folder, parts);
+    return 0;
   }
 }

@@ -67,6 +67,15 @@ public record Workload(long seed, int rows, Shape shape, boolean expiring) {
     return key < rows ? newRow(key, random(Draw.ROW, key, 0)) : null;
   }
 
+  /** The same after one build that read it before any change. */
+  public @Nullable Map<String, String> initialRow(int key, Churn churn) {
+    Map<String, String> row = initialRow(key);
+    if (row != null && churn.share() > 0) {
+      rebuild(key, row, churn);
+    }
+    return row;
+  }
+
   /** The operation with this number, counted from 0. They average about 100 bytes. */
   public Operation operation(long number) {
     if (number == END) {

@@ -2,7 +2,6 @@ package io.tidemark.rig.faults;
 
 import io.tidemark.rig.fleet.Cluster;
 import io.tidemark.rig.fleet.Member;
-import io.tidemark.rig.fleet.Member.Kind;
 import io.tidemark.rig.roles.ProcStat;
 import io.tidemark.rig.roles.UsageMeter;
 import io.tidemark.rig.roles.Waits;
@@ -12,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Paces a long campaign, and samples what its lasting processes use between rounds. */
 final class Soak implements AutoCloseable {

@@ -1,6 +1,5 @@
 package io.tidemark.rig.fleet;
 
-import java.util.stream.Stream;
 import io.tidemark.core.TableName;
 import io.tidemark.net.FileTrees;
 import io.tidemark.net.tls.Credentials;
@@ -38,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /** Starts a layout's processes, each on a host of its own, watches them, and ends them all. */
 public final class Cluster implements AutoCloseable {

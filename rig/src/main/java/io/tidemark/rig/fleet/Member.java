@@ -39,7 +39,8 @@ public final class Member {
     /** The role, as commands and traces spell it. */
     String role() {
       return this == SIDECAR || this == EMBEDDED
- ? Trace.SUBSCRIBER : name().toLowerCase(Locale.ROOT).replace('_', '-');
+          ? Trace.SUBSCRIBER
+          : name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
   }
 

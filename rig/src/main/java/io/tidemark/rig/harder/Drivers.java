@@ -1,21 +1,21 @@
 package io.tidemark.rig.harder;
 
-import io.tidemark.rig.fleet.Member.Kind;
-import io.tidemark.rig.roles.Pipeline;
-import io.tidemark.rig.workload.Churn;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.fleet.Layout;
+import io.tidemark.rig.fleet.Member.Kind;
 import io.tidemark.rig.fleet.Member.Place;
 import io.tidemark.rig.history.Recorder;
 import io.tidemark.rig.roles.Driver;
 import io.tidemark.rig.roles.NodeApi;
+import io.tidemark.rig.roles.Pipeline;
 import io.tidemark.rig.roles.Stall;
 import io.tidemark.rig.roles.Target;
 import io.tidemark.rig.roles.Waits;
+import io.tidemark.rig.workload.Churn;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,8 +50,8 @@ final class Drivers implements AutoCloseable {
     this.layout = layout;
     this.origins = origins;
     this.timetable = timetable;
- uploads = new Uploads(plan, timetable);
- large = plan.tables.all().getFirst();
+    uploads = new Uploads(plan, timetable);
+    large = plan.tables.all().getFirst();
   }
 
   /** Returns false if a {@link Stall} ended the script early. */
@@ -93,7 +93,11 @@ final class Drivers implements AutoCloseable {
                 0,
                 layout.work().resolve("build-" + name),
                 plan.patience);
-        recorders.add(new Recorder(Recorder.folderOf(table.equals(large) ? TableName.DEFAULT : name, layout.traces()), "driver", "driver"));
+        recorders.add(
+            new Recorder(
+                Recorder.folderOf(table.equals(large) ? TableName.DEFAULT : name, layout.traces()),
+                "driver",
+                "driver"));
         byTable.put(name, new Driver(settings, target.of(name), recorders.getLast()));
       }
     }
@@ -101,7 +105,8 @@ final class Drivers implements AutoCloseable {
 
   /** Or the first to answer would be given every group, and then have to hand most on. */
   private void awaitTableServers() throws IOException {
-    List<Place> servers = plan.places(layout).stream().filter(it -> it.kind() == Kind.TABLE_SERVER).toList();
+    List<Place> servers =
+        plan.places(layout).stream().filter(it -> it.kind() == Kind.TABLE_SERVER).toList();
     Target target = layout.target(servers);
     for (String url : target.urls()) {
       try (var api = new NodeApi(url, target.credentials())) {

@@ -79,7 +79,10 @@ public final class HarderCommand implements Callable<Integer> {
           new FutureTask<>(() -> !machine.equals(plan.driver) || drive(layout, part, timetable));
       Thread.ofPlatform().daemon().name("drivers").start(driving);
       var uploads = new Uploads(plan, timetable);
-      Thread.ofPlatform().daemon().name("uploads").start(() -> uploads.runPartOf(machine, cluster.target(), layout.work()));
+      Thread.ofPlatform()
+          .daemon()
+          .name("uploads")
+          .start(() -> uploads.runPartOf(machine, cluster.target(), layout.work()));
       new Machine(plan, cluster, timetable).run();
       return driving.get();
     } finally {

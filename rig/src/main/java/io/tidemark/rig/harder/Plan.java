@@ -58,10 +58,18 @@ final class Plan {
       description = "That of each relay.")
   private List<String> relays = List.of();
 
-  @Option(names = "--table-servers", split = ",", paramLabel = "MACHINE", description = "That of each table server, for --placed.")
+  @Option(
+      names = "--table-servers",
+      split = ",",
+      paramLabel = "MACHINE",
+      description = "That of each table server, for --placed.")
   private List<String> servers = List.of();
 
-  @Option(names = "--uploaders", split = ",", paramLabel = "MACHINE", description = "Those that each write and publish a part of the placed tables.")
+  @Option(
+      names = "--uploaders",
+      split = ",",
+      paramLabel = "MACHINE",
+      description = "Those that each write and publish a part of the placed tables.")
   List<String> uploaders = List.of();
 
   @Option(names = "--server-dies-after", description = "From the start of the rewrite's upload.")
@@ -85,7 +93,8 @@ final class Plan {
 
   @Option(
       names = "--agent-every",
-      description = "One host in so many is an agent with an attached reader. The rest embed, and with 0 all do.")
+      description =
+          "One host in so many is an agent with an attached reader. The rest embed, and with 0 all do.")
   private int agentEvery = 3;
 
   @Option(names = "--may-lose", description = "Go on after 30 s without up to this many hosts.")
@@ -135,9 +144,11 @@ final class Plan {
           "give a --driver, three or more --origins, --relays and --hosts, and a --fleet of 3, 6, 9... machines");
     }
     if (tables.placed && (servers.size() < regions || uploaders.isEmpty())) {
-      throw new IllegalArgumentException("--placed needs three or more --table-servers, and --uploaders");
+      throw new IllegalArgumentException(
+          "--placed needs three or more --table-servers, and --uploaders");
     }
-    if (Stream.of(origins, relays, servers, uploaders, fleet, List.of(driver)).noneMatch(it -> it.contains(machine))) {
+    if (Stream.of(origins, relays, servers, uploaders, fleet, List.of(driver))
+        .noneMatch(it -> it.contains(machine))) {
       throw new IllegalArgumentException(machine + " is in no list of machines");
     }
     if (pki != null && !Files.isDirectory(pki)) {

@@ -1,7 +1,5 @@
 package io.tidemark.rig.harder;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.rig.roles.HeldTable;
@@ -9,6 +7,8 @@ import io.tidemark.rig.workload.Shape;
 import io.tidemark.rig.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags that choose the tables and their traffic. */
@@ -44,15 +44,15 @@ final class Tables {
   @Option(names = "--seed", description = "Chooses the rows and the changes.")
   private long seed = 1;
 
-  @Option(
-      names = "--rows",
-      description = "Rows of 1 KB in the large table.")
+  @Option(names = "--rows", description = "Rows of 1 KB in the large table.")
   private int rows = 100_000;
 
   @Option(names = "--small-rows", description = "Rows of 40 bytes in another. By default as many.")
   private @Nullable Integer smallRows;
 
-  @Option(names = "--large-idle", description = "So many of the idle tables are as large as the first.")
+  @Option(
+      names = "--large-idle",
+      description = "So many of the idle tables are as large as the first.")
   private int largeIdle;
 
   @Option(names = "--placed", description = "The large tables are on table servers.")
@@ -64,9 +64,7 @@ final class Tables {
   @Option(names = "--tables", description = "How many. Those past four are nearly idle.")
   private int count = 10;
 
-  @Option(
-      names = "--slices",
-      description = "A host holds one of so many of each large table.")
+  @Option(names = "--slices", description = "A host holds one of so many of each large table.")
   private int slices = 2;
 
   /** The large one first, and the quiet one last. */
@@ -76,13 +74,22 @@ final class Tables {
           "it needs at least 4 tables, 10 changes a second, a row and a slice");
     }
     var all = new ArrayList<Table>();
-    all.add(large(placed ? USERS : TableName.DEFAULT, new Workload(seed, rows), rate - 2 * (rate / 10)));
-    all.add(large(IDS, new Workload(seed + 1, Objects.requireNonNullElse(smallRows, rows), Shape.SMALL), rate / 10));
+    all.add(
+        large(
+            placed ? USERS : TableName.DEFAULT, new Workload(seed, rows), rate - 2 * (rate / 10)));
+    all.add(
+        large(
+            IDS,
+            new Workload(seed + 1, Objects.requireNonNullElse(smallRows, rows), Shape.SMALL),
+            rate / 10));
     var expiring = new Workload(seed + 2, Math.min(rows, MOST_EXPIRING_ROWS), Shape.SEGMENTS, true);
     all.add(new Table(new TableName("caps"), expiring, rate / 10, 1, false));
     for (int i = 1; i <= count - LEAST; i++) {
       var name = new TableName("idle-" + i);
-      all.add(i <= largeIdle ? large(name, new Workload(seed + 3 + i, rows), 1) : new Table(name, new Workload(seed + 3 + i, SMALL_ROWS), 1, 1, false));
+      all.add(
+          i <= largeIdle
+              ? large(name, new Workload(seed + 3 + i, rows), 1)
+              : new Table(name, new Workload(seed + 3 + i, SMALL_ROWS), 1, 1, false));
     }
     all.add(new Table(QUIET, new Workload(seed + 3, SMALL_ROWS), QUIET_RATE, 1, false));
     return all;

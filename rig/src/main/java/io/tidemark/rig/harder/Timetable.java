@@ -36,8 +36,8 @@ final class Timetable implements AutoCloseable {
   }
 
   void set(Stage stage, Instant due) {
- set(stage.word(), due);
-}
+    set(stage.word(), due);
+  }
 
   /** Each event can be set once. */
   void set(String event, Instant due) {
@@ -50,8 +50,8 @@ final class Timetable implements AutoCloseable {
 
   /** Returns true once the stage is due, and false if the run ends without it. */
   boolean await(Stage stage, Duration limit) throws IOException {
- return await(stage.word(), limit);
-}
+    return await(stage.word(), limit);
+  }
 
   boolean await(String event, Duration limit) throws IOException {
     byte[] keys = Json.bytes(Map.of("keys", List.of(event, Stage.END.word())));

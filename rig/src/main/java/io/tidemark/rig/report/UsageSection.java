@@ -13,7 +13,8 @@ import java.util.TreeMap;
 
 /** What a process of each role used, on average over those processes. */
 final class UsageSection {
-  private static final List<String> ROLES = List.of("origin", "table-server", "relay", Trace.SUBSCRIBER);
+  private static final List<String> ROLES =
+      List.of("origin", "table-server", "relay", Trace.SUBSCRIBER);
 
   enum Measure {
     CPU("CPU, % of a core"),

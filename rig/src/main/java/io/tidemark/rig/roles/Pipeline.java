@@ -84,8 +84,8 @@ public final class Pipeline {
       return;
     }
     if (changedOnly) {
- awaitLive();
-}
+      awaitLive();
+    }
     var read = new State(ledger.version(), cut());
     if (!Waits.until(
         patience,

@@ -1,12 +1,12 @@
 package io.tidemark.rig.roles;
 
-import io.tidemark.rig.check.Holding;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.client.Listener;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.core.Change;
+import io.tidemark.rig.check.Holding;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Contents;
 import io.tidemark.rig.history.Event.Read;

@@ -32,7 +32,12 @@ public final class JsonLines {
 
   /** Writes the part files that fall to one of so many machines, counted from 0. */
   public static List<Path> writeShare(
-      Workload workload, IntFunction<@Nullable Map<String, String>> rows, Path folder, int parts, int machine, int machines)
+      Workload workload,
+      IntFunction<@Nullable Map<String, String>> rows,
+      Path folder,
+      int parts,
+      int machine,
+      int machines)
       throws IOException {
     Files.createDirectories(folder);
     var files =
@@ -42,7 +47,14 @@ public final class JsonLines {
       IntStream.range(0, parts)
           .mapToObj(part ->
               CompletableFuture.runAsync(
-                  () -> writePart(workload, rows, files.get(part), machine * parts + part, machines * parts), pool))
+                  () ->
+                      writePart(
+                          workload,
+                          rows,
+                          files.get(part),
+                          machine * parts + part,
+                          machines * parts),
+                  pool))
           .toList()
           .forEach(CompletableFuture::join);
     }

@@ -37,6 +37,26 @@ class HarderTest {
     assertThat(plan.coldHosts()).hasSize(20).isSubsetOf(names);
   }
 
+  @Test
+  void twelveHostsHoldAllTenSlicesOfEachPlacedTable() {
+    String flags =
+        "--origins=a,b,c --relays=a,b,c --table-servers=a,b,c --uploaders=a --fleet=a,b,c --driver=a --placed --hosts=12 --slices=10 --large-idle=2";
+    Plan plan = CommandLine.populateCommand(new Plan(), flags.split(" "));
+    List<Place> all = plan.places(plan.layout(Path.of("out"), Path.of("work"), Path.of("shared")));
+
+    assertThat(all).extracting(Place::name).contains(Plan.DOOMED_SERVER);
+    assertThat(plan.tables.placed())
+        .hasSize(4)
+        .allSatisfy(table ->
+            assertThat(
+                    all.stream()
+                        .flatMap(place -> place.tables().stream())
+                        .filter(held -> held.name().equals(table.name()))
+                        .map(held -> held.slice().index())
+                        .distinct())
+                .hasSize(10));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "REWRITE, r1, 350, true",

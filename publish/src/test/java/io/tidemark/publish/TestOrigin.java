@@ -57,6 +57,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
@@ -64,7 +65,7 @@ import java.util.function.Predicate;
 final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   final MemoryLog log = new MemoryLog();
   final MemoryChunks chunks = new MemoryChunks();
-  final List<Hold> holds = new ArrayList<>();
+  final List<Hold> holds = new CopyOnWriteArrayList<>();
   final List<Cursors.Source> started = new ArrayList<>();
   final BuildSite site;
 
@@ -373,6 +374,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   @Override
   public CompletableFuture<Void> release(String name) {
     shipments.remove(name);
+    holds.removeIf(hold -> hold.kind() == Hold.Kind.REPLICATION && hold.name().equals(name));
     return completedFuture(null);
   }
 
@@ -437,6 +439,9 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   @Override
   public CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests, long base) {
     shipments.add(shipment.name());
+    if (shipment.isRollback() && base == Hold.NO_VERSION) {
+      holds.add(new Hold(shipment.name(), Hold.Kind.REPLICATION, log.head(), 0, null, manifests, 0, 0));
+    }
     return completedFuture(null);
   }
 

@@ -278,6 +278,15 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
     return target;
   }
 
+  /** What a rollback that names no version restores; null if it would be refused. */
+  public @Nullable Published defaultTarget() {
+    try {
+      return rollbackTarget(0);
+    } catch (RefusedException none) {
+      return null;
+    }
+  }
+
   /** The table that the fleet had before the newest build: what is still going out is not it. */
   private @Nullable Published previous() {
     long newest = history.next() - 1;

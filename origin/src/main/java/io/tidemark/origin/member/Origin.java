@@ -387,6 +387,11 @@ public final class Origin {
     return spare;
   }
 
+  /** Whether it is the first in turn for work that any one origin can do. */
+  public boolean takesChores() {
+    return consensus.caughtUp() && SnapshotCutter.turn(self.name(), readyVoters()) == 0;
+  }
+
   private CompletableFuture<?> cutSnapshot() {
     return consensus.caughtUp()
         ? cutter.cutIfDue(SnapshotCutter.turn(self.name(), readyVoters()))

@@ -67,8 +67,9 @@ public final class Rollback {
         return extend(stored, bases);
       }
       Draft built;
-      try {
-        built = withRows(stored, plan -> SnapshotDraft.build(site, plan, bases, job));
+      VersionChain latest = RolledSnapshot.latest(versions, terms.rollbackOf(), chain);
+      try (var rolled = new StoredChain(site, latest, Chunks.Fetch.TABLE, job)) {
+        built = withRows(rolled, plan -> SnapshotDraft.build(site, plan, bases, job));
       } catch (RefusedException | IOException | UncheckedIOException e) {
         if (!extensible || (e instanceof RefusedException own && !own.code().equals("no_room"))) {
           throw e;

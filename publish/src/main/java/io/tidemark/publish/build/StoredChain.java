@@ -164,6 +164,11 @@ public final class StoredChain implements RowSource, Closeable {
     return new Weight(table.rowBytes(), table.rows());
   }
 
+  /** See {@link RollForward#weight}. */
+  Weight logWeight() {
+    return log.weight();
+  }
+
   @Override
   public void close() throws IOException {
     closeChunks();

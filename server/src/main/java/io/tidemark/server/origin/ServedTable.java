@@ -251,6 +251,17 @@ final class ServedTable {
                 && (table != null || all.size() <= 1 || consensus.seed() != null));
     chores.every(OFTEN, "drop the prints of an ended cut", publishes::tidy);
     chores.every(
+        Duration.ofSeconds(1),
+        "roll the version before forward",
+        () -> {
+          // A placed table's rows would all cross the network, twice.
+          if (origin.rows().held().isAll() && origin.takesChores()) {
+            publisher
+                .readiness()
+                .keep(state.control().releases().defaultTarget(), origin.feed().through());
+          }
+        });
+    chores.every(
         Duration.ofSeconds(1), "announce the table's settings", () -> announce(takesBuilds));
     chores.every(
         Duration.ofSeconds(1),

@@ -20,6 +20,7 @@ import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.OffsetIndex;
 import io.tidemark.publish.build.Rollback;
+import io.tidemark.publish.build.RollbackReadiness;
 import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.publish.build.SourceLedger;
 import io.tidemark.publish.build.Workers;
@@ -39,6 +40,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
   private final BuildSite site;
+  private final RollbackReadiness readiness;
 
   /**
    * Starts with an empty scratch folder.
@@ -62,7 +64,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
     this(
         new BuildSite(
             versions,
-            new FeedLog(feed, workers),
+            new FeedLog(feed, workers, scratch),
             chunks,
             live,
             sources,
@@ -75,6 +77,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
 
   Publisher(BuildSite site) throws IOException {
     this.site = site;
+    readiness = new RollbackReadiness(site);
     FileTrees.delete(site.scratch());
   }
 
@@ -85,7 +88,20 @@ public final class Publisher implements Rebuilder, AutoCloseable {
 
   @Override
   public Published rebuild(long number, Terms terms, Consent consent) throws IOException {
-    var job = new Job(consent);
+    Runnable resume = readiness.makeWay();
+    try {
+      return rollBackWhileFree(number, terms, new Job(consent));
+    } finally {
+      resume.run();
+    }
+  }
+
+  /** What an origin does ahead of a rollback. */
+  public RollbackReadiness readiness() {
+    return readiness;
+  }
+
+  private Published rollBackWhileFree(long number, Terms terms, Job job) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         return rollBack(number, terms, job);
@@ -124,6 +140,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
 
   @Override
   public void close() {
+    readiness.close();
     site.workers().close();
   }
 
@@ -131,9 +148,9 @@ public final class Publisher implements Rebuilder, AutoCloseable {
     private final OriginFeed feed;
     private final OffsetIndex offsets;
 
-    FeedLog(OriginFeed feed, Workers workers) {
+    FeedLog(OriginFeed feed, Workers workers, Path scratch) {
       this.feed = feed;
-      offsets = new OffsetIndex(this, workers, feed::through);
+      offsets = new OffsetIndex(this, workers, feed::through, scratch);
     }
 
     @Override

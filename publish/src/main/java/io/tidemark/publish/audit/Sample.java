@@ -89,7 +89,7 @@ final class Sample {
       var keys = new KeyFilter(counted.size());
       counted.keySet().forEach(key -> keys.add(key.hash()));
       audit.readAll(
-          new Log.Range(through, state.position(), keys::mayContain),
+          new Log.Range(through, state.position(), keys.predicate()),
           logged -> {
             RowHistory row = counted.get(EncodedRow.ofKey(logged.change().key()));
             if (row != null) {

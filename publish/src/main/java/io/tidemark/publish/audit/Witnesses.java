@@ -133,7 +133,7 @@ final class Witnesses {
     audit.read(
         after,
         live == null ? head : live.position(),
-        traced::mayContain,
+        traced.predicate(),
         change -> {
           Map<String, Trace> own = byKey.get(EncodedRow.ofKey(change.change().key()));
           if (own != null) {

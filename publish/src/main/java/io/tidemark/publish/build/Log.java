@@ -40,9 +40,12 @@ public interface Log {
   /** Gives each stretch of a range to a task on the workers, and takes the results in order. */
   default <T> void read(
       Workers workers, Job job, Range range, Function<Entries, T> task, Consumer<T> results) {
+    OffsetIndex index = offsets();
     workers.eachStretch(
         job,
-        this,
+        index != null && range.keys() instanceof ListedKeys few
+            ? new FoundBatches(this, index, few, range.after(), range.through())
+            : range(range.after(), range.through()),
         range.after(),
         range.through(),
         batches ->

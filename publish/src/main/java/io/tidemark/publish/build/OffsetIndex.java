@@ -1,16 +1,22 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchIndex;
+import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which offsets of each source lie in each stretch of the log, so that a stamp is found without
  * reading the stretches between its ends. It is kept in memory, and what it lacks is read when it
- * is wanted. Safe on any thread.
+ * is wanted. The same pass fills a {@link KeyIndex}. Safe on any thread.
  */
 public final class OffsetIndex {
   /**
@@ -43,15 +49,18 @@ public final class OffsetIndex {
   private final int size;
   private final ConcurrentSkipListMap<Long, Stretch> byEnd = new ConcurrentSkipListMap<>();
 
-  /** For the one thread that calls {@link #follow}. */
-  private long followed;
+  private final KeyIndex keys;
+
+  /** The ends of the stretches that {@link #follow} has tried. For the one thread that calls it. */
+  private final NavigableSet<Long> followed = new TreeSet<>();
 
   /** {@code end} gives the last position that the log holds. */
-  public OffsetIndex(Log log, Workers workers, LongSupplier end) {
-    this(log, workers, end, STRETCH);
+  public OffsetIndex(Log log, Workers workers, LongSupplier end, Path scratch) {
+    this(log, workers, end, scratch, STRETCH);
   }
 
-  OffsetIndex(Log log, Workers workers, LongSupplier end, int size) {
+  OffsetIndex(Log log, Workers workers, LongSupplier end, Path scratch, int size) {
+    keys = new KeyIndex(scratch, size);
     this.log = log;
     this.workers = workers;
     this.end = end;
@@ -63,14 +72,26 @@ public final class OffsetIndex {
     return size;
   }
 
-  /** Takes in the newest whole stretch, unless it has tried that. For a chore to call often. */
+  /** Takes in the newest of the recent stretches that it has not tried. For a chore to call often. */
   public void follow() {
     long last = end.getAsLong() / size * size;
-    if (last > followed && last - size > log.after()) {
-      followed = last;
-      read(last, new Job());
-    }
+    long first = Math.max(log.after() + size, last - (KeyIndex.STRETCHES - 1L) * size);
     byEnd.headMap(log.after() + size).clear();
+    keys.dropBefore(first);
+    followed.headSet(first).clear();
+    for (long through = last; through >= first && through > log.after() + size; through -= size) {
+      if (followed.add(through) && !keys.has(through)) {
+        read(through, new Job());
+        return;
+      }
+    }
+  }
+
+  /** See {@link KeyIndex#find}. */
+  @Nullable BitSet find(long through, ListedKeys wanted) {
+    return keys.has(through) && through <= end.getAsLong()
+        ? keys.find(through, chainAt(through), wanted)
+        : null;
   }
 
   /** The chain of the batch that holds a position. */
@@ -93,24 +114,30 @@ public final class OffsetIndex {
     long firstChain = chainAt(after);
     long chain = chainAt(through);
     var axes = new HashMap<String, Places>();
+    KeyIndex.Entries entries = keys.entries(through);
     workers.<Map<String, Places>>eachStretch(
         job,
         log,
         after,
         through,
-        OffsetIndex::placesIn,
+        batches -> placesIn(batches, entries),
         more -> more.forEach((axis, places) -> axes.merge(axis.intern(), places, Places::with)));
     var stretch = new Stretch(after, through, firstChain, chain, Map.copyOf(axes));
     byEnd.put(through, stretch);
+    if (end.getAsLong() - through < (long) KeyIndex.STRETCHES * size) {
+      entries.file(chain);
+    }
     return stretch;
   }
 
   /** A batch that spans the end of a stretch counts in both. */
-  private static Map<String, Places> placesIn(List<Batch> batches) {
+  private static Map<String, Places> placesIn(List<Batch> batches, KeyIndex.Entries entries) {
     var axes = new HashMap<String, Places>();
     for (Batch batch : batches) {
+      var whole = BatchIndex.of(batch);
+      entries.add(whole);
       Placed.forEach(
-          batch,
+          whole,
           write -> {
             long least = Long.MAX_VALUE;
             long most = Long.MIN_VALUE;

@@ -14,10 +14,14 @@ import java.util.function.Consumer;
 record Placed(BatchIndex batch, WriteHead head, int first) {
   /** Visits the writes of a whole batch that have changes. */
   static void forEach(Batch batch, Consumer<Placed> visitor) {
-    var index = BatchIndex.of(batch);
+    forEach(BatchIndex.of(batch), visitor);
+  }
+
+  static void forEach(BatchIndex index, Consumer<Placed> visitor) {
+    long after = index.batch().after();
     for (WriteHead head : index.writes()) {
       if (head.count() > 0) {
-        visitor.accept(new Placed(index, head, (int) (head.firstPosition() - batch.after() - 1)));
+        visitor.accept(new Placed(index, head, (int) (head.firstPosition() - after - 1)));
       }
     }
   }

@@ -105,7 +105,7 @@ public final class UploadedRows implements RowSource {
       }
       allNamed = named;
     }
-    return allNamed::mayContain;
+    return allNamed.predicate();
   }
 
   public Rows read(int partition) {

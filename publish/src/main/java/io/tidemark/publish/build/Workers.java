@@ -72,7 +72,17 @@ public final class Workers implements AutoCloseable {
       long through,
       Function<List<Batch>, T> task,
       Consumer<T> results) {
-    Iterator<Batch> batches = log.range(after, through);
+    eachStretch(job, log.range(after, through), after, through, task, results);
+  }
+
+  /** The same for only some of those batches. */
+  <T> void eachStretch(
+      Job job,
+      Iterator<Batch> batches,
+      long after,
+      long through,
+      Function<List<Batch>, T> task,
+      Consumer<T> results) {
     long most =
         Math.clamp(
             TaskWindow.budgetBytes() / COPIES / (threads + 1),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -16,8 +17,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class OffsetSearchTest {
+  @TempDir private Path scratch;
   @AutoClose private final Workers workers = new Workers(2);
 
   /** Three sources, the last of them nearly idle, with direct writes and erasures between. */
@@ -26,7 +29,7 @@ class OffsetSearchTest {
     final List<Logged> changes = new ArrayList<>();
     final Map<String, Long> lastChanges = new HashMap<>();
     final AtomicInteger batchesRead = new AtomicInteger();
-    final OffsetIndex index = new OffsetIndex(this, workers, changes::size, 40);
+    final OffsetIndex index = new OffsetIndex(this, workers, changes::size, scratch, 40);
 
     Indexed fill(Random random, int writes) {
       batches.clear();

@@ -26,6 +26,7 @@ from typing import Any
 FIRST_PORT = int(os.environ.get("PORT_BASE", "21000"))
 PORTS = {name: FIRST_PORT + 2 * i for i, name in enumerate(["origin", "host"])}
 WRITE = 2000  # Changes in each of Flood's writes.
+PROGRESS = 50_000  # Writes between two lines of output.
 GO = "--force --one-wave --wait"
 
 
@@ -100,8 +101,8 @@ class Site:
         took = time.monotonic() - start
         print(f"flood: {took:.0f} s, to {status['head']:,} changes in {status['log_bytes']:,} bytes", flush=True)
 
-    def forget_the_version_before(self) -> None:
-        """An hour does that too."""
+    def restart(self) -> None:
+        """That drops the version before from memory, as an hour would."""
         self.stop("origin")
         self.start("origin")
 
@@ -127,8 +128,11 @@ def billion(site: Site, rows: int, changes: int) -> None:
     site.run(f"publish {table('first', 1_000_000)} --at 0 {GO}")
     site.run(f"publish {table('second', 2_000_000)} --at 0 {GO}")
     site.run("cut")
-    site.forget_the_version_before()
-    site.flood("rounds", rows, 0, rounds * rows // 100)
+    site.restart()
+    writes = rounds * rows // 100
+    for first in range(0, writes, PROGRESS):
+        site.flood("rounds", rows, first, min(writes, first + PROGRESS))
+    site.restart()
     site.start("host")
     check("second", 2_000_000)
     site.timed("a rollback", "rollback --one-wave --wait")
@@ -141,7 +145,7 @@ def billion(site: Site, rows: int, changes: int) -> None:
         shutil.rmtree(site.work / name)
     site.start("origin", "--await-restore")
     site.timed("a restore", f"restore --from {site.work / 'backup'}")
-    site.flood("rounds", rows, rounds * rows // 100, (rounds + 1) * rows // 100)
+    site.flood("rounds", rows, writes, writes + rows // 100)
     site.start("host")
     check("third", 3_000_000, rounds + 1)
 
@@ -156,7 +160,7 @@ def costs(site: Site, rows: int, changes: int, tables: Path) -> None:
     site.timed("a rewrite", f"publish {new} --at 0 {GO}", 2)
     if not changes:
         return
-    site.forget_the_version_before()
+    site.restart()
     site.flood("rig", rows, 0, 4)
     cut = json.loads(site.run("cut --json"))["position"]
     site.flood("rig", rows, 4, 4 + changes // WRITE)
@@ -195,7 +199,7 @@ def main() -> None:
         site = Site(Path(work), options.origin_cores)
         try:
             if options.story == "billion":
-                billion(site, options.rows or 100_000, options.changes or 1_100_000_000)
+                billion(site, options.rows or 100_000, options.changes or 1_010_000_000)
             else:
                 changes = 16_000_000 if options.changes is None else options.changes
                 costs(site, options.rows or 2_000_000, changes, options.tables or Path(work))

@@ -47,7 +47,7 @@ public class Flood {
 
   private static void send(String url, LongStream numbers, LongFunction<List<Change>> writes) {
     var builder = Writer.builder().origins(List.of(url)).timeout(Duration.ofMinutes(5));
-    try (Writer writer = builder.queueBytes(2 << 20).connect()) {
+    try (Writer writer = builder.queueBytes(1 << 20).connect()) {
       numbers.forEach(number -> writer.write(writes.apply(number)));
     }
   }

@@ -440,7 +440,8 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   public CompletableFuture<Void> replicate(Shipment shipment, List<ChunkId> manifests, long base) {
     shipments.add(shipment.name());
     if (shipment.isRollback() && base == Hold.NO_VERSION) {
-      holds.add(new Hold(shipment.name(), Hold.Kind.REPLICATION, log.head(), 0, null, manifests, 0, 0));
+      holds.add(
+          new Hold(shipment.name(), Hold.Kind.REPLICATION, log.head(), 0, null, manifests, 0, 0));
     }
     return completedFuture(null);
   }

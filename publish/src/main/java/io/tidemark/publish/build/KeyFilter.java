@@ -43,7 +43,8 @@ public final class KeyFilter {
     if (added > MOST_LISTED) {
       return this::mayContain;
     }
-    return new ListedKeys(this, Arrays.stream(halves, 0, (int) added).sorted().toArray(), _ -> true);
+    return new ListedKeys(
+        this, Arrays.stream(halves, 0, (int) added).sorted().toArray(), _ -> true);
   }
 
   public boolean mayContain(long keyHash) {

@@ -57,7 +57,8 @@ final class KeyIndex {
       IntBuffer halves = halvesIn(bytes);
       long first = whole.batch().after() - (through - size);
       for (int i = (int) Math.max(0, -first); i < whole.size() && first + i < size; i++) {
-        halves.put((int) first + i, whole.op(i) == Change.Op.SWEEP ? SWEEP : (int) whole.keyHash(i));
+        halves.put(
+            (int) first + i, whole.op(i) == Change.Op.SWEEP ? SWEEP : (int) whole.keyHash(i));
       }
     }
 

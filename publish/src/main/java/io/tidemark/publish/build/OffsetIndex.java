@@ -72,7 +72,9 @@ public final class OffsetIndex {
     return size;
   }
 
-  /** Takes in the newest of the recent stretches that it has not tried. For a chore to call often. */
+  /**
+   * Takes in the newest of the recent stretches that it has not tried. For a chore to call often.
+   */
   public void follow() {
     long last = end.getAsLong() / size * size;
     long first = Math.max(log.after() + size, last - (KeyIndex.STRETCHES - 1L) * size);

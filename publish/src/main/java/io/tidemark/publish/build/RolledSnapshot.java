@@ -65,8 +65,8 @@ record RolledSnapshot(long version, Transfer snapshot) {
    * Rolls a chain on to the end of a batch, and has a majority hold the result. The caller keeps
    * the log held.
    */
-  static RolledSnapshot make(
-      BuildSite site, long version, VersionChain from, long through, Job job) throws IOException {
+  static RolledSnapshot make(BuildSite site, long version, VersionChain from, long through, Job job)
+      throws IOException {
     try (var room = new DiskBudget(site, /* stores= */ true);
         var stored = new StoredChain(site, from, Chunks.Fetch.TABLE, job);
         var output = new ChunkOutput(site.chunks().write())) {

@@ -111,7 +111,7 @@ public final class Bulk implements Chunks, AutoCloseable {
     return write(true);
   }
 
-  /** Starts a manifest of which other nodes write some of the chunks, or all. Does not block. */
+  @Override
   public Writer writeShare() {
     return write(false);
   }

@@ -54,6 +54,11 @@ public interface Chunks {
   /** Starts a manifest of this node's own. Does not block. */
   Writer write();
 
+  /** The same for one of which other nodes write some of the chunks, or all. */
+  default Writer writeShare() {
+    return write();
+  }
+
   /**
    * Names the manifests that this owner needs kept, in place of those it named before. Once any
    * owner has spoken, what no owner names and no open download or writer uses is deleted.

@@ -11,10 +11,13 @@ import io.tidemark.net.FileTrees;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.server.tables.TableServerNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -189,6 +192,70 @@ class PlacedTableTest extends TableStory {
       run("rollback", "--table", "caps", "--wait");
       assertServes(host, 4, head, 0, "", "b", 4);
     }
+  }
+
+  /** Starts one command for each part, with the rows whose numbers leave it as their remainder. */
+  private List<CompletableFuture<Outcome>> publishParts(
+      String id, String value, int of, int... parts) throws IOException {
+    var commands = new ArrayList<CompletableFuture<Outcome>>();
+    for (int part : parts) {
+      Path file =
+          Files.write(
+              Files.createTempFile(dir, "rows", ".jsonl"),
+              IntStream.range(0, ROWS)
+                  .filter(row -> row % of == part - 1)
+                  .mapToObj(row ->
+                      "{\"key\": \"k%d\", \"tags\": {\"%s\": \"%s\", \"%s\": \"%s\"}}"
+                          .formatted(row, "v", value, "n", value.isEmpty() ? "\"" : "0"))
+                  .toList());
+      commands.add(
+          CompletableFuture.supplyAsync(
+              () ->
+                  origin.run(
+                      "publish",
+                      file,
+                      "--at",
+                      0,
+                      "--table",
+                      "caps",
+                      "--id",
+                      id,
+                      "--part",
+                      part + "/" + of,
+                      "--timeout",
+                      id.equals("short") ? "1s" : "1m"),
+              Thread::startVirtualThread));
+    }
+    return commands;
+  }
+
+  @Test
+  void severalCommandsUploadOneBuildAndNoPartGoesUnnoticed() throws Exception {
+    start("s1", "s2", "s3", "s4");
+    run("table", "create", "caps", "--placed");
+    long head = countEveryRow();
+    for (var missing : publishParts("short", "a", 3, 1, 3)) {
+      assertThat(missing.join().err()).contains("waiting for part", "2");
+    }
+
+    var twice = publishParts("night", "a", 2, 1, 1);
+    assertThat(((Outcome) CompletableFuture.anyOf(twice.get(0), twice.get(1)).join()).err())
+        .contains("another command is uploading part 1");
+    assertThat(publishParts("night", "a", 3, 2).getFirst().join().err())
+        .contains("another number of parts");
+    assertThat(publishParts("night", "", 2, 2).getFirst().join().code()).isEqualTo(1);
+    assertThat(twice.stream().map(each -> each.join().err()))
+        .anyMatch(err -> err.contains("the command of part 2 has failed"));
+
+    publishParts("whole", "a", 3, 1, 2, 3)
+        .forEach(each -> assertThat(done(each.join()).out()).contains(ROWS + " rows"));
+    try (Subscriber host = ready(holding("caps"))) {
+      assertServes(host, 1, head, 0, "", "a", 1);
+    }
+    publishParts("whole", "a", 2, 1, 2)
+        .forEach(each -> assertThat(done(each.join()).out()).contains("already published"));
+    publishParts("whole", "b", 2, 1, 2)
+        .forEach(each -> assertThat(each.join().err()).contains("which has other rows"));
   }
 
   @Test

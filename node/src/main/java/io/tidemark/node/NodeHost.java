@@ -22,6 +22,7 @@ public final class NodeHost implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeHost.class);
 
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final Path dir;
   private final FileDisk disk;
   private final NodeHttp http;
   private final Transport transport;
@@ -30,6 +31,7 @@ public final class NodeHost implements AutoCloseable {
   public NodeHost(Role role, NodeOptions options) throws IOException {
     try {
       lock(role, options.dir());
+      this.dir = options.dir();
       this.disk = new FileDisk(options.dir());
       this.http = new NodeHttp(role, options);
       opened.push(http);
@@ -90,6 +92,10 @@ public final class NodeHost implements AutoCloseable {
 
   public Node self() {
     return self;
+  }
+
+  public Path dir() {
+    return dir;
   }
 
   public FileDisk disk() {

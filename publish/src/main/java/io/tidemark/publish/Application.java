@@ -170,7 +170,7 @@ final class Application {
   long commit(Draft draft, Basis basis) throws IOException {
     Published version =
         draft.commit(
-            terms(basis), premises(draft.measures().position(), draft.findings().sawDeadline()));
+            terms(basis), premises(draft.measures().position(), draft.found().sawDeadline()));
     // Another publish may have taken the id meanwhile.
     Provenance.checkRetry(version, request, basis.files());
     return version.number();

@@ -1,7 +1,6 @@
 package io.tidemark.publish;
 
 import io.tidemark.api.publish.Guess;
-import io.tidemark.api.publish.Partitions;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.VersionHistory;
@@ -9,9 +8,10 @@ import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Measures;
-import io.tidemark.publish.build.UploadedRows;
+import io.tidemark.publish.build.NameSample;
+import io.tidemark.publish.build.SentRows;
 import io.tidemark.publish.build.Weight;
-import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 
 /** Checks that a build is like the version that it follows: in size, keys and tag names. */
@@ -102,21 +102,9 @@ record Likeness(Measures draft, long base) {
   }
 
   /** Holds one partition of the build and one live row at a time, however wide the rows are. */
-  void checkNames(UploadedRows rows, LiveRows live, Job job) {
-    var keys = new ArrayList<EncodedRow>();
+  void checkNames(SentRows rows, LiveRows live, Job job) {
     var names = new NameSample();
-    for (int partition = 0;
-        partition < Partitions.COUNT && keys.size() < SAMPLED_ROWS;
-        partition++) {
-      job.check();
-      rows.read(partition).all().stream()
-          .filter(row -> row.tagsLength() > 0)
-          .limit(SAMPLED_ROWS)
-          .forEach(row -> {
-            keys.add(EncodedRow.ofKey(row.key()));
-            names.add(row.tags());
-          });
-    }
+    List<EncodedRow> keys = rows.sample(SAMPLED_ROWS, names, job);
     var liveNames = new NameSample();
     int found = 0;
     for (EncodedRow key : keys) {

@@ -13,7 +13,7 @@ import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Tenures;
 import io.tidemark.origin.control.VersionHistory;
-import io.tidemark.publish.build.Plan.Kept;
+import io.tidemark.publish.build.Descent.Kept;
 import io.tidemark.publish.build.Seam;
 import java.util.ArrayList;
 import java.util.Comparator;

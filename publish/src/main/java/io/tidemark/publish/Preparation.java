@@ -25,7 +25,11 @@ public final class Preparation implements Closeable {
 
   /** Starts on a cut, in place of the one before. */
   public void start(Hold cut) throws IOException {
-    Baseline baseline = Baseline.start(site, cut.position(), /* withLines= */ true, new Job());
+    // Which server of a placed table builds a group is settled only when the publish starts.
+    Baseline baseline =
+        site.remote().isPlaced()
+            ? null
+            : Baseline.start(site, cut.position(), /* withLines= */ true, new Job());
     if (baseline != null) {
       baseline.want();
     }
@@ -43,7 +47,7 @@ public final class Preparation implements Closeable {
   }
 
   /** The caller closes it. Null unless it {@link #has} the cut. */
-  synchronized @Nullable Baseline share(@Nullable String cut) {
+  public synchronized @Nullable Baseline share(@Nullable String cut) {
     return prepared != null && has(cut) ? prepared.baseline().share() : null;
   }
 

@@ -1,13 +1,9 @@
 package io.tidemark.publish;
 
-import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
-import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Limits;
 import io.tidemark.core.Restriction;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
@@ -18,79 +14,78 @@ import io.tidemark.publish.audit.Rivals;
 import io.tidemark.publish.audit.SeamAudit;
 import io.tidemark.publish.audit.Verdict;
 import io.tidemark.publish.audit.WrongStampException;
-import io.tidemark.publish.build.Baseline;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.BuildTotals;
+import io.tidemark.publish.build.Crew;
+import io.tidemark.publish.build.Descent;
 import io.tidemark.publish.build.Draft;
+import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.ErasedRows;
-import io.tidemark.publish.build.Findings;
+import io.tidemark.publish.build.Found;
+import io.tidemark.publish.build.Intake;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.LogLease;
-import io.tidemark.publish.build.Plan;
-import io.tidemark.publish.build.Received;
+import io.tidemark.publish.build.Order;
 import io.tidemark.publish.build.Seam;
+import io.tidemark.publish.build.SentRows;
 import io.tidemark.publish.build.SiftedLog;
-import io.tidemark.publish.build.Spill;
 import io.tidemark.publish.build.Stamp;
-import io.tidemark.publish.build.UploadedRows;
-import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One publish, from its stamp through its upload and checks to its commit. */
-public final class Publication implements Closeable {
+public final class Publication implements AutoCloseable {
   /**
    * Another publish or a rollback may take the version's number, which the chunks' manifests name.
    */
   static final int ATTEMPTS = 3;
 
-  /** Kept free beyond what the snapshot will take, so that a publish never stops writes. */
-  private static final long SPARE_DISK_BYTES = 256 << 20;
+  /** These very rows have been published under this id, which only all parts together show. */
+  public static final class PublishedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final long version;
+
+    private PublishedException(long version) {
+      this.version = version;
+    }
+
+    public long version() {
+      return version;
+    }
+  }
 
   private final BuildSite site;
   private final PublishRequest request;
+  private final int uploaders;
   private final Job job;
   private final LogLease lease;
-  private final Received received;
+  private final Crew crew;
   private final Seam.Known known;
   private final Application application;
-  private final Groundwork groundwork;
-  private final AtomicLong uploadedBytes = new AtomicLong();
-  private final ReadWriteLock intake = new ReentrantReadWriteLock();
-  private boolean interrupted;
 
-  /** Refuses a stamp that cannot be used before any rows are sent. */
-  public Publication(BuildSite site, PublishRequest request, Job job) throws IOException {
-    this(site, request, job, () -> null, new Preparation(site));
-  }
-
-  /** {@code earlier} may hand over what {@link #interrupt} gave. It is not asked on a refusal. */
+  /**
+   * Refuses a stamp that cannot be used before any rows are sent.
+   *
+   * @param request lists each uploader's files in turn
+   */
   public Publication(
-      BuildSite site,
-      PublishRequest request,
-      Job job,
-      Supplier<@Nullable Received> earlier,
-      Preparation preparation)
+      BuildSite site, PublishRequest request, int uploaders, Job job, Intake.Head start)
       throws IOException {
     this.site = site;
     this.request = request;
+    this.uploaders = uploaders;
     this.job = job;
     lease = new LogLease(site, job);
+    long head;
     try {
       // In this order, whatever a source sends later lies after the position that was checked.
-      long head = job.await(site.versions().sync());
+      head = job.await(site.versions().sync());
       Provenance.checkLog(request.logId(), site);
       Provenance.checkPoint(request.point(), site);
       Provenance.checkCut(request, site);
@@ -102,31 +97,22 @@ public final class Publication implements Closeable {
       application = new Application(site, request, standing, job.sender());
       application.trial(head, null, job);
       application.checkBase(site.versions().history());
-      Received kept = earlier.get();
-      received = kept == null ? new Received(new Spill(site.scratch())) : kept;
-      received.spill().startAgain();
-      groundwork =
-          new Groundwork(
-              site,
-              received,
-              // Which keys a build of changed rows needs is known only once they have all come.
-              request.changedOnly() ? 0 : head,
-              own -> locate(head, own),
-              position -> baseline(position, preparation));
+      crew = new Crew(site, start, job);
     } catch (IOException | RuntimeException e) {
       lease.close();
       throw e;
     }
+    try {
+      crew.open(uploaders, request.changedOnly(), head, own -> locate(head, own).first());
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
   }
 
-  private @Nullable Baseline baseline(long position, Preparation preparation) throws IOException {
-    if (request.changedOnly()) {
-      return null;
-    }
-    Baseline prepared = preparation.share(request.cut());
-    return prepared != null
-        ? prepared
-        : Baseline.start(site, position, /* withLines= */ false, job);
+  /** Those who take the rows. */
+  public Crew crew() {
+    return crew;
   }
 
   private Seam locate(long head, Job own) {
@@ -134,89 +120,9 @@ public final class Publication implements Closeable {
     return Seam.locate(Stamp.of(request), site.log(), lease.after(), head, known, givenUp, own);
   }
 
-  /**
-   * The encoded {@link Fingerprints} of some partitions from this one on, or of none if none is
-   * ready in time. Safe on any thread.
-   */
-  public byte[] prints(int partition, Duration patience) {
-    return Fingerprints.encode(groundwork.prints(partition, patience));
-  }
-
-  /** Whether it has the rows of an earlier attempt. */
-  public boolean resumes() {
-    return received.spill().earlierRawBytes() > 0;
-  }
-
-  /** Takes one slice of an {@link UploadBlock}. Safe on any thread. */
-  public void add(byte[] slice) throws IOException {
-    long needed = 2 * uploadedBytes.addAndGet(slice.length) + SPARE_DISK_BYTES;
-    if (site.scratch().toFile().getUsableSpace() < needed) {
-      throw new IOException("this origin's disk has too little room for the build");
-    }
-    take(slice, received.spill()::append);
-    checkLimit(received.spill().rawBytes());
-  }
-
-  private static void checkLimit(long rowBytes) {
-    if (rowBytes > Limits.TABLE_BYTES) {
-      throw new RefusedException(
-          "table_too_large",
-          "a table's rows may take at most %d GB: split it into several tables"
-              .formatted(Limits.TABLE_BYTES / 1_000_000_000));
-    }
-  }
-
-  /** Takes the next list of {@link UploadNames}. Safe on any thread. */
-  public void addNames(byte[] list) throws IOException {
-    take(list, received::addNames);
-  }
-
-  /** How many ids of names are in use, which an earlier attempt may have sent. */
-  public int nameCount() {
-    return received.nameCount();
-  }
-
-  private interface Taker {
-    void take(byte[] bytes) throws IOException;
-  }
-
-  private void take(byte[] bytes, Taker taker) throws IOException {
-    intake.readLock().lock();
-    try {
-      if (interrupted) {
-        throw new IOException("this attempt has ended");
-      }
-      taker.take(bytes);
-    } finally {
-      intake.readLock().unlock();
-    }
-  }
-
-  /** Ends the work, and gives up the rows that have come, for a retry. The caller closes them. */
-  public Received interrupt() throws IOException {
-    groundwork.close();
-    intake.writeLock().lock();
-    try {
-      interrupted = true;
-    } finally {
-      intake.writeLock().unlock();
-    }
-    return received;
-  }
-
-  /** For the leading thread to call often while the rows arrive. */
-  public void flush() throws IOException {
-    received.spill().flush();
-  }
-
-  /**
-   * Checks the build, and unless this is a dry run, publishes it.
-   *
-   * @param sent the sum of the hashes of what was sent
-   * @param excess see {@link UploadBlock#excess}; null from a command of 0.4.1
-   */
-  public PublishResult finish(long sentRows, String sent, @Nullable String excess)
-      throws IOException {
+  /** Checks the build, and unless this is a dry run, publishes it. */
+  public PublishResult finish(SentRows.Sums sent) throws IOException {
+    long sentRows = sent.rows();
     Long expected = request.expectRows();
     if (expected != null && expected != sentRows) {
       throw new RefusedException(
@@ -224,15 +130,13 @@ public final class Publication implements Closeable {
           "the table has %d rows, not the %d expected: a part may be missing"
               .formatted(sentRows, expected));
     }
-    groundwork.finish(job);
-    var rows =
-        new UploadedRows(
-            groundwork.known(),
-            request.files(),
-            sentRows,
-            request.changedOnly(),
-            excess == null ? null : Digest.parse(excess));
-    String files = rows.ofRows(Digest.parse(sent), site.workers(), job).toString();
+    var rows = new SentRows(crew, request.files(), sent, request.changedOnly(), job);
+    String files = rows.digest().toString();
+    Published earlier = site.versions().history().withId(request.id()).orElse(null);
+    if (earlier != null && uploaders > 1 && !request.dryRun()) {
+      Provenance.checkRetry(earlier, request, files);
+      throw new PublishedException(earlier.number());
+    }
     long head = job.await(site.versions().sync());
     Seam seam = locate(head, job);
     var basis =
@@ -262,7 +166,7 @@ public final class Publication implements Closeable {
     Log log =
         request.changedOnly() ? SiftedLog.of(site, rows.mayKnow(), from, head, job) : site.log();
     // The audit is mostly one thread's work, so it runs beside the build.
-    var auditJob = new Job();
+    Job auditJob = job.branch();
     CompletableFuture<String> audit =
         CompletableFuture.supplyAsync(
             () ->
@@ -273,7 +177,7 @@ public final class Publication implements Closeable {
     try {
       for (int attempt = 1; ; attempt++) {
         try {
-          return build(rows, log, sentRows, seam, basis, audit);
+          return build(rows, log, seam, basis, audit);
         } catch (RefusedException e) {
           if (e.code().equals(Versions.TABLE_LOST)) {
             // If it was a kept build's edits, this names that build.
@@ -303,8 +207,7 @@ public final class Publication implements Closeable {
     return lacking ? (_, _, _, _) -> null : site.live();
   }
 
-  private String audit(
-      UploadedRows rows, Log log, Rivals rivals, boolean keeps, long head, Job own) {
+  private String audit(SentRows rows, Log log, Rivals rivals, boolean keeps, long head, Job own) {
     var erased = ErasedRows.at(head, site, own);
     Verdict verdict =
         new SeamAudit(log, anchor(), rows, erased.test(), site.workers(), own)
@@ -336,12 +239,7 @@ public final class Publication implements Closeable {
   }
 
   private PublishResult build(
-      UploadedRows rows,
-      Log log,
-      long sentRows,
-      Seam seam,
-      Basis basis,
-      CompletableFuture<String> audit)
+      SentRows rows, Log log, Seam seam, Basis basis, CompletableFuture<String> audit)
       throws IOException {
     job.await(site.versions().sync());
     VersionHistory history = site.versions().history();
@@ -349,35 +247,26 @@ public final class Publication implements Closeable {
     application.checkBase(history);
     var lineage = lineage(seam, history);
     var descent =
-        new Plan.Descent(
+        new Descent(
             lineage.kept(),
             request.ageMs() != null,
             request.expiredBy(),
             request.keepsLiveCounters());
-    Baseline baseline = groundwork.known().baseline();
-    Plan.Kin kin =
-        request.changedOnly() ? new Plan.Kin(base, null) : baseline == null ? null : baseline.kin();
-    var plan =
-        new Plan(
+    var order =
+        new Order(
             history.next(),
-            rows,
             site.erasures().state().any() ? seam.pastErasures(site.log(), lease.after()) : seam,
-            kin,
-            /* restores= */ false,
+            request.changedOnly() ? base : 0,
+            null,
             !request.dryRun(),
-            groundwork.log(),
             descent);
     // Kept builds have keys of their own.
-    BuildSite own = descent.kept().isEmpty() ? site.with(log) : site;
-    try (Draft draft = Draft.build(own, plan, history.bases(false), job)) {
-      BuildTotals arrived = rows.totals();
-      if (arrived.rows() != sentRows) {
-        throw new IOException(sentRows + " rows were sent, but " + arrived.rows() + " arrived");
-      } else if (!rows.addUpTo(Digest.parse(basis.files()))) {
-        throw new IOException("the rows that arrived are not those that were read");
-      }
+    try (Draft draft =
+        Draft.build(
+            crew, descent.kept().isEmpty() ? log : site.log(), order, history.bases(false), job)) {
+      rows.checkArrived(job);
       // The upload does not show the rows that were sent as prints, or left as they are.
-      checkLimit(draft.measures().totals().bytes());
+      Intake.checkLimit(draft.measures().totals().bytes());
       Restriction limit =
           Restriction.find(site.catalog().policy().restrictions(), Restriction.Kind.SIZE);
       // A table that another cluster has served is taken as it is.
@@ -386,16 +275,16 @@ public final class Publication implements Closeable {
           && draft.measures().growsPast(limit.maxBytes())) {
         throw new RefusedException(limit.kind().code(), limit.refusal());
       }
-      byte[] overfull = draft.findings().newlyOverfull();
+      EncodedRow overfull = draft.found().newlyOverfull();
       if (overfull != null && !request.forces(Guess.SIZE)) {
-        throw rows.tooLarge(overfull);
+        rows.refuseAsTooLarge(overfull, job);
       }
-      String misfit = draft.findings().misfit();
+      String misfit = draft.found().misfit();
       if (misfit != null) {
         throw new RefusedException("change_does_not_fit", misfit);
       }
       if (!request.forces(Guess.WINDOW)) {
-        checkWindows(draft.findings());
+        checkWindows(draft.found());
       }
       var likeness = new Likeness(draft.measures(), base);
       if (base != 0 && !request.forces(Guess.TABLE)) {
@@ -405,11 +294,11 @@ public final class Publication implements Closeable {
       job.report("auditing the seam", 0);
       String verdict = job.awaitWork(audit);
       if (!request.changedOnly() && request.checksParts()) {
-        likeness.checkParts(basis.parts(), history, draft.findings().lapsed());
+        likeness.checkParts(basis.parts(), history, draft.found().lapsed());
       }
       lineage.check(basis);
       if (base != 0 && !request.forces(Guess.SIZE)) {
-        likeness.checkSize(draft.findings().lapsed());
+        likeness.checkSize(draft.found().lapsed());
       }
 
       if (request.dryRun()) {
@@ -421,12 +310,12 @@ public final class Publication implements Closeable {
           request.dryRun()
               ? null
               : application.commit(draft, basis.keeping(oldestKept, oldestKept == 0 ? 0 : base));
-      return draft.measures().result(version, base, verdict, uploadedBytes.get(), notice);
+      return draft.measures().result(version, base, verdict, rows.uploadedBytes(), notice);
     }
   }
 
-  private static void checkWindows(Findings findings) {
-    Findings.Ambiguous row = findings.ambiguous();
+  private static void checkWindows(Found findings) {
+    Found.Ambiguous row = findings.ambiguous();
     if (row == null) {
       return;
     }
@@ -461,12 +350,8 @@ public final class Publication implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     lease.close();
-    if (!interrupted) {
-      try (received) {
-        groundwork.close();
-      }
-    }
+    crew.close();
   }
 }

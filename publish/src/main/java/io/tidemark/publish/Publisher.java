@@ -13,12 +13,14 @@ import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.Crew;
 import io.tidemark.publish.build.ErasureLedger;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.OffsetIndex;
+import io.tidemark.publish.build.RemoteBuilders;
 import io.tidemark.publish.build.Rollback;
 import io.tidemark.publish.build.RollbackReadiness;
 import io.tidemark.publish.build.RoomClaims;
@@ -58,7 +60,8 @@ public final class Publisher implements Rebuilder, AutoCloseable {
       ErasureLedger erasures,
       Supplier<Map<String, Long>> lastChanges,
       Path scratch,
-      RoomClaims room)
+      RoomClaims room,
+      RemoteBuilders remote)
       throws IOException {
     var workers = Workers.forThisMachine();
     this(
@@ -72,7 +75,8 @@ public final class Publisher implements Rebuilder, AutoCloseable {
             lastChanges,
             scratch,
             workers,
-            room));
+            room,
+            remote));
   }
 
   Publisher(BuildSite site) throws IOException {
@@ -134,7 +138,9 @@ public final class Publisher implements Rebuilder, AutoCloseable {
             "version_gone",
             "version " + terms.rollbackOf() + " is no longer kept: publish its table again");
       }
-      return new Rollback(site, number, terms, chain, job).commit();
+      try (var crew = new Crew(site, job)) {
+        return new Rollback(crew, number, terms, chain, job).commit();
+      }
     }
   }
 

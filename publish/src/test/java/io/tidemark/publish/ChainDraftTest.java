@@ -141,7 +141,7 @@ class ChainDraftTest {
     try (var preparation = new Preparation(origin.site)) {
       preparation.start(cut);
       try (var publication =
-          new Publication(origin.site, request, new Job(), () -> null, preparation)) {
+          new TestPublication(origin.site, request, new Job(), () -> null, preparation)) {
         var block = new UploadBlock(TestOrigin.prints(publication), UploadNames.none());
         for (String other :
             List.of(line.replace("long", "lung"), line + " ", "{\"key\":\"u1", line)) {

@@ -90,7 +90,7 @@ abstract class ExpiringStory {
 
   void publish(Map<String, Tags> rows, Set<String> deleted, PublishRequest request)
       throws IOException {
-    try (var publication = new Publication(origin.site, request, new Job())) {
+    try (var publication = new TestPublication(origin.site, request, new Job())) {
       var block = new UploadBlock(TestOrigin.prints(publication), TestOrigin.names(publication));
       long line = 0;
       for (var row : rows.entrySet()) {

@@ -68,8 +68,8 @@ class KnownRowsTest {
     return origin.publish(build, TestOrigin.request(Stamp.at(at), true, false));
   }
 
-  private Publication open(Received earlier) throws IOException {
-    return new Publication(
+  private TestPublication open(Received earlier) throws IOException {
+    return new TestPublication(
         origin.site,
         TestOrigin.request(Stamp.at(0), true, false),
         new Job(),
@@ -78,7 +78,7 @@ class KnownRowsTest {
   }
 
   /** Sends these keys' rows as lines 1 and on, and returns their digest. */
-  private static String send(Publication to, Fingerprints known, Model table, List<String> keys)
+  private static String send(TestPublication to, Fingerprints known, Model table, List<String> keys)
       throws IOException {
     var block = new UploadBlock(known, TestOrigin.names(to));
     for (int i = 0; i < keys.size(); i++) {
@@ -159,7 +159,7 @@ class KnownRowsTest {
 
   @Test
   void aKnownRowThatIsGivenTwiceIsADuplicate() throws IOException {
-    try (Publication publication = open(null)) {
+    try (TestPublication publication = open(null)) {
       Fingerprints known = TestOrigin.prints(publication);
       String digest = send(publication, known, first, List.of("u1", "u2", "u1"));
       assertThatThrownBy(() -> publication.finish(3, digest, null))
@@ -170,7 +170,7 @@ class KnownRowsTest {
 
   @Test
   void rowsThatAreNotThoseWhichTheCommandReadAreNeverPublished() throws IOException {
-    try (Publication publication = open(null)) {
+    try (TestPublication publication = open(null)) {
       send(publication, TestOrigin.prints(publication), first, List.of("u1"));
       assertThatThrownBy(() -> publication.finish(1, Digest.ZERO.toString(), null))
           .hasMessageContaining("not those that were read");
@@ -181,11 +181,11 @@ class KnownRowsTest {
   @Test
   void aPrintOfARowThatTheOriginLacksFailsTheAttempt() throws IOException {
     Fingerprints outdated;
-    try (Publication publication = open(null)) {
+    try (TestPublication publication = open(null)) {
       outdated = TestOrigin.prints(publication);
     }
     publish(table(), 0);
-    try (Publication publication = open(null)) {
+    try (TestPublication publication = open(null)) {
       TestOrigin.prints(publication);
       String digest = send(publication, outdated, first, List.of("u1"));
       assertThatThrownBy(() -> publication.finish(1, digest, null))
@@ -205,7 +205,7 @@ class KnownRowsTest {
     List<String> keys = List.copyOf(build.rows().keySet());
     Received received = null;
     for (int through : List.of(ROWS / 2, ROWS * 9 / 10)) {
-      try (Publication cutShort = open(received)) {
+      try (TestPublication cutShort = open(received)) {
         send(cutShort, TestOrigin.prints(cutShort), build, keys.subList(0, through));
         received = cutShort.interrupt();
         assertThatThrownBy(() -> send(cutShort, new Fingerprints(), build, keys))
@@ -215,7 +215,7 @@ class KnownRowsTest {
     build.rows().remove(keys.get(0));
     build.row(keys.get(1)).put("v", "mended");
 
-    try (Publication retry = open(received)) {
+    try (TestPublication retry = open(received)) {
       String digest = send(retry, TestOrigin.prints(retry), build, keys.subList(1, ROWS));
       assertThat(retry.finish(ROWS - 1, digest, null).uploadedBytes()).isLessThan(wholeBytes / 4);
     }

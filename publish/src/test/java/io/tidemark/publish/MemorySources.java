@@ -13,13 +13,13 @@ import java.util.function.LongSupplier;
 /** The sources of a {@link MemoryLog}. */
 record MemorySources(
     Map<String, Long> standing,
-    BooleanSupplier hasDeadlines,
-    LongSupplier nowMillis,
+    BooleanSupplier expiring,
+    LongSupplier clockMillis,
     List<Cursors.Source> started)
     implements SourceLedger {
   @Override
   public Cursors cursors() {
-    return Cursors.none(0).withSources(started).withDeadlines(hasDeadlines.getAsBoolean());
+    return Cursors.none(0).withSources(started).withDeadlines(expiring.getAsBoolean());
   }
 
   @Override
@@ -34,7 +34,7 @@ record MemorySources(
 
   @Override
   public long builtMillis(long version) {
-    return nowMillis.getAsLong();
+    return clockMillis.getAsLong();
   }
 
   @Override

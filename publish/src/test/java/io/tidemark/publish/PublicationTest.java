@@ -132,7 +132,7 @@ class PublicationTest {
       throws IOException {
     var stamp = new Stamp(0, Map.of("tags-0", 12L));
     try (var publication =
-        new Publication(origin.site, TestOrigin.request(stamp, false, false), new Job())) {
+        new TestPublication(origin.site, TestOrigin.request(stamp, false, false), new Job())) {
       origin.write(
           List.of(new Write(List.of(Change.increment("u", "n", 1)), "tags-0", List.of(0L))));
       origin.log.sources.put("tags-0", 0L);
@@ -277,7 +277,7 @@ class PublicationTest {
             false,
             false,
             false);
-    try (var publication = new Publication(origin.site, request, new Job())) {
+    try (var publication = new TestPublication(origin.site, request, new Job())) {
       var block = new UploadBlock();
       byte[] row = Model.encode("u\n1", Map.of());
       for (int line : List.of(9, 3)) {
@@ -305,7 +305,8 @@ class PublicationTest {
       byte[] damaged = whole.clone();
       damaged[random.nextInt(whole.length)] ^= (byte) random.nextInt(1, 256);
       try (var publication =
-          new Publication(origin.site, TestOrigin.request(Stamp.at(0), true, true), new Job())) {
+          new TestPublication(
+              origin.site, TestOrigin.request(Stamp.at(0), true, true), new Job())) {
         publication.add(damaged);
         // Only the hint of a segment's size is free to be wrong.
         assertThat(
@@ -326,7 +327,7 @@ class PublicationTest {
     var job = new Job();
     origin.meanwhile = job::cancel;
     try (var publication =
-        new Publication(origin.site, TestOrigin.request(Stamp.at(0), true, false), job)) {
+        new TestPublication(origin.site, TestOrigin.request(Stamp.at(0), true, false), job)) {
       assertThatThrownBy(() -> publication.finish(0, Digest.ZERO.toString(), null))
           .isInstanceOf(CancellationException.class);
     }

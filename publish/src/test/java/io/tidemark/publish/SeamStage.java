@@ -14,6 +14,7 @@ import io.tidemark.publish.SeamStory.Event;
 import io.tidemark.publish.SeamStory.Hourly;
 import io.tidemark.publish.SeamStory.Op;
 import io.tidemark.publish.SeamStory.Tag;
+import io.tidemark.publish.build.Crew;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Rollback;
 import io.tidemark.publish.build.Stamp;
@@ -117,8 +118,9 @@ final class SeamStage extends ExpiringStory implements AutoCloseable {
     if (hourly.undone()) {
       var terms = new Terms("", version - 1L, false, false, null);
       var chain = origin.history().get(version - 1L).orElseThrow().chain();
-      new Rollback(origin.site, ++version, terms, Objects.requireNonNull(chain), new Job())
-          .commit();
+      try (var crew = new Crew(origin.site, new Job())) {
+        new Rollback(crew, ++version, terms, Objects.requireNonNull(chain), new Job()).commit();
+      }
     }
   }
 

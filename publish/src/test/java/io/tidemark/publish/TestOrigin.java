@@ -68,6 +68,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   final List<Hold> holds = new CopyOnWriteArrayList<>();
   final List<Cursors.Source> started = new ArrayList<>();
   final BuildSite site;
+  final TestServers servers;
 
   /** Runs after each scan begins, so that changes arrive in the middle of a publish. */
   Runnable meanwhile = () -> {};
@@ -111,6 +112,8 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
           }
           return state;
         };
+    servers = new TestServers(this, scratch.resolveSibling(scratch.getFileName() + "-servers"));
+    servers.divideAmong(Integer.getInteger("tidemark.testServers", 0));
     site =
         new BuildSite(
             this,
@@ -122,7 +125,8 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
             log::lastChanges,
             scratch,
             new Workers(2),
-            new RoomClaims(System::nanoTime));
+            new RoomClaims(System::nanoTime),
+            servers);
   }
 
   void write(List<Write> writes) {
@@ -247,7 +251,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
 
   private PublishResult publish(Model build, List<String> deleted, PublishRequest request)
       throws IOException {
-    try (var publication = new Publication(site, request, new Job())) {
+    try (var publication = new TestPublication(site, request, new Job())) {
       var block = new UploadBlock(prints(publication), names(publication));
       long line = 0;
       for (var row : build.rows().entrySet()) {
@@ -264,7 +268,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
     }
   }
 
-  static UploadNames names(Publication publication) {
+  static UploadNames names(TestPublication publication) {
     return new UploadNames(
         publication.nameCount(),
         list -> {
@@ -277,7 +281,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   }
 
   /** Waits for all of them, so that every row which can be left out is. */
-  static Fingerprints prints(Publication publication) {
+  static Fingerprints prints(TestPublication publication) {
     var prints = new Fingerprints();
     for (int next = 0; next < Partitions.COUNT; ) {
       next = prints.add(next, publication.prints(next, Duration.ofSeconds(1)));
@@ -534,5 +538,6 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   public void close() {
     tables.forEach(Table::close);
     site.workers().close();
+    servers.close();
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.stream;
 
 import io.tidemark.bulk.Bulk;
+import io.tidemark.core.Batch;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
@@ -10,12 +11,14 @@ import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
 import io.tidemark.stream.history.HistoryServer;
+import io.tidemark.stream.log.BlockingReader;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Stretches;
 import io.tidemark.stream.tree.FormerLogReader;
 import io.tidemark.stream.tree.Uplink;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -170,6 +173,15 @@ public final class Follower extends LocalFeed {
     return onLoop(
         env,
         () -> uplink.announceLeaving().thenRun(standIn::close).thenCompose(_ -> uplink.close()));
+  }
+
+  /** As {@link OriginFeed#batches}, up to its head. What the disk lacks comes from upstream. */
+  public Iterator<Batch> batches(long after, long through) {
+    return new BlockingReader(
+        uplink.log(),
+        position -> onLoop(env, () -> history().read(position, through)),
+        after,
+        through);
   }
 
   @Override

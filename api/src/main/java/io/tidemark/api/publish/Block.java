@@ -3,6 +3,7 @@ package io.tidemark.api.publish;
 import io.tidemark.core.Compression;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Shards;
 import io.tidemark.core.ThriftyCompression;
@@ -54,12 +55,17 @@ public final class Block {
 
   /** Packs what has been appended into slices that each stand alone, and starts again empty. */
   public List<byte[]> pack() {
+    return pack(Groups.ALL);
+  }
+
+  /** The same for the partitions of some groups. */
+  List<byte[]> pack(Groups groups) {
     var slices = new ArrayList<byte[]>();
     var out = new Encoder(SLICE_BYTES).u8(FORMAT);
     var segment = new Encoder();
     for (int partition = 0; partition < records.length; partition++) {
       Encoder raw = records[partition];
-      if (raw.length() > 0) {
+      if (raw.length() > 0 && Partitions.isIn(groups, partition)) {
         pack(raw, compression, segment.length(0));
         if (out.length() > 1 && out.length() + segment.length() > SLICE_BYTES) {
           slices.add(out.toBytes());

@@ -1,6 +1,9 @@
 package io.tidemark.api.publish;
 
+import io.tidemark.core.Groups;
 import io.tidemark.core.Shards;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Runs of neighbouring shards: the unit in which a table is spilled and held in memory. */
 public final class Partitions {
@@ -17,5 +20,14 @@ public final class Partitions {
 
   public static int of(byte[] key) {
     return Shards.of(key) / SHARDS;
+  }
+
+  /** Those of these groups, in order. */
+  public static List<Integer> in(Groups groups) {
+    return IntStream.range(0, COUNT).filter(partition -> isIn(groups, partition)).boxed().toList();
+  }
+
+  public static boolean isIn(Groups groups, int partition) {
+    return groups.hasShard(partition * SHARDS);
   }
 }

@@ -3,11 +3,14 @@ package io.tidemark.api.publish;
 import io.tidemark.core.Deadlines;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Point;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,9 @@ public record PublishRequest(
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
+
+  /** The most commands that may upload one build. */
+  public static final int MAX_PARTS = 256;
 
   /** No tag has this name. Among {@link #timestampTags} it stands for all. */
   public static final String ANY_TAG = "";
@@ -182,6 +188,15 @@ public record PublishRequest(
   }
 
   private PublishRequest with(Set<Guess> force, @Nullable Long version) {
+    return with(force, version, files, readAt, timestampTags);
+  }
+
+  private PublishRequest with(
+      Set<Guess> force,
+      @Nullable Long version,
+      List<String> files,
+      @Nullable Long readAt,
+      @Nullable Set<String> timestampTags) {
     return new PublishRequest(
         id,
         at,
@@ -204,6 +219,38 @@ public record PublishRequest(
         readAt,
         timestampTags,
         liveCounters);
+  }
+
+  /** Whether two parts' requests differ only in what their own files give. */
+  public boolean isOfOneBuildWith(PublishRequest other) {
+    return with(force, followed, List.of(), null, null)
+        .equals(other.with(other.force, other.followed, List.of(), null, null));
+  }
+
+  /** That of a whole build, from those of its parts in their order. */
+  public static PublishRequest ofParts(List<PublishRequest> parts) {
+    PublishRequest first = parts.getFirst();
+    if (parts.size() == 1) {
+      return first;
+    }
+    var files = new ArrayList<String>();
+    for (int i = 0; i < parts.size(); i++) {
+      for (String file : parts.get(i).files) {
+        files.add("part %d's %s".formatted(i + 1, file));
+      }
+    }
+    return first.with(
+        first.force,
+        first.followed,
+        files,
+        parts.stream()
+            .flatMap(part -> Stream.ofNullable(part.readAt))
+            .min(Long::compare)
+            .orElse(null),
+        parts.stream()
+            .flatMap(part -> Stream.ofNullable(part.timestampTags))
+            .flatMap(Set::stream)
+            .collect(Collectors.toSet()));
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.Groups;
 import io.tidemark.core.RowPacker;
 import io.tidemark.core.Shards;
 import java.util.Arrays;
@@ -114,9 +115,14 @@ public final class UploadBlock {
    * names are sent first.
    */
   public List<byte[]> pack() {
+    return pack(Groups.ALL);
+  }
+
+  /** The same for some groups. The others' must be packed too, before more is added. */
+  public List<byte[]> pack(Groups groups) {
     names.send();
     bytes = 0;
-    return block.pack();
+    return block.pack(groups);
   }
 
   /** The sum of the hashes of all rows ever added. */

@@ -16,6 +16,7 @@ import io.tidemark.formats.table.TimestampColumns;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.upload.LostParts;
+import io.tidemark.transfer.upload.Part;
 import io.tidemark.transfer.upload.StampFile;
 import io.tidemark.transfer.upload.Upload;
 import java.io.IOException;
@@ -48,6 +49,7 @@ import tools.jackson.databind.JsonNode;
       "  tidemark publish first.jsonl --at 0 --wait",
       "  cp input/_stamp.json build/ && tidemark publish build/ --id nightly-2027-01-05",
       "  tidemark publish changed.jsonl --changed-only --stamp input/",
+      "  tidemark publish third/ --part 3/8 --id nightly-2027-01-05 --stamp input/",
       "  tidemark publish build/ --at-offsets offsets.json --tags-column tags --dry-run"
     })
 public final class PublishCommand extends Action {
@@ -123,6 +125,13 @@ public final class PublishCommand extends Action {
       paramLabel = "ID",
       description = "Publishing the same rows again with the same id publishes once.")
   String id = UUID.randomUUID().toString();
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description =
+          "Be the Ith of N commands that upload one build at the same time, each with its own files and all with the same --id, stamp and options.")
+  @Nullable String partText;
 
   @Option(
       names = "--writer",
@@ -201,6 +210,7 @@ public final class PublishCommand extends Action {
   @Override
   public Integer call() throws Exception {
     checkUsage();
+    Part part = part();
     StampFile stamp = stamp();
     try (Origins origins = cluster.connect()) {
       List<TableFile> files = TableFile.find(paths, format);
@@ -220,12 +230,12 @@ public final class PublishCommand extends Action {
           (stamp.readAt() != null || !timestamps.isEmpty())
               && Replies.hasRelease5(Replies.tree(origins.call(Call.get("/v1/sources"))));
       PublishRequest request = request(stamp, files, tells ? timestamps : null);
-      if (request.checksParts()) {
+      if (request.checksParts() && part.isWhole()) {
         LostParts.check(paths, files.stream().map(TableFile::path).toList());
       }
       String advice = "Run it again with --id " + id + ", which publishes it at most once";
       var upload = new Upload(origins, timeout, advice, this::progress).by(writer);
-      JsonNode outcome = upload.publish(request, files, options);
+      JsonNode outcome = upload.publish(request, part, files, options);
       long version;
       Object forPrograms;
       String forPeople;
@@ -244,6 +254,17 @@ public final class PublishCommand extends Action {
         RolloutWait.await(origins, version, id, upload.left(), this::progress);
       }
       return result(forPrograms, forPeople);
+    }
+  }
+
+  private Part part() {
+    if (partText != null && !isGiven("--id")) {
+      throw usage("--part needs an --id, the same for all parts");
+    }
+    try {
+      return partText == null ? Part.WHOLE : Part.parse(partText);
+    } catch (IllegalArgumentException e) {
+      throw usage("--part: " + e.getMessage());
     }
   }
 

@@ -95,6 +95,11 @@ public final class Origins implements AutoCloseable {
     return parse(named, credentials != null);
   }
 
+  /** A client of the same table for these table servers, which an origin has named. */
+  public Origins tableServers(List<String> named) {
+    return new Origins(named, credentials, Set.of(Grant.TABLE_SERVER)).table(table);
+  }
+
   /** Aims every call at this table. It is said before the first. */
   public Origins table(TableName name) {
     table = name;

@@ -72,7 +72,7 @@ public record Control(
           this;
       case Command.Ticketed c -> apply(c.command(), context);
       case Command.Enrol c -> with(roster.apply(c));
-      case Command.Place c -> with(roster.with(roster.placement().apply(c, retainedManifests())));
+      case Command.Place c -> with(roster.with(roster.placement().apply(c, finishedManifests())));
       case Command.SetPermits c -> with(roster.apply(c));
       case Command.TakeHold c -> with(holds.take(c, history(), logAfter, context));
       case Command.Release c -> with(holds.without(hold -> hold.name().equals(c.name())));
@@ -181,6 +181,17 @@ public record Control(
     return FieldWriter.toBytes(with(Roster.EMPTY.with(roster.placement()))::write);
   }
 
+  /** A state with only what a build reads. */
+  public static Control ofVersions(VersionHistory history, List<Hold> holds, Erasures erasures) {
+    return new Control(
+        Roster.EMPTY,
+        new Releases(history, null),
+        new Holds(holds),
+        0,
+        AdoptionState.CLOSED,
+        erasures);
+  }
+
   /** Reads what {@link #forTableServers} gave. */
   public static Control fromOrigin(byte[] bytes) {
     return read(FieldReader.of(bytes));
@@ -231,8 +242,17 @@ public record Control(
 
   /** All manifests that every origin fetches and keeps. */
   public Set<ChunkId> retainedManifests() {
-    Set<ChunkId> manifests = committedManifests();
+    Set<ChunkId> manifests = finishedManifests();
     holds.all().forEach(hold -> manifests.addAll(hold.manifests()));
+    return manifests;
+  }
+
+  /** The same without instalments, which of a placed table only the fleet fetches. */
+  public Set<ChunkId> finishedManifests() {
+    Set<ChunkId> manifests = committedManifests();
+    holds.all().stream()
+        .filter(hold -> !Shipment.listsInstalments(hold))
+        .forEach(hold -> manifests.addAll(hold.manifests()));
     history().all().stream()
         .flatMap(version -> Stream.ofNullable(version.terms().edits()))
         .forEach(edits -> manifests.add(edits.manifest()));

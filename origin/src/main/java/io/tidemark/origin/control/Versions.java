@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Digest;
@@ -21,17 +20,12 @@ import org.jspecify.annotations.Nullable;
  * fail with a {@link RefusedException} if the state does not allow the request, and with another
  * exception, in a bounded time, if no majority answers. Their effects show in the getters.
  */
-public interface Versions {
+public interface Versions extends VersionView {
   /** The code of the refusal to wait for what no origin has whole. */
   String TABLE_LOST = "table_lost";
 
   /** Waits until this origin has applied all that was saved before the call; gives the head. */
   CompletableFuture<Long> sync();
-
-  /** Null until the cluster has formed. */
-  @Nullable Catalog catalog();
-
-  VersionHistory history();
 
   /**
    * Takes a hold, or renews the one of that name, which keeps its position.
@@ -46,12 +40,7 @@ public interface Versions {
   /** Ends a hold, if there is one of that name. */
   CompletableFuture<Void> release(String name);
 
-  List<Hold> holds();
-
   Tenures tenures();
-
-  /** Whether no origin has this manifest whole, so that a read of it would never end. */
-  boolean isLost(ChunkId manifest);
 
   /** See {@link AdoptionState#openedMillis}. */
   long adoptedMillis();
@@ -60,13 +49,6 @@ public interface Versions {
 
   /** The least time for which the log is kept. */
   Duration logRetention();
-
-  /** Whether any link of the version's chain {@link #isLost}. */
-  default boolean hasLostChain(long version) {
-    return history().get(version).stream()
-        .flatMap(known -> known.manifests().stream())
-        .anyMatch(this::isLost);
-  }
 
   /**
    * Whether a new version may be stored as this one's chain and a delta. That takes a chain that is
@@ -81,9 +63,6 @@ public interface Versions {
 
   /** Whether a {@link #scan} of it need not wait for a load. A retired version may be kept too. */
   boolean isInMemory(long version);
-
-  /** What a majority of the origins has free on disk above its reserve. */
-  long spareBytes();
 
   /**
    * The exact state of a version at or past a position, once it is loaded here and a majority of

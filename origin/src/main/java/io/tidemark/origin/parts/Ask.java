@@ -1,7 +1,6 @@
 package io.tidemark.origin.parts;
 
 import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
@@ -47,13 +46,6 @@ public sealed interface Ask {
       implements OfPin {
     public static final long NO_READS = -1;
   }
-
-  /**
-   * The pinned rows of some shards of one part, for a build. Each shard is given whole only once.
-   *
-   * @param keys in the order of their shards; none for all rows
-   */
-  record Hold(long pin, int firstShard, int endShard, List<byte[]> keys) implements OfPin {}
 
   /** As {@link Find}, in the pinned state. */
   record Read(long pin, int part, List<WantedRow> rows) implements OfPin {}
@@ -114,14 +106,7 @@ public sealed interface Ask {
                       .uint(3, m.position)
                       .uint(4, m.seconds)
                       .value(5, m.staged, ChunkId::encode));
-      case Hold m ->
-          out.message(
-              12,
-              to ->
-                  to.uint(1, m.pin)
-                      .uint(2, m.firstShard)
-                      .uint(3, m.endShard)
-                      .values(4, m.keys, (key, bytes) -> bytes.bytes(key)));
+
       case Read m ->
           out.message(
               7, to -> to.uint(1, m.pin).uint(2, m.part).messages(3, m.rows, WantedRow::write));
@@ -147,12 +132,7 @@ public sealed interface Ask {
       case 9 -> new Write(in.uint(1), in.uints(2));
       case 10 -> new Seal(in.uint(1), in.bytes(2));
       case 11 -> new End(in.uint(1));
-      case 12 ->
-          new Hold(
-              in.uint(1),
-              in.upTo(2, Shards.COUNT - 1),
-              in.upTo(3, Shards.COUNT),
-              in.values(4, Decoder::bytes));
+
       default -> null;
     };
   }

@@ -14,8 +14,8 @@ import io.tidemark.store.NotReadyException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +32,8 @@ final class OriginLink implements Link.Receiver {
   private final Bulk bulk;
   private final Link link;
 
-  /** On the stream's loop. */
-  private final Map<Long, Pin> pins = new TreeMap<>();
+  /** They change on the stream's loop. */
+  private final Map<Long, Pin> pins = new ConcurrentSkipListMap<>();
 
   private long heardNanos;
   private boolean closed;
@@ -50,6 +50,11 @@ final class OriginLink implements Link.Receiver {
   /** An origin asks for a report every second at least. */
   boolean isDead() {
     return closed || loops.control().clock().nanos() - heardNanos > Sighting.SILENCE.toNanos();
+  }
+
+  /** Safe on any thread. */
+  Optional<Pin> pin(long id) {
+    return Optional.ofNullable(pins.get(id));
   }
 
   @Override
@@ -107,7 +112,7 @@ final class OriginLink implements Link.Receiver {
       case Ask.Reach m -> pin.reach(m).whenComplete((_, _) -> part(m.part(), epoch));
       case Ask.Read m -> CompletableFuture.completedFuture(pin.read(m));
       case Ask.DigestShards m -> CompletableFuture.completedFuture(pin.digestShards(m.part()));
-      case Ask.Hold m -> pin.hold(m);
+
       case Ask.Write m -> pin.write(m.parts());
       case Ask.Seal m -> pin.seal(m.manifest());
       case Ask.End _ -> {

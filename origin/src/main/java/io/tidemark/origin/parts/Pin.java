@@ -3,7 +3,6 @@ package io.tidemark.origin.parts;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Digest;
-import io.tidemark.core.HeldChunk;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,7 @@ final class Pin {
   private final Env env;
   private final Map<Integer, HeldPart> paused = new TreeMap<>();
   private final Map<Integer, Loop.Timer> leases = new TreeMap<>();
-  private final Map<Integer, State> states = new TreeMap<>();
+  private final Map<Integer, State> states = new ConcurrentSkipListMap<>();
   private final Chunks.Writer writer;
   private long version;
   private boolean closed;
@@ -130,15 +130,9 @@ final class Pin {
         scan.rowBytes());
   }
 
-  CompletableFuture<Reply> hold(Ask.Hold ask) {
-    Scan scan = state(Placement.partOfShard(ask.firstShard())).exact().scan();
-    return env.compute(() -> {
-      HeldChunk rows =
-          ask.keys().isEmpty()
-              ? scan.hold(ask.firstShard(), ask.endShard())
-              : new HeldChunk(ask.firstShard(), ask.endShard(), scan.find(ask.keys()));
-      return new Reply.Held(rows.pack());
-    });
+  /** For a build. Safe on any thread. */
+  Scan scan(int part) {
+    return state(part).exact().scan();
   }
 
   /** One part after another, so that a server spends one core on it, as an origin does. */

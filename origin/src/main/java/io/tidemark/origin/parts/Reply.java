@@ -40,9 +40,6 @@ public sealed interface Reply {
   /** Those of the part's own shards, and its totals. */
   record ShardsDigested(List<Digest> shards, long rows, long rowBytes) implements Reply {}
 
-  /** Rows, as a snapshot's chunk has them. */
-  record Held(byte[] chunk) implements Reply {}
-
   /** For each part, a manifest that has its chunks and totals alone. */
   record Written(List<Manifest> parts) implements Reply {}
 
@@ -86,7 +83,7 @@ public sealed interface Reply {
       case ShardsDigested m ->
           out.message(
               9, to -> to.values(1, m.shards, Digest::encode).uint(2, m.rows).uint(3, m.rowBytes));
-      case Held m -> out.message(12, to -> to.bytes(1, m.chunk));
+
       case Written m ->
           out.message(
               10, to -> to.values(1, m.parts, (part, bytes) -> bytes.bytes(part.toBytes())));
@@ -109,7 +106,7 @@ public sealed interface Reply {
       case 9 -> new ShardsDigested(in.values(1, Digest::decode), in.uint(2), in.uint(3));
       case 10 -> new Written(in.values(1, bytes -> Manifest.fromBytes(bytes.bytes())));
       case 11 -> new Sealed(in.value(1, ChunkId::decode));
-      case 12 -> new Held(in.bytes(1));
+
       default -> null;
     };
   }

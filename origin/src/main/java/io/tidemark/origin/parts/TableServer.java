@@ -2,6 +2,9 @@ package io.tidemark.origin.parts;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.core.Shards;
@@ -10,14 +13,18 @@ import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.tables.ChunkScrubber;
 import io.tidemark.origin.tables.TableFigures;
+import io.tidemark.store.NotReadyException;
+import io.tidemark.store.Scan;
 import io.tidemark.stream.Directory;
+import io.tidemark.stream.Follower;
 import io.tidemark.stream.StreamSettings;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * One placed table on a table server, short of real sockets: what the process and the simulator
  * both run. It starts when it is made. Safe on any thread.
  */
-public final class TableServer {
+public final class TableServer implements ServerRows {
   private static final Duration OFTEN = Duration.ofMillis(100);
   private static final Duration WHEN_IDLE = Duration.ofSeconds(1);
 
@@ -39,8 +46,8 @@ public final class TableServer {
   private final KnownCatalog catalog;
   private final HeldParts parts;
 
-  /** By address. On the control loop. */
-  private final Map<String, OriginLink> origins = new TreeMap<>();
+  /** By address. It changes on the control loop. */
+  private final Map<String, OriginLink> origins = new ConcurrentSkipListMap<>();
 
   private volatile boolean closed;
 
@@ -125,7 +132,7 @@ public final class TableServer {
     return parts.all().size();
   }
 
-  /** Those of all its parts. */
+  @Override
   public Groups groups() {
     return parts.groups();
   }
@@ -138,6 +145,48 @@ public final class TableServer {
   /** The last position of the log that all its parts have been sent; 0 if it has none. */
   public long position() {
     return parts.all().stream().mapToLong(part -> part.feed.head()).min().orElse(0);
+  }
+
+  @Override
+  public Chunks chunks() {
+    return bulk;
+  }
+
+  @Override
+  public PartLog log(int index) {
+    Follower feed =
+        parts.all().stream()
+            .filter(part -> part.index == index)
+            .findAny()
+            .orElseThrow(
+                () -> new NotReadyException("it does not hold groups " + Placement.groupsOf(index)))
+            .feed;
+    return new PartLog() {
+      @Override
+      public @Nullable Catalog catalog() {
+        return feed.catalog();
+      }
+
+      @Override
+      public long head() {
+        return feed.head();
+      }
+
+      @Override
+      public Iterator<Batch> batches(long after, long through) {
+        return feed.batches(after, through);
+      }
+    };
+  }
+
+  @Override
+  public Scan pinned(long pin, int shard) {
+    return origins.values().stream()
+        .flatMap(origin -> origin.pin(pin).stream())
+        .findAny()
+        .orElseThrow(
+            () -> new NotReadyException("it has lost its link to the origin that leads the build"))
+        .scan(Placement.partOfShard(shard));
   }
 
   public Bulk bulk() {

@@ -6,12 +6,14 @@ import io.tidemark.core.Digest;
 import io.tidemark.core.Majority;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
+import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.parts.Ask;
 import io.tidemark.origin.parts.PartStanding;
 import io.tidemark.origin.parts.Reply;
 import io.tidemark.store.NotReadyException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,9 +50,15 @@ final class PinnedState {
    * @param atLeast the end of a batch
    * @param toRead whether it is for a read, for which one server of each part will do
    * @param staged see {@link Ask.Reach}
+   * @param readers servers that must be among those that agree, as they build from it
    */
   record Wish(
-      long version, Set<Integer> parts, long atLeast, boolean toRead, @Nullable ChunkId staged) {
+      long version,
+      Set<Integer> parts,
+      long atLeast,
+      boolean toRead,
+      @Nullable ChunkId staged,
+      List<Builder> readers) {
     /** All parts, each as a majority of its servers has it. */
     static Wish whole(long version, long atLeast, @Nullable ChunkId staged) {
       return new Wish(
@@ -58,7 +66,21 @@ final class PinnedState {
           new TreeSet<>(IntStream.range(0, Placement.PARTS).boxed().toList()),
           atLeast,
           false,
-          staged);
+          staged,
+          List.of());
+    }
+
+    Wish readBy(List<Builder> builders) {
+      return new Wish(version, parts, atLeast, toRead, staged, builders);
+    }
+
+    boolean isMetBy(int part, Collection<ServerLink> servers) {
+      return servers.size() >= quorum()
+          && readers.stream()
+              .filter(reader -> reader.part() == part)
+              .allMatch(reader ->
+                  servers.stream()
+                      .anyMatch(server -> server.node.name().equals(reader.server().name())));
     }
 
     int quorum() {
@@ -95,7 +117,7 @@ final class PinnedState {
     var pin = new PinnedState(env, wish);
     for (int part : wish.parts) {
       List<ServerLink> loaded = servers.those(part, wish::suits);
-      if (loaded.size() < wish.quorum()) {
+      if (!wish.isMetBy(part, loaded)) {
         return CompletableFuture.failedFuture(
             new NotReadyException(
                 "too few table servers have groups %s of version %d"
@@ -156,7 +178,7 @@ final class PinnedState {
                           Map<ServerLink, R> same =
                               alike.computeIfAbsent(gist.apply(answer), _ -> new LinkedHashMap<>());
                           same.put(server, answer);
-                          if (same.size() == wish.quorum()) {
+                          if (wish.isMetBy(part, same.keySet())) {
                             result.complete(same);
                           }
                         }))

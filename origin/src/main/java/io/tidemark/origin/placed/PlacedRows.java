@@ -11,7 +11,9 @@ import io.tidemark.core.ShardDigests;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Versions.Staged;
@@ -28,6 +30,7 @@ import io.tidemark.origin.writes.WantedRow;
 import io.tidemark.replica.ExactState;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.TableView;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -258,7 +261,7 @@ public final class PlacedRows implements TableRows, RemoteRows {
         PinnedState.use(
             env,
             servers,
-            new PinnedState.Wish(live(), parts, atLeast, true, null),
+            new PinnedState.Wish(live(), parts, atLeast, true, null, List.of()),
             pin -> PinnedRows.read(pin, wanted)));
   }
 
@@ -284,23 +287,51 @@ public final class PlacedRows implements TableRows, RemoteRows {
     throw new NotReadyException("its rows are on table servers");
   }
 
-  /** The servers let go of the state once the scan is closed. */
   @Override
   public CompletableFuture<Optional<ExactState>> scan(long version) {
-    var pinned = new CompletableFuture<ExactState>();
-    pinAll(
-            version,
-            pin ->
-                pin.digestShards()
-                    .thenCompose(parts -> {
-                      var scan = new PinnedScan(env, pin, parts);
-                      pinned.complete(
-                          new ExactState(
-                              scan,
-                              Objects.requireNonNull(state.applied().catalog()).logId(),
-                              pin.of(0).state().chain()));
-                      return scan.closed;
-                    }))
+    return CompletableFuture.failedFuture(new NotReadyException("its rows are on table servers"));
+  }
+
+  @Override
+  public List<Builder> builders(Set<String> without) {
+    return Division.of(servers, without);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Pinned>> pin(long version, List<Builder> readers) {
+    for (Builder reader : readers) {
+      if (!servers
+          .placement()
+          .parts()
+          .get(reader.part())
+          .servers()
+          .contains(reader.server().name())) {
+        return CompletableFuture.failedFuture(
+            new IOException(
+                "groups %s have moved to another table server: try again"
+                    .formatted(reader.groups())));
+      }
+    }
+    var pinned = new CompletableFuture<Pinned>();
+    onLoop(() ->
+            PinnedState.use(
+                env,
+                servers,
+                PinnedState.Wish.whole(version, head(), null).readBy(readers),
+                pin ->
+                    pin.digestShards()
+                        .thenCompose(parts -> {
+                          var released = new CompletableFuture<Void>();
+                          pinned.complete(
+                              new Pinned(
+                                  pin.id,
+                                  pin.position(),
+                                  parts.stream().mapToLong(Reply.ShardsDigested::rows).sum(),
+                                  parts.stream().mapToLong(Reply.ShardsDigested::rowBytes).sum(),
+                                  parts.stream().flatMap(part -> part.shards().stream()).toList(),
+                                  () -> released.complete(null)));
+                          return released;
+                        })))
         .whenComplete(
             (_, failure) -> Optional.ofNullable(failure).ifPresent(pinned::completeExceptionally));
     return ifAnswered(() -> pinned);

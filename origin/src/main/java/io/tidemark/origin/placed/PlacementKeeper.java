@@ -52,7 +52,7 @@ public final class PlacementKeeper {
         || (now.parts().isEmpty() && clock.nanos() - sameSinceNanos < GATHERING.toNanos())) {
       return Optional.empty();
     }
-    Set<ChunkId> retained = control.retainedManifests();
+    Set<ChunkId> retained = control.finishedManifests();
     var placer =
         new Placer(
             now,

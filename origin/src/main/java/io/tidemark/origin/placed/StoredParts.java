@@ -41,7 +41,7 @@ final class StoredParts {
   /** Only a majority's word counts, since any majority has one that stored a committed table. */
   void review(Control control) {
     List<ChunkId> missing =
-        control.retainedManifests().stream()
+        control.finishedManifests().stream()
             .filter(id ->
                 control.erasures().list() == null
                     || !id.equals(control.erasures().list().manifest()))

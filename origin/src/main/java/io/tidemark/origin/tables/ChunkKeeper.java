@@ -65,8 +65,11 @@ public final class ChunkKeeper {
    * let go of newer tables.
    */
   public void keep(Control control) {
-    Set<ChunkId> manifests = control.retainedManifests();
-    prefetch.follow(control.holds());
+    Set<ChunkId> manifests =
+        held.isAll() ? control.retainedManifests() : control.finishedManifests();
+    if (held.isAll()) {
+      prefetch.follow(control.holds());
+    }
     // An open download mends the copy, or keeps it known as damaged.
     for (ChunkId manifest : manifests) {
       if (chunks.isIncomplete(manifest, held) && stored.remove(manifest)) {

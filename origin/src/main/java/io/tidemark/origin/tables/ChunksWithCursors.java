@@ -39,7 +39,15 @@ public record ChunksWithCursors(
 
   @Override
   public Writer write() {
-    Writer plain = chunks.write();
+    return withCursors(chunks.write());
+  }
+
+  @Override
+  public Writer writeShare() {
+    return withCursors(chunks.writeShare());
+  }
+
+  private Writer withCursors(Writer plain) {
     return new Writer() {
       @Override
       public void add(Manifest.Chunk chunk, byte[] bytes) throws IOException {

@@ -10,12 +10,14 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.VersionChain;
 import io.tidemark.core.io.Env;
+import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.ErasureTimes;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Shipment;
@@ -208,6 +210,34 @@ public record OriginVersions(
         .whenComplete((_, _) -> confirmation.close());
   }
 
+  /** As {@link #scan} at the head, for a placed table. A caller that gives up cancels it. */
+  public CompletableFuture<Pinned> pin(long version, List<Builder> readers) {
+    var result = new CompletableFuture<Pinned>();
+    this.<Pinned>poll(
+            "the table servers to load version " + version + " and agree on it",
+            () -> {
+              if (result.isDone() || !OriginTables.isWanted(version, state.control())) {
+                throw moved("version %d is no longer in service".formatted(version));
+              }
+              return tables
+                  .pin(version, readers)
+                  .thenApply(pinned -> {
+                    if (pinned.isEmpty()) {
+                      requireWhole(version);
+                    }
+                    return pinned;
+                  });
+            })
+        .whenComplete((pinned, failure) -> {
+          if (failure != null) {
+            result.completeExceptionally(failure);
+          } else if (!result.complete(pinned)) {
+            pinned.close();
+          }
+        });
+    return result;
+  }
+
   /** Table servers have agreed on a state before it gets here. */
   private CompletableFuture<Boolean> confirm(StateDigest digest, Peers.Quorum quorum) {
     return tables.held().isAll()
@@ -282,10 +312,7 @@ public record OriginVersions(
 
   @Override
   public CompletableFuture<?> sendAhead(Shipment shipment, List<ChunkId> instalments) {
-    if (!tables.held().isAll()) {
-      // An instalment does not say which groups it has, so every table server would fetch all.
-      return completedFuture(null);
-    }
+
     String name = shipment.holdOf(instalments.size());
     CompletableFuture<?> taken =
         instalments.isEmpty()

@@ -6,9 +6,12 @@ import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.core.StateDigest;
+import io.tidemark.origin.control.Builder;
+import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Versions.Staged;
 import io.tidemark.origin.writes.TableChecks;
 import io.tidemark.replica.ExactState;
+import io.tidemark.store.NotReadyException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -65,11 +68,25 @@ public interface TableRows extends TableChecks {
    */
   CompletableFuture<Optional<ReadState>> read(List<byte[]> keys, long atLeast);
 
-  /**
-   * Pins a version's state for a build. Rows that are not {@link #held} here come already agreed on
-   * by a majority, as they do from {@link #staged}.
-   */
+  /** Pins a version's state, for a build in this process. */
   CompletableFuture<Optional<ExactState>> scan(long version);
+
+  /**
+   * Unless all rows are {@link #held} here: who builds which groups, leaving out these servers.
+   *
+   * @throws NotReadyException if some group has no server just now
+   */
+  default List<Builder> builders(Set<String> without) {
+    return List.of();
+  }
+
+  /**
+   * Pins a version's state at those builders. A majority has agreed on it, as on {@link #staged}.
+   */
+  default CompletableFuture<Optional<Pinned>> pin(long version, List<Builder> readers) {
+    return CompletableFuture.failedFuture(
+        new NotReadyException("its rows are not on table servers"));
+  }
 
   /** The candidate's digest beside its base's, once it has been reached by this very delta. */
   CompletableFuture<Optional<Staged>> staged(long number, Transfer delta);

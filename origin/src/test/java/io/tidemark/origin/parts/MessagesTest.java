@@ -42,7 +42,6 @@ class MessagesTest {
           new Ask.Pause(-1, 2, 3),
           new Ask.Reach(1, 2, 3, 4, null),
           new Ask.Reach(1, 2, 3, Ask.Reach.NO_READS, ID),
-          new Ask.Hold(1, 2, 4096, List.of(KEY)),
           new Ask.Read(1, 2, WANTED),
           new Ask.DigestShards(1, 2),
           new Ask.Write(1, List.of(0L, 3L)),
@@ -75,7 +74,6 @@ class MessagesTest {
           new Reply.Paused(1, 2),
           new Reply.Reached(DIGEST, -5, null),
           new Reply.Reached(DIGEST, 5, DIGEST),
-          new Reply.Held(KEY),
           new Reply.ShardsDigested(List.of(DIGEST), 1, 2),
           new Reply.Written(
               List.of(new Manifest(null, List.of(new Manifest.Chunk(ID, 1, 2, 0, 256))))),

@@ -1,7 +1,7 @@
 package io.tidemark.publish.audit;
 
+import io.tidemark.publish.build.BuiltRows;
 import io.tidemark.publish.build.EncodedRow;
-import io.tidemark.publish.build.Rows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** How likely a build is to hold a value without reflecting the change that set it. */
 final class Odds {
   private static final double MIN = 0.01;
-  private static final int REFERENCE_TAGS = 100_000;
+
   private static final int ENOUGH_REWRITES = 10;
 
   private record Value(String name, int hash) {}
@@ -26,9 +26,9 @@ final class Odds {
   private int referenceRows;
   private int referenceTags;
 
-  /** Counts a partition of the build, which is a random sample of it, until enough is known. */
-  void addReferences(Rows rows) {
-    for (var all = rows.all().iterator(); all.hasNext() && referenceTags < REFERENCE_TAGS; ) {
+  /** Counts a random sample of the build's rows, until enough is known. */
+  void addReferences(List<EncodedRow> rows) {
+    for (var all = rows.iterator(); all.hasNext() && referenceTags < BuiltRows.REFERENCE_TAGS; ) {
       EncodedRow row = all.next();
       addReference(RowHistory.cells(row.array(), row.tagsOffset(), row.tagsLength(), _ -> true));
     }

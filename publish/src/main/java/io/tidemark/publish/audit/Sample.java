@@ -1,17 +1,15 @@
 package io.tidemark.publish.audit;
 
 import io.tidemark.api.publish.Partitions;
+import io.tidemark.publish.build.BuiltRows;
 import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.KeyFilter;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Rows;
 import io.tidemark.publish.build.Stamp;
-import io.tidemark.publish.build.UploadedRows;
 import io.tidemark.publish.build.Workers;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -101,37 +99,23 @@ final class Sample {
   }
 
   /** Looks the sampled keys up in the build, and gives the evidence for each strand. */
-  Map<Strand, Evidence> weigh(UploadedRows build, Stamp stamp, Workers workers, Job job) {
+  Map<Strand, Evidence> weigh(BuiltRows build, Stamp stamp, Workers workers, Job job) {
     var odds = new Odds();
-    var wanted = new HashMap<Integer, List<EncodedRow>>();
-    rows.forEach((key, row) -> {
-      row.replay(odds);
-      wanted.computeIfAbsent(Partitions.of(key.hash()), _ -> new ArrayList<>()).add(key);
-    });
-    record Found(List<EncodedRow> keys, Rows rows) {}
+    rows.values().forEach(row -> row.replay(odds));
     var built = new HashMap<EncodedRow, Map<String, String>>();
-    workers.eachPartition(
+    build.look(
+        List.copyOf(rows.keySet()),
+        Partitions.COUNT,
+        workers,
         job,
-        "auditing the seam",
-        partitions.get(),
-        build.weight().copies(2),
-        partition ->
-            () -> {
-              List<EncodedRow> keys = wanted.get(partition);
-              return keys == null
-                  ? new Found(List.of(), new Rows())
-                  : new Found(keys, build.read(partition));
-            },
-        found -> {
-          for (EncodedRow key : found.keys()) {
-            EncodedRow row = found.rows().get(key);
-            if (!found.rows().knows(key)) {
-              rows.remove(key);
-            } else if (row != null) {
-              built.put(key, Objects.requireNonNull(rows.get(key)).cellsIn(row));
-            }
-          }
-          odds.addReferences(found.rows());
+        seen -> {
+          seen.unknown().forEach(rows::remove);
+          seen.rows()
+              .forEach(row ->
+                  built.put(
+                      EncodedRow.ofKey(row.key()),
+                      Objects.requireNonNull(rows.get(row)).cellsIn(row)));
+          odds.addReferences(seen.references());
         });
     var evidence = new HashMap<Strand, Evidence>();
     rows.forEach((key, row) ->

@@ -3,12 +3,12 @@ package io.tidemark.publish.audit;
 import static java.util.Comparator.comparingDouble;
 
 import io.tidemark.api.publish.Partitions;
+import io.tidemark.publish.build.BuiltRows;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.Logged;
 import io.tidemark.publish.build.Seam;
-import io.tidemark.publish.build.UploadedRows;
 import io.tidemark.publish.build.Workers;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,12 +27,7 @@ import java.util.stream.Stream;
  * @param erased keys that prove nothing, as the job may have kept their rows or dropped them
  */
 public record SeamAudit(
-    Log log,
-    LiveRows live,
-    UploadedRows build,
-    Predicate<byte[]> erased,
-    Workers workers,
-    Job job) {
+    Log log, LiveRows live, BuiltRows build, Predicate<byte[]> erased, Workers workers, Job job) {
   /** A look reaches this many changes to each side, unless it has cause to go further. */
   public static final long NEAR = 200_000;
 

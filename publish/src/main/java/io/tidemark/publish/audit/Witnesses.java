@@ -6,20 +6,16 @@ import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.KeyFilter;
-import io.tidemark.publish.build.Keys;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Rows;
 import io.tidemark.publish.build.Seam;
 import io.tidemark.publish.build.Stamp;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -178,46 +174,28 @@ final class Witnesses {
         && byKey.getOrDefault(key, Map.of()).containsKey(RowHistory.name(tag));
   }
 
-  /** Past the partitions that are a sample of the whole build, it reads only the traced keys. */
-  private Rows read(int partition, List<EncodedRow> wanted) {
-    return audit.build().read(partition, partition < audit.partitions() ? null : Keys.of(wanted));
-  }
-
-  private void lookUp(EncodedRow key, Rows rows) {
-    Map<String, Trace> own = byKey.getOrDefault(key, Map.of());
-    EncodedRow row = rows.get(key);
-    if (row != null) {
-      match(own, row.tags(), false, Trace::lookUp);
-    }
-    own.values().stream()
-        .filter(trace -> !rows.knows(key) || trace.isExpiring())
-        .forEach(trace -> traces.remove(trace.spot));
-  }
-
   private void lookUp() {
-    var wanted = new TreeMap<Integer, List<EncodedRow>>();
-    for (EncodedRow key : byKey.keySet()) {
-      wanted.computeIfAbsent(Partitions.of(key.hash()), _ -> new ArrayList<>()).add(key);
-    }
-    record Found(List<EncodedRow> keys, Rows rows) {}
-    var partitions = List.copyOf(wanted.entrySet());
     var odds = new Odds();
     audit
-        .workers()
-        .eachPartition(
+        .build()
+        .look(
+            byKey.keySet(),
+            audit.partitions(),
+            audit.workers(),
             audit.job(),
-            "auditing the seam",
-            partitions.size(),
-            audit.build().weight().copies(2),
-            i ->
-                () ->
-                    new Found(
-                        partitions.get(i).getValue(),
-                        read(partitions.get(i).getKey(), partitions.get(i).getValue())),
-            found -> {
-              odds.addReferences(found.rows());
-              found.keys().forEach(key -> lookUp(key, found.rows()));
+            seen -> {
+              odds.addReferences(seen.references());
+              seen.rows()
+                  .forEach(row ->
+                      match(byKey.getOrDefault(row, Map.of()), row.tags(), false, Trace::lookUp));
+              seen.unknown()
+                  .forEach(key ->
+                      byKey
+                          .getOrDefault(key, Map.of())
+                          .values()
+                          .forEach(trace -> traces.remove(trace.spot)));
             });
+    traces.values().removeIf(Trace::isExpiring);
     for (Trace trace : traces.values()) {
       trace.common = trace.built == null ? 0 : odds.chance(trace.spot.name(), trace.built, false);
     }

@@ -2,9 +2,9 @@ package io.tidemark.publish.build;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Tags;
+import io.tidemark.publish.build.Descent.Kept;
 import io.tidemark.publish.build.EarlierRows.Dated;
 import io.tidemark.publish.build.LaterBuilds.Value;
-import io.tidemark.publish.build.Plan.Kept;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,9 +49,9 @@ final class BareRows implements Closeable {
   private final boolean expiring;
   private final PastVersions versions;
 
-  BareRows(BuildSite site, Stamp stamp, Job job) {
+  BareRows(RowSite site, Stamp stamp, Job job) {
     this.stamp = stamp;
-    expiring = site.sources().cursors().hasDeadlines();
+    expiring = site.sources().hasDeadlines();
     versions = new PastVersions(site, job);
   }
 

@@ -8,9 +8,11 @@ import io.tidemark.publish.export.Export;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +34,8 @@ public final class Baseline implements Closeable {
   private final List<CompletableFuture<Boolean>> printed =
       Stream.generate(CompletableFuture<Boolean>::new).limit(Partitions.COUNT).toList();
   private final CompletableFuture<Boolean> wanted = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> sampled = new CompletableFuture<>();
+  private final List<Integer> own;
   private final CompletableFuture<Void> done;
   private final AtomicInteger users = new AtomicInteger(1);
 
@@ -42,7 +46,7 @@ public final class Baseline implements Closeable {
    * @param withLines whether to hash each row's line in an export too
    * @param job as part of which its rows are read later
    */
-  public static @Nullable Baseline start(BuildSite site, long position, boolean withLines, Job job)
+  public static @Nullable Baseline start(RowSite site, long position, boolean withLines, Job job)
       throws IOException {
     Export state =
         Export.find(position, site.versions())
@@ -56,8 +60,9 @@ public final class Baseline implements Closeable {
     return state == null ? null : new Baseline(site, state, withLines, job);
   }
 
-  private Baseline(BuildSite site, Export state, boolean withLines, Job job) throws IOException {
+  private Baseline(RowSite site, Export state, boolean withLines, Job job) throws IOException {
     this.withLines = withLines;
+    own = site.partitions();
     long position = Math.max(state.position(), state.chain().last().position());
     kin = new Plan.Kin(state.version(), position);
 
@@ -71,31 +76,36 @@ public final class Baseline implements Closeable {
     }
     done =
         CompletableFuture.runAsync(
-            () -> printAll(position, site.workers()),
+            () -> printAll(position, site),
             task -> Urgency.BULK.threads("prints-").newThread(task).start());
   }
 
-  private void printAll(long position, Workers workers) {
+  private void printAll(long position, RowSite site) {
+    Map<Boolean, List<Integer>> bySampled =
+        site.partitions().stream()
+            .collect(Collectors.partitioningBy(partition -> partition < Fingerprints.SAMPLED));
     try {
       table.rollTo(position, printing);
-      print(0, Fingerprints.SAMPLED, workers);
+      print(bySampled.getOrDefault(true, List.of()), site.workers());
+      sampled.complete(true);
       if (wanted.join()) {
-        print(Fingerprints.SAMPLED, Partitions.COUNT, workers);
+        print(bySampled.getOrDefault(false, List.of()), site.workers());
       }
     } catch (RuntimeException e) {
       LOG.debug("some rows are left without prints", e);
     } finally {
+      sampled.complete(false);
       printed.forEach(partition -> partition.complete(false));
     }
   }
 
-  private void print(int first, int end, Workers workers) {
+  private void print(List<Integer> partitions, Workers workers) {
     workers.eachPartition(
         printing,
         "printing",
-        end - first,
-        table.weight().copies(2),
-        index -> () -> print(first + index),
+        partitions,
+        () -> table.weight().copies(2),
+        partition -> () -> print(partition),
         partition -> {
           hashes.flush();
           printed.get(partition).complete(true);
@@ -120,6 +130,11 @@ public final class Baseline implements Closeable {
   /** Completes once a partition has been printed or given up. */
   public CompletableFuture<?> settled(int partition) {
     return printed.get(partition).copy();
+  }
+
+  /** Completes once those of the {@link Fingerprints#SAMPLED} that it has are settled. */
+  CompletableFuture<?> sampled() {
+    return sampled.copy();
   }
 
   /** Completes once no partition is still to be printed. */
@@ -150,7 +165,7 @@ public final class Baseline implements Closeable {
 
   /** Whether every partition has been printed. */
   public boolean isWhole() {
-    return printed.getLast().getNow(false);
+    return printed.get(own.getLast()).getNow(false);
   }
 
   Rows read(int partition, @Nullable Keys keys) {
@@ -158,7 +173,7 @@ public final class Baseline implements Closeable {
   }
 
   Weight weight() {
-    return printed.getFirst().getNow(false) ? table.weight() : Weight.NONE;
+    return printed.get(own.getFirst()).getNow(false) ? table.weight() : Weight.NONE;
   }
 
   /** Adds a user, who closes it too. */

@@ -1,11 +1,11 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.bulk.Chunks;
-import io.tidemark.core.Catalog;
+import io.tidemark.core.Groups;
+import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.control.Versions;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
@@ -25,24 +25,43 @@ public record BuildSite(
     Supplier<Map<String, Long>> lastChanges,
     Path scratch,
     Workers workers,
-    RoomClaims room) {
-
-  BuildSite with(Workers others) {
-    return new BuildSite(
-        versions, log, chunks, live, sources, erasures, lastChanges, scratch, others, room);
+    RoomClaims room,
+    RemoteBuilders remote)
+    implements RowSite {
+  @Override
+  public Groups groups() {
+    return Groups.ALL;
   }
 
+  @Override
+  public Erasures erased() {
+    return erasures.state();
+  }
+
+  @Override
+  public BuildSite with(Workers others) {
+    return new BuildSite(
+        versions, log, chunks, live, sources, erasures, lastChanges, scratch, others, room, remote);
+  }
+
+  @Override
   public BuildSite with(Log other) {
     return new BuildSite(
-        versions, other, chunks, live, sources, erasures, lastChanges, scratch, workers, room);
+        versions,
+        other,
+        chunks,
+        live,
+        sources,
+        erasures,
+        lastChanges,
+        scratch,
+        workers,
+        room,
+        remote);
   }
 
-  /** For work that may concern any key. */
-  BuildSite unsifted() {
+  @Override
+  public BuildSite unsifted() {
     return with(log.unsifted());
-  }
-
-  public Catalog catalog() {
-    return Objects.requireNonNull(versions.catalog(), "the cluster has not formed yet");
   }
 }

@@ -27,18 +27,18 @@ final class ChainDraft implements Draft {
   private static final double MAX_SHARE = 0.25;
 
   private final BuildSite site;
-  private final Plan plan;
+  private final Crew crew;
+  private final Order order;
   private final Job job;
   private final VersionChain chain;
   private final Manifest snapshot;
-  private final Witness witness;
 
   /** The link, and then the deltas from halted versions. */
-  private final List<DeltaBuild> deltas = new ArrayList<>();
+  private final List<Delta> deltas = new ArrayList<>();
 
   /** Null if the version needs a snapshot. */
-  static @Nullable Draft build(BuildSite site, Plan plan, List<Long> bases, Job job)
-      throws IOException {
+  static @Nullable Draft build(Crew crew, Log log, Order order, List<Long> bases, Job job) {
+    BuildSite site = crew.site();
     Published base =
         bases.isEmpty() ? null : site.versions().history().get(bases.getFirst()).orElse(null);
     // Behind a queue the origins stage nothing before its commit, so no witness could check it.
@@ -55,10 +55,10 @@ final class ChainDraft implements Draft {
       LOG.debug("the base's snapshot cannot be read, and a new one is the cure", e);
       return null;
     }
-    var draft = new ChainDraft(site, plan, base.chain(), snapshot, job);
+    var draft = new ChainDraft(crew, order, base.chain(), snapshot, job);
     boolean pays = false;
     try {
-      pays = draft.write(bases, base.rows());
+      pays = draft.write(log, bases, base.rows());
       return pays ? draft : null;
     } finally {
       if (!pays) {
@@ -67,31 +67,30 @@ final class ChainDraft implements Draft {
     }
   }
 
-  private ChainDraft(BuildSite site, Plan plan, VersionChain chain, Manifest snapshot, Job job)
-      throws IOException {
-    this.site = site;
-    this.plan = plan;
+  private ChainDraft(Crew crew, Order order, VersionChain chain, Manifest snapshot, Job job) {
+    this.crew = crew;
+    site = crew.site();
+    this.order = order;
     this.chain = chain;
     this.snapshot = snapshot;
     this.job = job;
-    witness = new Witness(site);
   }
 
-  private boolean write(List<Long> bases, long baseRows) throws IOException {
-    deltas.add(new DeltaBuild(site, plan, bases.getFirst(), job));
+  private boolean write(Log log, List<Long> bases, long baseRows) {
+    deltas.add(new Delta(crew, bases.getFirst(), job));
     var limit =
-        new DeltaBuild.Limit(
+        new DeltaTask.Limit(
             (long) (MAX_SHARE * snapshot.bytes()),
             (long) (MAX_SHARE * baseRows),
             /* optional= */ false);
-    if (!deltas.getFirst().run(limit, plan.store() ? witness : null)) {
+    if (!deltas.getFirst().run(log, order, limit, order.store())) {
       return false;
     }
     for (long halted : bases.subList(1, bases.size())) {
-      deltas.add(new DeltaBuild(site, plan, halted, job));
-      if (!deltas.getLast().run(DeltaBuild.Limit.beside(chain), null)
-          || findings().fittedToBase()
-          || deltas.getLast().findings().fittedToBase()) {
+      deltas.add(new Delta(crew, halted, job));
+      if (!deltas.getLast().run(log, order, DeltaTask.Limit.beside(chain), false)
+          || found().fittedToBase()
+          || deltas.getLast().pieces.found().fittedToBase()) {
         deltas.removeLast().close();
       }
     }
@@ -99,13 +98,13 @@ final class ChainDraft implements Draft {
   }
 
   @Override
-  public Findings findings() {
-    return deltas.getFirst().findings();
+  public Found found() {
+    return deltas.getFirst().pieces.found();
   }
 
   @Override
   public Measures measures() {
-    DeltaBuild link = deltas.getFirst();
+    Delta link = deltas.getFirst();
     double compact =
         (double) Footprint.compactBytes(snapshot)
             / Math.max(1, Objects.requireNonNull(snapshot.table()).rowBytes());
@@ -125,15 +124,19 @@ final class ChainDraft implements Draft {
     try (var committer = new Committer(site, job)) {
       Cursors cursors = committer.cursorsAfter(terms, premises);
       var transfers = new ArrayList<Transfer>();
-      for (DeltaBuild delta : deltas) {
+      for (Delta delta : deltas) {
         transfers.add(delta.finish(cursors));
       }
       BuildTotals totals = deltas.getFirst().totals();
       var version =
           new NewVersion(
-              plan.number(), transfers.getFirst(), transfers, totals.rows(), totals.bytes(), terms);
-      Edits edits = findings().edits();
-      version = edits == null ? version : edits.finish(version, deltas.getFirst().manifest());
+              order.number(),
+              transfers.getFirst(),
+              transfers,
+              totals.rows(),
+              totals.bytes(),
+              terms);
+      version = deltas.getFirst().pieces.withEdits(version, deltas.getFirst().table(), cursors);
       committer.replicate(version);
       job.report("staging it at a majority", 0);
       Versions.Staged staged = awaitStaged(version);
@@ -143,6 +146,7 @@ final class ChainDraft implements Draft {
         committer.withdraw();
         throw new IOException("nothing was published: the delta does not lead to the build's rows");
       }
+      crew.dismiss();
       return committer.commit(version.witnessed(staged.next()), premises);
     }
   }
@@ -156,17 +160,16 @@ final class ChainDraft implements Draft {
     }
   }
 
-  private Digest expected(Versions.Staged staged) throws IOException {
-    DeltaBuild link = deltas.getFirst();
+  private Digest expected(Versions.Staged staged) {
+    Delta link = deltas.getFirst();
     return staged
         .base()
         .plus(link.totals().minus(link.baseTotals()).digest())
-        .plus(witness.gain(link.position(), staged.next().position(), job));
+        .plus(link.gainUpTo(staged.next().position()));
   }
 
   @Override
-  public void close() throws IOException {
-    deltas.forEach(DeltaBuild::close);
-    witness.close();
+  public void close() {
+    deltas.forEach(Delta::close);
   }
 }

@@ -1,9 +1,11 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.Groups;
 import io.tidemark.origin.control.RefusedException;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 
 /**
  * What a new version may take on disk. Every origin copies it, and keeps the one before for the
@@ -20,20 +22,27 @@ final class DiskBudget implements AutoCloseable {
   private final long ownBytes;
 
   private final RoomClaims.Claim claim;
+  private final Groups groups;
   private final boolean stores;
   private long forecastBytes;
   private boolean stored;
 
   /** A build that stores nothing takes no room from others. */
-  DiskBudget(BuildSite site, boolean stores) {
+  DiskBudget(RowSite site, boolean stores) {
     this.stores = stores;
     sharedBytes = site.versions().spareBytes();
-    File folder = site.scratch().toAbsolutePath().toFile();
-    while (!folder.exists()) { // A table's folders are made at their first use.
+    ownBytes = freeBytes(site.scratch()) - LAST_BYTES;
+    groups = site.groups();
+    claim = site.room().open(sharedBytes);
+  }
+
+  static long freeBytes(Path scratch) {
+    File folder = scratch.toAbsolutePath().toFile();
+    while (!folder.exists()) {
+      // A table's folders are made at their first use.
       folder = folder.getParentFile();
     }
-    ownBytes = folder.getUsableSpace() - LAST_BYTES;
-    claim = site.room().open(sharedBytes);
+    return folder.getUsableSpace();
   }
 
   /** A rough size, so that of two builds one gives way before either has written much. */
@@ -62,7 +71,12 @@ final class DiskBudget implements AutoCloseable {
   /** Where writes have stopped already, only this origin's own disk sets a limit. */
   void check(long bytes) {
     boolean writable = sharedBytes > 0;
-    if (bytes > (writable ? sharedBytes : ownBytes)) {
+    if (!groups.isAll() && !allows(bytes)) {
+      throw new RefusedException(
+          "no_room",
+          "nothing was published: the table server that builds groups %s needs about %d MiB or more for them, and has %d MiB beside its other groups and builds. Make room there"
+              .formatted(groups, Math.ceilDiv(bytes, 1 << 20), sharedBytes >> 20));
+    } else if (bytes > (writable ? sharedBytes : ownBytes)) {
       throw new RefusedException(
           "no_room",
           "nothing was published: the new version needs about %d MiB or more on each origin's disk, and a majority has %d MiB above its reserve. Make room there"

@@ -3,7 +3,7 @@ package io.tidemark.publish.build;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.Versions;
+import io.tidemark.origin.control.VersionView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,12 +28,12 @@ final class Divergence implements AutoCloseable {
   /** Null if nothing that is kept joins them. */
   private final @Nullable List<StoredChunks<DeltaChunk>> deltas;
 
-  Divergence(BuildSite site, long one, long other, Job job) {
+  Divergence(RowSite site, long one, long other, Job job) {
     this(site, way(edges(site.versions()), one, other), job);
   }
 
   /** Takes the deltas, or {@link Edits}, that join them. */
-  Divergence(BuildSite site, @Nullable List<Transfer> way, Job job) {
+  Divergence(RowSite site, @Nullable List<Transfer> way, Job job) {
     deltas =
         way == null
             ? null
@@ -44,7 +44,7 @@ final class Divergence implements AutoCloseable {
                 .toList();
   }
 
-  private static List<Edge> edges(Versions versions) {
+  private static List<Edge> edges(VersionView versions) {
     var edges = new ArrayList<Edge>();
     for (Published version : versions.history().all()) {
       long to = version.number();

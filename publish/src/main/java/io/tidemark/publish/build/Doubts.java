@@ -1,9 +1,6 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Cursors;
-import io.tidemark.core.SourcePast;
 import io.tidemark.core.Span;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +10,10 @@ import org.jspecify.annotations.Nullable;
  * replay, and either of two records under one offset. Safe on any thread.
  */
 final class Doubts {
-  private final SourceLedger sources;
+  private final SourceState sources;
   private volatile @Nullable Map<String, List<Span>> reused;
 
-  Doubts(SourceLedger sources) {
+  Doubts(SourceState sources) {
     this.sources = sources;
   }
 
@@ -35,11 +32,7 @@ final class Doubts {
   private synchronized Map<String, List<Span>> read() {
     Map<String, List<Span>> known = reused;
     if (known == null) {
-      known = new HashMap<>();
-      for (Cursors.Source source : sources.cursors().sources()) {
-        SourcePast past = source.past();
-        known.put(source.name(), past == null ? List.of() : past.reused());
-      }
+      known = sources.reusedOffsets();
       reused = known;
     }
     return known;

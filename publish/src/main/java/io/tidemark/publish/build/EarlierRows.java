@@ -51,7 +51,7 @@ final class EarlierRows implements Closeable {
 
   private record Source(long position, Reader rows, LongSupplier time, Closeable files) {}
 
-  private final BuildSite site;
+  private final RowSite site;
   private final Seam seam;
   private final Job job;
   private final Kind kind;
@@ -62,7 +62,7 @@ final class EarlierRows implements Closeable {
 
   private @Nullable Source source;
 
-  EarlierRows(BuildSite site, Seam seam, Kind kind, Job job) {
+  EarlierRows(RowSite site, Seam seam, Kind kind, Job job) {
     this.kind = kind;
     this.site = site;
     this.seam = seam;
@@ -152,7 +152,7 @@ final class EarlierRows implements Closeable {
     return Math.max(site.catalog().logAfter(), seam.first() - LOOK_BACK);
   }
 
-  private Source openLog(BuildSite own) throws IOException {
+  private Source openLog(RowSite own) throws IOException {
     var log = new RollForward(own, logStart());
     return rolled(
         new Source(seam.first(), log::alone, log::time, log),
@@ -160,7 +160,7 @@ final class EarlierRows implements Closeable {
         to -> log.extend(to, new Job()));
   }
 
-  private @Nullable Source openStored(BuildSite own) throws IOException {
+  private @Nullable Source openStored(RowSite own) throws IOException {
     VersionHistory history = site.versions().history();
     Stored chosen = chain(history).orElse(null);
     if (chosen == null) {

@@ -1,13 +1,12 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Encoder;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Tags;
-import io.tidemark.origin.control.NewVersion;
 import io.tidemark.publish.build.LaterBuilds.Value;
-import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * names of the tags that are set or removed. Each has a value that says which, and one that is set
  * has its deadline. Release 0.4.1 writes and reads only the names. Safe on any thread.
  */
-final class Edits implements AutoCloseable {
+final class Edits {
   private static final byte[] REMOVED = {'-'};
   private static final byte[] SET = {'+'};
 
@@ -34,13 +33,14 @@ final class Edits implements AutoCloseable {
   /** The remainders of partitions that have overtaken an earlier one. */
   private final Map<Integer, RowChunk> waiting = new HashMap<>();
 
-  private int joined;
+  private final Deque<Integer> unjoined;
 
-  Edits(BuildSite site, LiveTable live, ErasedRows erased, boolean expiring) {
+  Edits(RowSite site, LiveTable live, ErasedRows erased, boolean expiring) {
     this.erased = erased;
     this.expiring = expiring;
     this.live = live;
-    output = new ChunkOutput(site.chunks().write());
+    output = new ChunkOutput(site, true);
+    unjoined = new ArrayDeque<>(site.partitions());
   }
 
   static boolean isSet(Value recorded) {
@@ -149,19 +149,13 @@ final class Edits implements AutoCloseable {
 
   private synchronized void join(int partition, RowChunk rest) {
     waiting.put(partition, rest);
-    while (waiting.containsKey(joined)) {
-      output.join(Objects.requireNonNull(waiting.remove(joined++)));
+    while (waiting.containsKey(unjoined.peekFirst())) {
+      output.join(Objects.requireNonNull(waiting.remove(unjoined.removeFirst())));
     }
   }
 
-  /** Makes the record durable here, and names it in the version to which this delta leads. */
-  NewVersion finish(NewVersion version, Manifest delta) throws IOException {
-    return version.withEdits(
-        output.finish(output.manifest(Objects.requireNonNull(delta.table())), null));
-  }
-
-  @Override
-  public void close() {
-    output.close();
+  /** The caller closes it. */
+  ChunkOutput output() {
+    return output;
   }
 }

@@ -3,7 +3,6 @@ package io.tidemark.publish.build;
 import io.tidemark.origin.control.Terms;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The first and only version of a table that takes no builds. */
 public final class EmptyVersion {
@@ -15,25 +14,13 @@ public final class EmptyVersion {
   public static void publish(BuildSite site, Job job) throws IOException {
     job.await(site.versions().sync());
     if (site.versions().history().all().isEmpty()) {
-      var plan =
-          new Plan(
-              1, new NoRows(), Seam.at(0), null, /* restores= */ false, /* store= */ true, null);
-      try (var _ = new LogLease(site, job);
-          Draft draft = Draft.build(site, plan, List.of(), job)) {
+      var order = new Order(1, Seam.at(0), 0, null, /* store= */ true, Descent.NO_JOB);
+      Job own = job.branch();
+      try (var _ = new LogLease(site, own);
+          var crew = new Crew(site, own);
+          Draft draft = Draft.build(crew, site.log(), order, List.of(), own)) {
         draft.commit(TERMS, null);
       }
-    }
-  }
-
-  private record NoRows() implements RowSource {
-    @Override
-    public Rows read(int partition, @Nullable Keys keys) {
-      return new Rows();
-    }
-
-    @Override
-    public Weight weight() {
-      return Weight.NONE;
     }
   }
 }

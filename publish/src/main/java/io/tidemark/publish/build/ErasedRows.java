@@ -43,13 +43,13 @@ public final class ErasedRows {
   }
 
   /** See {@link StoredErasures#at(long)}. */
-  public static ErasedRows at(long position, BuildSite site, Job job) {
+  public static ErasedRows at(long position, RowSite site, Job job) {
     return at(position, 0, site, job);
   }
 
-  static ErasedRows at(long position, long settled, BuildSite site, Job job) {
-    boolean any = site.erasures().state().any();
-    return new ErasedRows(any ? new StoredErasures(site, job).at(position) : null, settled);
+  static ErasedRows at(long position, long settled, RowSite site, Job job) {
+    boolean any = site.erased().any();
+    return new ErasedRows(any ? StoredErasures.keysAt(position, site, job) : null, settled);
   }
 
   boolean any() {

@@ -1,6 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.formats.BytesJson;
+import io.tidemark.publish.build.Found.Ambiguous;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,12 +14,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Rolls a new version forward beside its bases, and notes what is amiss in it. Thread-safe. */
-public final class Findings implements Closeable {
-  /** A row with a counter that can be read in two ways, and its key in quotes. */
-  public record Ambiguous(String key, Ambiguity why) {}
+final class Findings implements Closeable {
 
   private final ErasedRows erased;
-  private final AtomicReference<byte @Nullable []> newlyOverfull = new AtomicReference<>();
+  private final AtomicReference<@Nullable EncodedRow> newlyOverfull = new AtomicReference<>();
   private final AtomicReference<@Nullable String> misfit = new AtomicReference<>();
 
   private final AtomicReference<@Nullable Ambiguous> ambiguous = new AtomicReference<>();
@@ -34,15 +33,15 @@ public final class Findings implements Closeable {
   private volatile boolean fittedToBase;
 
   /** {@code base} is the first version that the plan is compared with at the position, or 0. */
-  Findings(BuildSite site, Plan plan, ErasedRows erased, long base, long position, Job job)
+  Findings(RowSite site, Plan plan, ErasedRows erased, long base, long position, Job job)
       throws IOException {
     this.erased = erased;
     stamp = plan.seam().stamp();
     restores = plan.restores();
-    expiring = !restores && site.sources().cursors().hasDeadlines();
+    expiring = !restores && site.sources().hasDeadlines();
     timeHeld = expiring && site.sources().isTimeHeld();
     live = new LiveTable(site, plan, base, position, expiring, job);
-    List<Plan.Kept> kept = plan.descent().kept();
+    List<Descent.Kept> kept = plan.descent().kept();
     try {
       later = kept.isEmpty() ? null : new LaterBuilds(site, kept, stamp, position, job);
       edits = plan.isChangedOnly() && plan.store() ? new Edits(site, live, erased, expiring) : null;
@@ -128,7 +127,7 @@ public final class Findings implements Closeable {
     for (EncodedRow row : overfull) {
       if (Misfits.isOverfull(next.get(row))
           && tables.stream().skip(1).noneMatch(base -> Misfits.isOverfull(base.get(row)))) {
-        newlyOverfull.compareAndSet(null, row.key());
+        newlyOverfull.compareAndSet(null, EncodedRow.ofKey(row.key()));
       }
     }
   }
@@ -176,37 +175,19 @@ public final class Findings implements Closeable {
     });
   }
 
-  public @Nullable Ambiguous ambiguous() {
-    return ambiguous.get();
-  }
-
-  /** See {@link BuildExpiry#lapsedBy}. */
-  public Weight lapsed() {
-    return Objects.requireNonNull(lapsed.get());
+  Found found() {
+    return new Found(
+        ambiguous.get(),
+        Objects.requireNonNull(lapsed.get()),
+        sawDeadline,
+        fittedToBase,
+        newlyOverfull.get(),
+        misfit.get());
   }
 
   /** Null unless a build of changed rows is being stored. The caller closes them. */
   @Nullable Edits edits() {
     return edits;
-  }
-
-  public boolean sawDeadline() {
-    return sawDeadline;
-  }
-
-  /** Whether the new version would have other rows beside another base, or at another position. */
-  boolean fittedToBase() {
-    return fittedToBase;
-  }
-
-  /** The key of a row that came past the limit and stays so, though no base's is; or null. */
-  public byte @Nullable [] newlyOverfull() {
-    return newlyOverfull.get();
-  }
-
-  /** In words, a logged change that does not fit the new version; or null. */
-  public @Nullable String misfit() {
-    return misfit.get();
   }
 
   /** Ends the rolling. What it has noted can still be read. */

@@ -3,7 +3,10 @@ package io.tidemark.publish.build;
 import io.tidemark.core.ChunkId;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.VersionView;
 import io.tidemark.origin.control.Versions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * as that would close the file channels that they share with the log.
  */
 public final class Job {
+  static final String STARTING = "starting";
+
   /** From this step on, a failure may leave the version committed. */
   public static final String COMMITTING = "committing";
 
@@ -37,8 +42,10 @@ public final class Job {
   /** What the job is doing, and how much of that is done, from 0 to 1. */
   public record Progress(String step, double share) {}
 
-  private volatile Progress progress = new Progress("starting", 0);
+  private volatile Progress progress = new Progress(STARTING, 0);
   private volatile @Nullable String cancelledFor;
+  private volatile @Nullable IOException failure;
+  private final @Nullable Job whole;
   private final Map<String, Long> stepNanos = new LinkedHashMap<>();
   private long reportedNanos = System.nanoTime();
   private final Consent consent;
@@ -54,8 +61,18 @@ public final class Job {
 
   /** {@code sender} is the name that a version of this job records; or empty. */
   public Job(Consent consent, String sender) {
+    this(consent, sender, null);
+  }
+
+  private Job(Consent consent, String sender, @Nullable Job whole) {
     this.sender = sender;
     this.consent = consent;
+    this.whole = whole;
+  }
+
+  /** Work that another thread leads, and that stops when this does. */
+  public Job branch() {
+    return new Job(Consent.ASSUMED, sender, this);
   }
 
   public String sender() {
@@ -109,8 +126,18 @@ public final class Job {
     cancelledFor = reason;
   }
 
+  /** Stops it, for a reason that another attempt may not meet. */
+  void fail(IOException cause) {
+    failure = cause;
+  }
+
   public void check() {
-    if (cancelledFor != null) {
+    if (whole != null) {
+      whole.check();
+    }
+    if (failure != null) {
+      throw new UncheckedIOException(failure.getMessage(), failure);
+    } else if (cancelledFor != null) {
       throw new CancellationException(cancelledFor);
     }
   }
@@ -141,7 +168,7 @@ public final class Job {
   }
 
   /** The same for part of a manifest. It is refused once no origin has that whole. */
-  <T> T awaitPartOf(ChunkId manifest, Versions versions, Future<T> future) {
+  <T> T awaitPartOf(ChunkId manifest, VersionView versions, Future<T> future) {
     return awaitChecking(
         future,
         PATIENCE,

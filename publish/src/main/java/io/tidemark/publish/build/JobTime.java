@@ -1,8 +1,5 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.api.publish.Partitions;
-import io.tidemark.core.Deadlines;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -77,26 +74,8 @@ final class JobTime {
     if (known != null) {
       return known;
     }
-    var earliest = new AtomicLong(Deadlines.NEVER);
-    // The site's workers may all be waiting here.
-    try (Workers own = Workers.forThisMachine()) {
-      own.<Long>eachPartition(
-          new Job(),
-          "reading deadlines",
-          Partitions.COUNT,
-          plan.rows().weight(),
-          partition -> () -> earliest.get() <= stamped ? Deadlines.NEVER : earliestIn(partition),
-          found -> earliest.accumulateAndGet(found, Math::min));
-    }
-    earliestDeadline = earliest.get();
-    return earliest.get();
-  }
-
-  private long earliestIn(int partition) {
-    job.check();
-    return plan.rows().read(partition, null).all().stream()
-        .mapToLong(EncodedRow::earliestDeadline)
-        .min()
-        .orElse(Deadlines.NEVER);
+    long earliest = plan.lead().ask(new Question.EarliestDeadline(stamped), job);
+    earliestDeadline = earliest;
+    return earliest;
   }
 }

@@ -11,7 +11,7 @@ import io.tidemark.core.VersionChain;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
-import io.tidemark.publish.build.Plan.Kept;
+import io.tidemark.publish.build.Descent.Kept;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -72,7 +72,7 @@ final class LaterBuilds implements AutoCloseable {
   /** By number, those of the versions with their intact rows that are still stored. */
   private final Map<Long, StoredChain> intact = new HashMap<>();
 
-  LaterBuilds(BuildSite site, List<Kept> builds, Stamp stamp, long position, Job job)
+  LaterBuilds(RowSite site, List<Kept> builds, Stamp stamp, long position, Job job)
       throws IOException {
     this.stamp = stamp;
     bareRows = new BareRows(site, stamp, job);

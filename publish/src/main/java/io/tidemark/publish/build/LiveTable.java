@@ -42,7 +42,7 @@ final class LiveTable implements Closeable {
   private final @Nullable Divergence edited;
 
   /** {@code base} is the version that the build is compared with, or 0. */
-  LiveTable(BuildSite site, Plan plan, long base, long position, boolean expiring, Job job)
+  LiveTable(RowSite site, Plan plan, long base, long position, boolean expiring, Job job)
       throws IOException {
     VersionHistory history = site.versions().history();
     Published live = base == 0 ? null : history.live().orElse(null);
@@ -51,7 +51,7 @@ final class LiveTable implements Closeable {
     // The sweeps that follow the last change which a job read say nothing of its time or its rows.
     long start =
         byOffsets && (expiring || plan.isChangedOnly())
-            ? Math.min(seam.first(), seam.reached(site.log(), site.catalog().logAfter()))
+            ? Math.min(seam.first(), plan.lead().ask(new Question.Reached(seam), job))
             : seam.first();
     Seam read = new Seam(seam.stamp(), start, seam.fed(), seam.last());
     earlier =
@@ -67,7 +67,7 @@ final class LiveTable implements Closeable {
             : Long.MAX_VALUE;
     long last = seam.last() > seam.first() ? seam.last() : start;
     long stamped = expiring && last > site.catalog().logAfter() ? site.log().timeAt(last) : 0;
-    jobTime = new JobTime(plan, stamped, site.sources().builtMillis(0) / 1000, job);
+    jobTime = new JobTime(plan, stamped, site.sources().nowMillis() / 1000, job);
     List<Published> builds = live == null || copied ? List.of() : history.ancestry(live.number());
     whole =
         builds.stream()

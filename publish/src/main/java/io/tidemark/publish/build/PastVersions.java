@@ -17,11 +17,11 @@ import java.util.Optional;
 final class PastVersions implements Closeable {
   private record Opened(StoredChain rows, long time) {}
 
-  private final BuildSite site;
+  private final RowSite site;
   private final Job job;
   private final Map<Long, Optional<Opened>> opened = new HashMap<>();
 
-  PastVersions(BuildSite site, Job job) {
+  PastVersions(RowSite site, Job job) {
     this.site = site;
     this.job = job;
   }

@@ -1,6 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.Partitions;
+import io.tidemark.core.Groups;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +25,7 @@ public final class RollForward implements Closeable {
   /** What decoded changes take of the heap, for each byte. */
   private static final int DECODED = 5;
 
-  private final BuildSite site;
+  private final RowSite site;
   private final LogRecords records = new LogRecords();
   private final Spill spill;
   private final Doubts doubts;
@@ -35,7 +36,7 @@ public final class RollForward implements Closeable {
   private long time;
 
   /** Starts with none of the log, at a position. */
-  public RollForward(BuildSite site, long after) throws IOException {
+  public RollForward(RowSite site, long after) throws IOException {
     this.site = site;
     this.after = after;
     through = after;
@@ -78,7 +79,11 @@ public final class RollForward implements Closeable {
   /** What its changes add to the weight of a table that is rolled. */
   Weight weight() {
     return new Weight(
-        DECODED * Math.min(spill.rawBytes(), (long) PIECE_BYTES * Partitions.COUNT), 0);
+        DECODED
+            * Math.min(
+                spill.rawBytes() * Groups.COUNT / site.groups().size(),
+                (long) PIECE_BYTES * Partitions.COUNT),
+        0);
   }
 
   private void append(LogRecords.Sorted sorted) {

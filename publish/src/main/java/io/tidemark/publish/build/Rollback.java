@@ -8,16 +8,17 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.VersionChain;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.Versions;
-import io.tidemark.store.Scan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,9 +34,7 @@ public final class Rollback {
   /** So many are replayed in a fifth of a second. */
   private static final long FEW_CHANGES = 100_000;
 
-  private interface Work<T> {
-    T with(Plan plan) throws IOException;
-  }
+  private final Crew crew;
 
   private final BuildSite site;
   private final long number;
@@ -45,8 +44,9 @@ public final class Rollback {
   private boolean inMemory;
 
   /** The caller holds the log that the chain needs. */
-  public Rollback(BuildSite site, long number, Terms terms, VersionChain chain, Job job) {
-    this.site = site;
+  public Rollback(Crew crew, long number, Terms terms, VersionChain chain, Job job) {
+    this.crew = crew;
+    site = crew.site();
     this.number = number;
     this.terms = terms;
     this.chain = chain;
@@ -61,40 +61,40 @@ public final class Rollback {
         versions.history().bases(true).stream()
             .filter(base -> !versions.hasLostChain(base))
             .toList();
-    try (var stored = new StoredChain(site, chain, Chunks.Fetch.TABLE, job)) {
-      boolean extensible = versions.canExtend(terms.rollbackOf()) && !isDamagedBesideMemory(stored);
-      if (extensible && !isLate(stored)) {
-        return extend(stored, bases);
+    boolean extensible = versions.canExtend(terms.rollbackOf()) && !isDamagedBesideMemory();
+    if (extensible && !isLate()) {
+      return extend(bases);
+    }
+    Draft built;
+    try {
+      built =
+          withRows(
+              RolledSnapshot.latest(versions, terms.rollbackOf(), chain),
+              order -> SnapshotDraft.build(crew, order, bases, job));
+    } catch (RefusedException | UncheckedIOException e) {
+      if (!extensible || (e instanceof RefusedException own && !own.code().equals("no_room"))) {
+        throw e;
       }
-      Draft built;
-      VersionChain latest = RolledSnapshot.latest(versions, terms.rollbackOf(), chain);
-      try (var rolled = new StoredChain(site, latest, Chunks.Fetch.TABLE, job)) {
-        built = withRows(rolled, plan -> SnapshotDraft.build(site, plan, bases, job));
-      } catch (RefusedException | IOException | UncheckedIOException e) {
-        if (!extensible || (e instanceof RefusedException own && !own.code().equals("no_room"))) {
-          throw e;
-        }
-        LOG.info("the rollback gets no snapshot of its own: {}", e.getMessage());
-        return extend(stored, bases);
-      }
-      try (Draft draft = built) {
-        return draft.commit(terms, null);
-      }
+      LOG.info("the rollback gets no snapshot of its own: {}", e.getMessage());
+      return extend(bases);
+    }
+    try (Draft draft = built) {
+      return draft.commit(terms, null);
     }
   }
 
   /** Whether loading its chain would take longer for the log than for the rows. */
-  private boolean isLate(StoredChain stored) {
+  private boolean isLate() {
     return !inMemory
         && job.await(site.versions().sync()) - chain.snapshot().position()
-            > Math.max(FEW_CHANGES, stored.weight().rows());
+            > Math.max(FEW_CHANGES, end().rows());
   }
 
   /** No scrub reads a retired version, and a lone origin's next start would need its only copy. */
-  private boolean isDamagedBesideMemory(StoredChain stored) {
+  private boolean isDamagedBesideMemory() {
     try {
       if (inMemory && site.versions().isAlone()) {
-        readBack(stored);
+        readBack();
       }
       return false;
     } catch (RefusedException damaged) {
@@ -102,65 +102,59 @@ public final class Rollback {
     }
   }
 
-  private void readBack(StoredChain stored) {
-    job.report("reading the stored version back", 0);
-    stored.readBack();
+  private void readBack() {
+    crew.each(new Task.ReadBack(chain), job, _ -> {});
   }
 
   /** Reads the restored version from memory while a majority keeps it, and otherwise from disk. */
-  private <T> T withRows(StoredChain stored, Work<T> work) throws IOException {
-    try (Scan scan = scan()) {
-      return work.with(
-          scan == null
-              ? plan(stored, stored.rollTo(0, job))
-              : plan(new ScannedRows(scan), scan.position()));
+  private <T> T withRows(VersionChain stored, Function<Order, T> work) {
+    long version = terms.rollbackOf();
+    try (Pinned state = pin()) {
+      var restored =
+          new Order.Restored(version, stored, state == null ? null : Order.Base.of(version, state));
+      Seam seam = Seam.at(state == null ? stored.last().position() : state.position());
+      return work.apply(new Order(number, seam, 0, restored, /* store= */ true, Descent.NO_JOB));
     }
   }
 
-  private @Nullable Scan scan() {
+  private @Nullable Pinned pin() {
     try {
-      return inMemory ? job.await(site.versions().scan(terms.rollbackOf(), 0), Scan::close) : null;
+      return inMemory ? crew.pin(terms.rollbackOf(), 0, job) : null;
     } catch (RefusedException gone) {
       inMemory = false;
       return null;
     }
   }
 
-  private Plan plan(RowSource rows, long position) {
-    var kin = new Plan.Kin(terms.rollbackOf(), position);
-    return new Plan(
-        number, rows, Seam.at(position), kin, /* restores= */ true, /* store= */ true, null);
-  }
-
-  private Published extend(StoredChain stored, List<Long> bases) throws IOException {
-    var deltas = new ArrayList<DeltaBuild>();
-    try (var empty = new ChunkOutput(site.chunks().write());
+  private Published extend(List<Long> bases) throws IOException {
+    var deltas = new ArrayList<Delta>();
+    try (Chunks.Writer empty = site.chunks().write();
         var committer = new Committer(site, job)) {
 
       for (long base : bases) {
-        boolean pays =
-            withRows(
-                stored,
-                plan -> {
-                  deltas.add(new DeltaBuild(site, plan, base, job));
-                  return deltas.getLast().run(DeltaBuild.Limit.beside(chain), null);
-                });
-        if (!pays) {
+        deltas.add(new Delta(crew, base, job));
+        if (!withRows(
+            chain,
+            order ->
+                deltas.getLast().run(site.log(), order, DeltaTask.Limit.beside(chain), false))) {
           deltas.removeLast().close();
         }
       }
       if (!inMemory) {
         // Nothing else has read a retired version lately, and no table could replace what is lost.
-        readBack(stored);
+        readBack();
       }
-      Manifest.Table link = emptyLink();
-      empty.join(new RowChunk(0, Shards.COUNT, new byte[0]));
+      Manifest.Table link = end().restoredAs(number, terms.rollbackOf());
       Cursors cursors = committer.cursorsAfter(terms, null);
-      Transfer last = empty.finish(empty.manifest(link), cursors);
+      var manifest =
+          new Manifest(
+              link, List.of(empty.add(new RowChunk(0, Shards.COUNT, new byte[0]))), cursors);
+      var last =
+          new Transfer(empty.finish(manifest), link.base(), link.position(), manifest.bytes());
       var transfers = new ArrayList<Transfer>();
       var totals = new BuildTotals(link.rows(), link.rowBytes(), link.groups());
-      for (DeltaBuild delta : deltas) {
-        boolean isLink = delta.base() == last.base() && delta.position() == last.position();
+      for (Delta delta : deltas) {
+        boolean isLink = delta.base == last.base() && delta.position() == last.position();
         transfers.add(isLink ? last : delta.finish(cursors));
         totals = delta.totals();
       }
@@ -175,16 +169,16 @@ public final class Rollback {
               job.await(site.versions().sync()),
               null);
       committer.replicate(version);
+      crew.dismiss();
       return committer.commit(version, null);
     } finally {
-      deltas.forEach(DeltaBuild::close);
+      deltas.forEach(Delta::close);
     }
   }
 
-  /** The state at the end of the chain, under the new number. */
-  private Manifest.Table emptyLink() {
-    Manifest.Table end =
-        Objects.requireNonNull(StoredChunks.manifest(site, chain.last().manifest(), job).table());
-    return end.restoredAs(number, terms.rollbackOf());
+  /** The state at the end of the chain. */
+  private Manifest.Table end() {
+    return Objects.requireNonNull(
+        StoredChunks.manifest(site, chain.last().manifest(), job).table());
   }
 }

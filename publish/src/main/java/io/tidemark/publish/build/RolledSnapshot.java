@@ -1,10 +1,7 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.api.publish.Partitions;
-import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.RowChunk;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.VersionChain;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Shipment;
@@ -59,41 +56,25 @@ record RolledSnapshot(long version, Transfer snapshot) {
     return new Shipment(PREFIX + version + "-" + snapshot.position() + "-" + snapshot.bytes());
   }
 
-  private record Part(BuildTotals totals, RowChunk rest) {}
-
   /**
    * Rolls a chain on to the end of a batch, and has a majority hold the result. The caller keeps
    * the log held.
    */
   static RolledSnapshot make(BuildSite site, long version, VersionChain from, long through, Job job)
       throws IOException {
-    try (var room = new DiskBudget(site, /* stores= */ true);
-        var stored = new StoredChain(site, from, Chunks.Fetch.TABLE, job);
-        var output = new ChunkOutput(site.chunks().write())) {
-      room.check(from.bytes());
-      long position = stored.rollTo(through, job);
-      var totals = new BuildTotals[] {BuildTotals.ZERO};
-      site.workers()
-          .eachPartition(
-              job,
-              "rolling a retired version forward",
-              Partitions.COUNT,
-              stored.weight().copies(2).plus(stored.logWeight()),
-              partition -> () -> write(partition, stored.read(partition, null), output),
-              part -> {
-                totals[0] = totals[0].plus(part.totals());
-                output.join(part.rest());
-                room.check(output.bytes());
-              });
-      Manifest manifest = output.manifest(totals[0].describe(version, 0, position, site, job));
-      var rolled = new RolledSnapshot(version, output.finish(manifest, null));
-      rolled.replicate(site.versions(), totals[0].bytes(), job);
+    Job own = job.branch();
+    long position = Math.max(through, from.last().position());
+    try (var crew = new Crew(site, own);
+        var pieces = new Pieces(crew, own)) {
+      crew.each(new RollTask(pieces.id, from, position), own, pieces::add);
+      BuildTotals totals = pieces.output(0).totals();
+      Cursors cursors = site.sources().cursors().withBuilt(site.sources().builtMillis(version));
+      var rolled =
+          new RolledSnapshot(
+              version, pieces.finish(0, totals.describe(version, 0, position, site, own), cursors));
+      rolled.replicate(site.versions(), totals.bytes(), own);
       return rolled;
     }
-  }
-
-  private static Part write(int partition, Rows rows, ChunkOutput output) {
-    return new Part(BuildTotals.of(rows.all()), output.write(partition, rows.byShard()));
   }
 
   /** It takes its name only once a majority has it, so nobody waits for one origin's chunks. */

@@ -7,10 +7,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A version in memory, as it stood when the scan began. Each partition can be read once. */
-record ScannedRows(Scan scan) implements RowSource {
+record ScannedRows(Order.Base base, Scans scans) implements RowSource {
   @Override
   public Rows read(int partition, @Nullable Keys keys) {
     int first = partition * Partitions.SHARDS;
+    Scan scan = scans.of(base.pin(), first);
     int end = first + Partitions.SHARDS;
     HeldChunk rows =
         keys == null
@@ -22,6 +23,6 @@ record ScannedRows(Scan scan) implements RowSource {
 
   @Override
   public Weight weight() {
-    return new Weight(scan.rowBytes(), scan.rows());
+    return base.weight();
   }
 }

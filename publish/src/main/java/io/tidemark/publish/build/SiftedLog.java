@@ -38,7 +38,7 @@ public final class SiftedLog implements Log {
    *
    * @param keys goes by their hashes, and is safe on any thread
    */
-  public static Log of(BuildSite site, LongPredicate keys, long after, long through, Job job) {
+  public static Log of(RowSite site, LongPredicate keys, long after, long through, Job job) {
     var kept = new ArrayList<Logged>();
     var bytes = new long[1];
     long reached = through;

@@ -2,12 +2,17 @@ package io.tidemark.publish.build;
 
 import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.SourcePast;
+import io.tidemark.core.Span;
 import io.tidemark.origin.ledger.Gate;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The sources, as a publish that is stamped with offsets needs them. */
-public interface SourceLedger {
+public interface SourceLedger extends SourceState {
   /** The offset at which each stands. */
   Map<String, Long> offsets();
 
@@ -41,9 +46,26 @@ public interface SourceLedger {
   /** See {@link Cursors#builtMillis}, for a version; now if there is no such version. */
   long builtMillis(long version);
 
-  /** Whether writes are still dated by a former log's time, after a restore or a takeover. */
-  default boolean isTimeHeld() {
-    return false;
+  @Override
+  default boolean hasDeadlines() {
+    return cursors().hasDeadlines();
+  }
+
+  @Override
+  default Map<String, List<Span>> reusedOffsets() {
+    var reused = new HashMap<String, List<Span>>();
+    for (Cursors.Source source : cursors().sources()) {
+      Optional.ofNullable(source.past())
+          .map(SourcePast::reused)
+          .filter(spans -> !spans.isEmpty())
+          .ifPresent(spans -> reused.put(source.name(), spans));
+    }
+    return reused;
+  }
+
+  @Override
+  default long nowMillis() {
+    return builtMillis(0);
   }
 
   /** Whether this origin was started to take nothing before a restore has brought the sources. */

@@ -25,7 +25,7 @@ public final class StoredChain implements RowSource, Closeable {
   private final List<StoredChunks<DeltaChunk>> deltas;
 
   /** The caller keeps the log held. Reads wait as part of {@code job}. */
-  public StoredChain(BuildSite site, VersionChain chain, Chunks.Fetch how, Job job)
+  public StoredChain(RowSite site, VersionChain chain, Chunks.Fetch how, Job job)
       throws IOException {
     this.chain = chain;
 
@@ -43,7 +43,7 @@ public final class StoredChain implements RowSource, Closeable {
   }
 
   /** Opens a chain at exactly this position. */
-  static StoredChain at(BuildSite site, VersionChain chain, long position, Job job)
+  static StoredChain at(RowSite site, VersionChain chain, long position, Job job)
       throws IOException {
     if (chain.last().position() > position) {
       throw new RefusedException(

@@ -23,7 +23,7 @@ final class StoredChunks<T> implements AutoCloseable {
   /** Workers are never many partitions apart. */
   private static final int CACHED = 3;
 
-  private final BuildSite site;
+  private final RowSite site;
   private final ChunkId id;
   private final Chunks.Fetch how;
   private final Job job;
@@ -33,16 +33,16 @@ final class StoredChunks<T> implements AutoCloseable {
   /** The latest chunks that cover several partitions. */
   private final SequencedMap<Manifest.Chunk, FutureTask<T>> wide = new LinkedHashMap<>();
 
-  StoredChunks(BuildSite site, ChunkId id, Chunks.Fetch how, Job job, Function<byte[], T> open) {
+  StoredChunks(RowSite site, ChunkId id, Chunks.Fetch how, Job job, Function<byte[], T> open) {
     this.site = site;
     this.id = id;
     this.how = how;
     this.job = job;
     this.open = open;
-    whole = site.chunks().fetch(id, how, _ -> true);
+    whole = site.chunks().fetch(id, how, site.groups()::overlaps);
   }
 
-  static Manifest manifest(BuildSite site, ChunkId id, Job job) {
+  static Manifest manifest(RowSite site, ChunkId id, Job job) {
     try (Download none = site.chunks().fetch(id, Chunks.Fetch.TABLE, _ -> false)) {
       return job.awaitPartOf(id, site.versions(), none.manifest());
     }
@@ -54,8 +54,10 @@ final class StoredChunks<T> implements AutoCloseable {
 
   /** Waits until every chunk has been read and has passed its hash. */
   void readBack() {
-    try (Download all = site.chunks().fetch(id, how, _ -> true)) {
-      manifest().chunks().forEach(_ -> job.awaitPartOf(id, site.versions(), all.next()));
+    try (Download all = site.chunks().fetch(id, how, site.groups()::overlaps)) {
+      manifest().chunks().stream()
+          .filter(site.groups()::overlaps)
+          .forEach(_ -> job.awaitPartOf(id, site.versions(), all.next()));
     }
   }
 

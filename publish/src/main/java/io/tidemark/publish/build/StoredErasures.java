@@ -44,16 +44,28 @@ public record StoredErasures(BuildSite site, Job job) {
 
   /** The same from a given state. The consumer gets the erased keys that only the log had. */
   public ErasureList at(Erasures state, long position, Consumer<byte[]> unlisted) {
+    return advanced(
+        site, job, stored(state, site, job), state.listedAt(), state, position, unlisted);
+  }
+
+  /** The same for the keys of a site's groups. Its history takes the log of them all. */
+  static ErasureList keysAt(long position, RowSite site, Job job) {
+    Erasures state = site.erased();
+    return advanced(
+        site, job, stored(state, site, job), state.listedAt(), state, position, _ -> {});
+  }
+
+  private static ErasureList stored(Erasures state, RowSite site, Job job) {
     Transfer stored = state.list();
-    ErasureList list =
-        stored == null ? ErasureList.empty(site.catalog().logId()) : read(stored.manifest());
-    return advanced(list, state.listedAt(), state, position, unlisted);
+    return stored == null
+        ? ErasureList.empty(site.catalog().logId())
+        : read(stored.manifest(), site, job);
   }
 
   /** An earlier list of this history, carried to a position by the log, which must be held. */
   public ErasureList carriedOn(
       ErasureList earlier, Erasures state, long position, Consumer<byte[]> unlisted) {
-    ErasureList list = advanced(earlier, earlier.position(), state, position, unlisted);
+    ErasureList list = advanced(site, job, earlier, earlier.position(), state, position, unlisted);
     return watchedAfter(earlier.position(), list, state);
   }
 
@@ -64,8 +76,14 @@ public record StoredErasures(BuildSite site, Job job) {
         : watcher.watchBacklogs(list);
   }
 
-  private ErasureList advanced(
-      ErasureList list, long after, Erasures state, long position, Consumer<byte[]> unlisted) {
+  private static ErasureList advanced(
+      RowSite site,
+      Job job,
+      ErasureList list,
+      long after,
+      Erasures state,
+      long position,
+      Consumer<byte[]> unlisted) {
     long through = Math.min(position, state.last());
     var updates = new ArrayList<ErasureList.Entry>();
     var events = new ArrayList<ErasureEvent>();
@@ -75,7 +93,7 @@ public record StoredErasures(BuildSite site, Job job) {
             site.log(),
             after,
             through,
-            batches -> find(batches, after, through, list.hasher()),
+            batches -> find(batches, after, through, list.hasher(), site.groups().isAll()),
             found -> {
               updates.addAll(found.updates());
               events.addAll(found.events());
@@ -92,7 +110,8 @@ public record StoredErasures(BuildSite site, Job job) {
   private record Found(
       List<ErasureList.Entry> updates, List<byte[]> keys, List<ErasureEvent> events) {}
 
-  private static Found find(List<Batch> batches, long after, long through, KeyHash.Hasher hasher) {
+  private static Found find(
+      List<Batch> batches, long after, long through, KeyHash.Hasher hasher, boolean whole) {
     var found = new Found(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     Consumer<Logged> note =
         logged -> {
@@ -109,7 +128,7 @@ public record StoredErasures(BuildSite site, Job job) {
     for (Batch batch : batches) {
       int before = found.updates().size();
       Logged.forEach(batch, after, through, note);
-      if (found.updates().size() > before) {
+      if (whole && found.updates().size() > before) {
         found.events().addAll(events(batch));
       }
     }
@@ -141,7 +160,7 @@ public record StoredErasures(BuildSite site, Job job) {
     return events;
   }
 
-  private ErasureList read(ChunkId manifest) {
+  private static ErasureList read(ChunkId manifest, RowSite site, Job job) {
     try (Download download = site.chunks().fetch(manifest, Chunks.Fetch.TABLE, _ -> true)) {
       List<ByteArrayInputStream> pieces =
           job.awaitPartOf(manifest, site.versions(), download.manifest()).chunks().stream()

@@ -6,13 +6,16 @@ import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import io.tidemark.core.GroupDigests;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Limits;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChecker;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.origin.control.RefusedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,43 +25,48 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A build as its {@link UploadBlock}s were spilled, with each print replaced by its row. */
-public final class UploadedRows implements RowSource {
+public final class UploadedRows implements RowSource, BuiltRows {
   private record Place(int file, long line) {}
 
-  private final Spill spill;
+  private final Groups groups;
   private final List<String> files;
   private final KnownRows known;
+
+  /** About how many are in its groups. */
   private final long sentRows;
+
   private final boolean changedOnly;
-  private final @Nullable Digest excess;
-  private final RowChecker.Order order;
+  private final boolean byDigest;
+  private final List<RowChecker.Order> orders;
   private @Nullable KeyFilter allNamed;
   private final AtomicReferenceArray<BuildTotals> totals =
       new AtomicReferenceArray<>(Partitions.COUNT);
 
   /** For a small upload without prints or ids of names. */
   public UploadedRows(Spill spill, List<String> files) {
-    this(new KnownRows(new Received(spill), null), files, 0, false, null);
+    this(new KnownRows(List.of(new Received(spill)), null), Groups.ALL, files, 0, false, false);
   }
 
   /**
    * @param files how each file's places begin, such as "part-3.csv line"
    * @param changedOnly whether it knows only the keys that it names
-   * @param excess see {@link UploadBlock#excess}; null to spell out and hash each row
+   * @param byDigest whether a row counts as for {@link UploadBlock#excess}, or is spelled out and
+   *     hashed
    */
-  public UploadedRows(
+  UploadedRows(
       KnownRows known,
+      Groups groups,
       List<String> files,
       long sentRows,
       boolean changedOnly,
-      @Nullable Digest excess) {
-    this.excess = excess;
-    order = known.received().order();
-    this.spill = known.received().spill();
+      boolean byDigest) {
+    this.byDigest = byDigest;
+    this.groups = groups;
+    orders = known.received().stream().map(Received::order).toList();
     this.files = files;
     this.known = known;
     this.sentRows = sentRows;
@@ -68,7 +76,7 @@ public final class UploadedRows implements RowSource {
   @Override
   public Weight weight() {
     Baseline baseline = known.baseline();
-    var sent = new Weight(spill.rawBytes() + spill.earlierRawBytes(), sentRows);
+    Weight sent = sent();
     return baseline == null ? sent : sent.plus(baseline.weight());
   }
 
@@ -78,34 +86,58 @@ public final class UploadedRows implements RowSource {
     if (!changedOnly && (baseline == null || !baseline.isWhole())) {
       return weight().plus(base);
     }
-    long wholeBytes = spill.rawBytes() + spill.earlierRawBytes();
+    Weight sent = sent();
     long rowBytes = Math.max(1, base.bytes() / Math.max(1, base.rows()));
     long rows =
         changedOnly
-            ? sentRows
-            : Math.min(sentRows, wholeBytes / rowBytes) + Math.max(0, base.rows() - sentRows);
-    return new Weight(2 * (wholeBytes + rows * rowBytes), 2 * rows);
+            ? sent.rows()
+            : Math.min(sent.rows(), sent.bytes() / rowBytes)
+                + Math.max(0, base.rows() - sent.rows());
+    return new Weight(2 * (sent.bytes() + rows * rowBytes), 2 * rows);
   }
 
-  /** Tells by a key's hash whether a read may know the key. The result is safe on any thread. */
+  /** That of the whole upload, going by its groups. */
+  private Weight sent() {
+    long bytes =
+        known.received().stream()
+            .map(Received::spill)
+            .mapToLong(spill -> spill.rawBytes() + spill.earlierRawBytes())
+            .sum();
+    return new Weight(bytes, sentRows).ofAll(groups);
+  }
+
+  @Override
   public synchronized LongPredicate mayKnow() {
-    if (!changedOnly) {
-      return _ -> true;
-    } else if (allNamed == null) {
-      var named = new KeyFilter(sentRows);
-      for (int partition = 0; partition < Partitions.COUNT; partition++) {
-        known.earlier(partition).values().forEach(sent -> named.add(sent.row().hash()));
-        forEach(
-            partition,
-            record -> {
-              if (record.kind() != UploadBlock.Kind.PRINT) {
-                named.add(record.row().hash());
-              }
-            });
-      }
-      allNamed = named;
+    if (changedOnly && allNamed == null) {
+      name(_ -> {});
     }
-    return allNamed.predicate();
+    return changedOnly ? Objects.requireNonNull(allNamed).predicate() : _ -> true;
+  }
+
+  /** Gives the hashes of each partition's keys, and some more, as {@link #mayKnow} passes them. */
+  synchronized void name(Consumer<long[]> results) {
+    var named = new KeyFilter(sentRows);
+    for (int partition : Partitions.in(groups)) {
+      LongStream.Builder found = LongStream.builder();
+      known.earlier(partition).values().forEach(sent -> found.add(sent.row().hash()));
+      forEach(
+          partition,
+          record -> {
+            if (record.kind() != UploadBlock.Kind.PRINT) {
+              found.add(record.row().hash());
+            }
+          });
+      long[] hashes = found.build().toArray();
+      Arrays.stream(hashes).forEach(named::add);
+      results.accept(hashes);
+    }
+    allNamed = named;
+  }
+
+  @Override
+  public void look(
+      Collection<EncodedRow> keys, int sampled, Workers workers, Job job, Consumer<Seen> results) {
+    new UploadLook().run(this, keys, sampled, workers, job, results);
   }
 
   public Rows read(int partition) {
@@ -116,7 +148,10 @@ public final class UploadedRows implements RowSource {
   @Override
   public Rows read(int partition, @Nullable Keys keys) {
     var reading = new Reading(partition, keys);
-    forEach(partition, reading::take);
+    for (int uploader = 0; uploader < orders.size(); uploader++) {
+      var checker = new RowChecker(orders.get(uploader));
+      forEach(known.received().get(uploader), partition, record -> reading.take(record, checker));
+    }
     var sums = new GroupDigests.Sums().add(partition * Partitions.SHARDS, reading.sum);
     totals.set(partition, new BuildTotals(reading.count, 0, sums.digests()));
     return reading.finish();
@@ -132,7 +167,6 @@ public final class UploadedRows implements RowSource {
     /** The keys of {@link #rows} and of deletions, where something needs them. */
     private final Keys named = new Keys();
 
-    private final RowChecker checker = new RowChecker(order);
     private final BitSet unchanged = new BitSet();
     private @Nullable Map<Long, KnownRows.Known> earlier;
     private long count;
@@ -145,12 +179,12 @@ public final class UploadedRows implements RowSource {
       rows = new Rows(scope);
     }
 
-    void take(UploadRecords record) {
+    void take(UploadRecords record, RowChecker checker) {
       count++;
       switch (record.kind()) {
         case ROW -> {
           EncodedRow row = record.row();
-          sum = sum.plus(excess == null ? record.hash() : checker.check(row.held()));
+          sum = sum.plus(byDigest ? checker.check(row.held()) : record.hash());
           takeRow(row, baseline == null ? Digest.ZERO : record.hash());
         }
         case PRINT -> sum = sum.plus(takePrint(record.print()));
@@ -234,29 +268,24 @@ public final class UploadedRows implements RowSource {
   }
 
   /** The number of rows and the sum of their hashes, once every partition has been read. */
-  public BuildTotals totals() {
-    return IntStream.range(0, Partitions.COUNT)
-        .mapToObj(totals::get)
+  BuildTotals totals() {
+    return Partitions.in(groups).stream()
+        .map(totals::get)
         .reduce(BuildTotals.ZERO, BuildTotals::plus);
   }
 
-  /** Whether the rows that have been read have this sum, as {@link #ofRows} gave it. */
-  public boolean addUpTo(Digest sum) {
-    return totals().digest().equals(excess == null ? sum : sum.plus(excess));
-  }
-
   /**
-   * Turns the command's sum into that of the rows' hashes, where it has hashed only their lines.
+   * What the command's sum lacks of that of the rows' hashes, where it has hashed only their lines.
    */
-  public Digest ofRows(Digest sent, Workers workers, Job job) {
-    var sums = new ArrayList<>(List.of(sent));
+  Digest rowsOverLines(Workers workers, Job job) {
+    var sums = new ArrayList<Digest>();
     Baseline baseline = known.baseline();
     if (baseline != null && baseline.hasLines()) {
       workers.eachPartition(
           job,
           "matching lines",
-          Partitions.COUNT,
-          Weight.NONE,
+          Partitions.in(groups),
+          () -> Weight.NONE,
           partition -> () -> rowsOverLines(partition),
           sums::add);
     }
@@ -278,11 +307,14 @@ public final class UploadedRows implements RowSource {
   }
 
   private void forEach(int partition, Consumer<UploadRecords> visitor) {
-    spill.read(
-        partition,
-        known
-            .received()
-            .reader(record -> {
+    known.received().forEach(from -> forEach(from, partition, visitor));
+  }
+
+  private void forEach(Received from, int partition, Consumer<UploadRecords> visitor) {
+    from.spill()
+        .read(
+            partition,
+            from.reader(record -> {
               Decoder.require(record.file() < files.size(), "a row is from no file");
               visitor.accept(record);
             }));
@@ -312,12 +344,13 @@ public final class UploadedRows implements RowSource {
     return places;
   }
 
+  @Override
   public boolean isChangedOnly() {
     return changedOnly;
   }
 
   /** The refusal of a row that is past the limit. */
-  public RefusedException tooLarge(byte[] key) {
+  RefusedException tooLarge(byte[] key) {
     EncodedRow wanted = EncodedRow.ofKey(key);
     int bytes = Objects.requireNonNull(read(Partitions.of(key)).get(wanted)).tagsLength();
     String found = "%s: a row of %d bytes".formatted(name(placesOf(wanted).first()), bytes);

@@ -1,6 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.Partitions;
+import io.tidemark.core.Groups;
 
 /** What some rows take of the heap: their text, and several objects each. */
 public record Weight(long bytes, long rows) {
@@ -17,6 +18,11 @@ public record Weight(long bytes, long rows) {
   /** That of a table, of which this is so many partitions'. */
   Weight ofAllPartitions(int seen) {
     return new Weight(bytes * Partitions.COUNT / seen, rows * Partitions.COUNT / seen);
+  }
+
+  /** That of a table, of which this is these groups'. */
+  Weight ofAll(Groups seen) {
+    return new Weight(bytes * Groups.COUNT / seen.size(), rows * Groups.COUNT / seen.size());
   }
 
   /** With the text held this many times over. */

@@ -1,6 +1,5 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Digest;
 import java.io.Closeable;
@@ -14,10 +13,10 @@ import java.util.Optional;
  * base. No byte of the delta enters the sum, so it checks the origins that have staged the delta.
  */
 final class Witness implements Closeable {
-  private final BuildSite site;
+  private final RowSite site;
   private final Spill rows;
 
-  Witness(BuildSite site) throws IOException {
+  Witness(RowSite site) throws IOException {
     this.site = site.unsifted();
     rows = new Spill(site.scratch());
   }
@@ -54,8 +53,8 @@ final class Witness implements Closeable {
           .eachPartition(
               job,
               "checking the staged digest",
-              Partitions.COUNT,
-              new Weight(rows.rawBytes(), 0).copies(2),
+              site.partitions(),
+              () -> new Weight(rows.rawBytes(), 0).ofAll(site.groups()).copies(2),
               partition -> () -> gain(partition, log, Stamp.at(from)),
               gains::add);
     }

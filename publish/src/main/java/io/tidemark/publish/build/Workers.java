@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The threads that publishes, rollbacks and exports share. */
 public final class Workers implements AutoCloseable {
@@ -43,21 +44,24 @@ public final class Workers implements AutoCloseable {
       Weight table,
       IntFunction<Supplier<T>> task,
       Consumer<T> results) {
-    eachPartition(job, step, partitions, () -> table, task, results);
+    eachPartition(
+        job, step, IntStream.range(0, partitions).boxed().toList(), () -> table, task, results);
   }
 
-  /** The same for work whose weight becomes known as it goes. */
+  /**
+   * The same for these partitions. The weight is a whole table's, and may become known as it goes.
+   */
   <T> void eachPartition(
       Job job,
       String step,
-      int partitions,
+      List<Integer> partitions,
       Supplier<Weight> table,
       IntFunction<Supplier<T>> task,
       Consumer<T> results) {
     try (var window = new TaskWindow<>(job, pool, threads, results)) {
-      for (int next = 0; next < partitions; next++) {
-        job.report(step, (double) next / partitions);
-        window.add(table.get().perPartition(), task.apply(next));
+      for (int next = 0; next < partitions.size(); next++) {
+        job.report(step, (double) next / partitions.size());
+        window.add(table.get().perPartition(), task.apply(partitions.get(next)));
       }
       job.report(step, 1);
       window.finish();

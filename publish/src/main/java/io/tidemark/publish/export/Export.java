@@ -8,6 +8,7 @@ import io.tidemark.formats.RowJson;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.VersionView;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.EncodedRow;
@@ -60,7 +61,7 @@ public record Export(long version, VersionChain chain, long position) {
   }
 
   /** As {@link #at}, but empty where that refuses. */
-  public static Optional<Export> find(long position, Versions versions) {
+  public static Optional<Export> find(long position, VersionView versions) {
     Published live = versions.history().live().orElse(null);
     if (live == null) {
       return Optional.empty();

@@ -9,6 +9,7 @@ import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.Change;
 import io.tidemark.core.Digest;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Made;
 import io.tidemark.core.RowEditor;
 import io.tidemark.core.Tags;
@@ -48,7 +49,8 @@ class ReceivedTest {
         }
       }
       var upload =
-          new UploadedRows(new KnownRows(received, null), List.of(""), 500, false, Digest.ZERO);
+          new UploadedRows(
+              new KnownRows(List.of(received), null), Groups.ALL, List.of(""), 500, false, true);
 
       models.forEach((key, model) -> {
         Rows rows = upload.read(Partitions.of(key.getBytes(UTF_8)));

@@ -83,6 +83,7 @@ final class ServedTable {
   private static final int OPEN_TRIES = 10;
 
   private final Origin origin;
+  private final TableServerCalls servers;
   private final Publisher publisher;
   private final PublishRoutes publishes;
   private final Rollbacks rollbacks;
@@ -122,6 +123,9 @@ final class ServedTable {
     ControlState state = origin.state();
     CommandSender proposer = origin.proposer();
     OriginVersions versions = origin.versions();
+    servers =
+        new TableServerCalls(
+            origin, table == null ? TableName.DEFAULT : table.name(), node.credentials());
     publisher =
         new Publisher(
             versions,
@@ -134,7 +138,8 @@ final class ServedTable {
             new ControlErasures(state, proposer),
             consensus::lastChanges,
             dir.resolve("scratch"),
-            room);
+            room,
+            servers);
 
     publishes = new PublishRoutes(publisher.site());
 
@@ -406,5 +411,6 @@ final class ServedTable {
     firstVersion.cancel();
     publishes.cancelAll();
     publisher.close();
+    servers.close();
   }
 }

@@ -1,17 +1,16 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.api.publish.Block;
-import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
+import io.tidemark.core.Digest;
 import io.tidemark.core.Features;
-import io.tidemark.core.MalformedException;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
+import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
@@ -23,12 +22,15 @@ import io.tidemark.publish.Provenance;
 import io.tidemark.publish.Publication;
 import io.tidemark.publish.audit.WrongStampException;
 import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.Crew;
+import io.tidemark.publish.build.Intake;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.OffsetIndex;
+import io.tidemark.publish.build.SentRows;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -36,13 +38,11 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,9 +50,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Publishing over HTTP. The first request stays open and streams events as JSON Lines: the upload's
- * name, progress, and last a result or an error. The rows come beside it, in parallel requests.
- * When that connection ends, so does the publish, though its rows are kept a while for a retry. The
- * end may go unseen, so an event asks the command to confirm the commit, under a ticket.
+ * name, progress, and last a result or an error. The rows come beside it, in parallel requests, or
+ * go to the table servers that it names. When that connection ends, so does the publish, though its
+ * rows are kept a while for a retry. The end may go unseen, so an event asks the command to confirm
+ * the commit, under a ticket.
  */
 public final class PublishRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(PublishRoutes.class);
@@ -63,37 +64,28 @@ public final class PublishRoutes {
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(20);
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(10);
 
+  /** How long the parts of a build wait for one more to start. */
+  private static final Duration GATHERING = Duration.ofMinutes(10);
+
   private static final Duration RESUMABLE = Duration.ofMinutes(10);
 
   /** Long enough for the command to open a ticket through an election. */
   private static final Duration CONFIRMS_WITHIN = Duration.ofSeconds(30);
 
-  /** The longest that a request waits for prints, or for the attempt before it to stop. */
+  /** The longest that a request waits for the attempt before it to stop. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  private record Upload(
-      Publication publication,
-      List<String> files,
-      Job job,
-      CompletableFuture<Sent> sentRows,
-      AtomicLong heardNanos,
-      AtomicBoolean withdrawn,
-      CompletableFuture<Boolean> ended) {}
+  private record Upload(Party party, Publication publication) {}
 
   /** One attempt of a command, from before it has an upload. */
   private record Run(Job job, CompletableFuture<Boolean> ended) {}
-
-  private interface Intake {
-    void add(Publication publication, byte[] bytes) throws IOException;
-  }
-
-  private record Sent(long rows, String digest, @Nullable String excess) {}
 
   private final BuildSite site;
   private volatile BooleanSupplier takesNoBuilds = () -> false;
   private final Preparation preparation;
   private final Map<String, Upload> uploads = new ConcurrentHashMap<>();
   private final Map<String, Run> latestBySeries = new ConcurrentHashMap<>();
+  private final Map<String, Party> partiesById = new ConcurrentHashMap<>();
   private final Interrupted interrupted = new Interrupted(RESUMABLE);
   private final Semaphore room = new Semaphore(OPEN_UPLOADS);
 
@@ -106,23 +98,16 @@ public final class PublishRoutes {
   }
 
   public void register(HttpServer http, BooleanSupplier leads, Supplier<StandbyState> standby) {
-    http.post(
-        "/v1/publish",
-        Permission.PUBLISH,
-        request -> start(request, leads.getAsBoolean(), standby));
+    http.post("/v1/publish", Permission.PUBLISH, request -> start(request, leads, standby));
     http.post(
         "/v1/cuts/{cut}/prepare",
         Permission.PUBLISH,
         request -> prepare(request, leads.getAsBoolean()));
-    http.get("/v1/publish/{upload}/prints", Permission.PUBLISH, this::prints);
-    http.post(
-        "/v1/publish/{upload}/names",
-        Permission.PUBLISH,
-        request -> take(request, Publication::addNames));
-    http.post(
-        "/v1/publish/{upload}/rows",
-        Permission.PUBLISH,
-        request -> take(request, Publication::add));
+    new IntakeRoutes(
+            name -> open(name).map(upload -> upload.publication().crew().intake()).orElse(null),
+            (name, failure) ->
+                open(name).ifPresent(upload -> upload.party().sent.completeExceptionally(failure)))
+        .register(http);
     http.post("/v1/publish/{upload}/end", Permission.PUBLISH, this::end);
     http.post("/v1/publish/{upload}/commit", Permission.PUBLISH, this::confirm);
     http.delete("/v1/publish/{upload}", Permission.PUBLISH, this::withdraw);
@@ -134,7 +119,7 @@ public final class PublishRoutes {
   }
 
   public void cancelAll() {
-    uploads.values().forEach(upload -> upload.job().cancel());
+    uploads.values().forEach(upload -> upload.party().job.cancel());
     interrupted.close();
     try {
       preparation.close();
@@ -174,9 +159,16 @@ public final class PublishRoutes {
     return Response.json(Map.of());
   }
 
-  private Response start(Request request, boolean leads, Supplier<StandbyState> standby)
+  private Response start(Request request, BooleanSupplier leads, Supplier<StandbyState> standby)
       throws IOException {
-    checkFollower(request, leads);
+    checkFollower(request, leads.getAsBoolean());
+    long parts = request.queryLong("parts", 1);
+    long uploader = request.queryLong("uploader", 0);
+    if (uploader < 0 || uploader >= parts || parts > PublishRequest.MAX_PARTS) {
+      throw ApiException.badRequest("there is no such part");
+    } else if (parts > 1 && !leads.getAsBoolean()) {
+      throw ApiException.unavailable("the parts of a build meet at the leader");
+    }
     PublishRequest asked =
         Json.mapper().readValue(request.stream(REQUEST_BYTES), PublishRequest.class);
     if (asked == null) {
@@ -186,7 +178,13 @@ public final class PublishRoutes {
     }
     ControlAnswers.await(site.versions().sync());
     Optional<Published> earlier = site.versions().history().withId(asked.id());
-    if (earlier.isPresent() && !asked.dryRun()) {
+    if (earlier.isPresent() && request.queryFlag("rejoins") && !asked.dryRun()) {
+      // Its id was free when this part first came, so the version is of the build that it joined.
+      return retry(
+          earlier.get(),
+          asked,
+          Optional.ofNullable(earlier.get().terms().basis()).map(Basis::files).orElse(null));
+    } else if (earlier.isPresent() && parts == 1 && !asked.dryRun()) {
       return retry(earlier.get(), asked, request.query("digest"));
     }
     Outcome.Refused takenOver = asked.followed() == null ? null : standby.get().refusalToCopy();
@@ -195,8 +193,27 @@ public final class PublishRoutes {
     } else if (takesNoBuilds.getAsBoolean()) {
       throw new ApiException(
           409, "no_builds", "this table was created with --no-builds, and changes only by writes");
+    } else if (!request.queryFlag("confirms")) {
+      throw ApiException.badRequest(
+          "this `publish` is too old to confirm its commit: upgrade the command");
+    } else if (site.remote().isPlaced() && !request.queryFlag("divides")) {
+      throw ApiException.badRequest(
+          "this `publish` is too old to send rows to table servers: upgrade the command");
     }
-    return Response.streaming(Response.JSON_LINES, out -> serve(asked, request, out));
+    var member = new Party.Member(asked, request.query("series"), sender(request, site));
+    return Response.streaming(
+        Response.JSON_LINES,
+        out -> {
+          Party party = join((int) uploader, (int) parts, member);
+          try {
+            serve(party, (int) uploader, earlier.isEmpty(), leads, request, out);
+          } finally {
+            party.leave((int) uploader, member);
+            if (party.isOver()) {
+              partiesById.remove(asked.id(), party);
+            }
+          }
+        });
   }
 
   /**
@@ -230,74 +247,101 @@ public final class PublishRoutes {
             settled ? Json.object("earlier", earlier.number()) : Json.object("wants", "digest")));
   }
 
-  private void serve(PublishRequest asked, Request request, OutputStream out) throws IOException {
-    if (!request.queryFlag("confirms")) {
-      throw ApiException.badRequest(
-          "this `publish` is too old to confirm its commit: upgrade the command");
-    }
-    Consent consent = Consent.within(CONFIRMS_WITHIN);
-    Run run = begin(request.query("series"), new Job(consent, sender(request, site)));
-    if (!room.tryAcquire()) {
-      run.ended().complete(true);
-      throw ApiException.busy("this origin is taking " + OPEN_UPLOADS + " publishes already");
-    }
-    Job job = run.job();
-    String name = UUID.randomUUID().toString();
-    Publication publication;
-    try {
-      publication =
-          new Publication(site, asked, job, () -> interrupted.take(asked.files()), preparation);
-    } catch (IOException | RuntimeException e) {
-      room.release();
-      run.ended().complete(true);
-      throw Errors.explain(e);
-    }
-    var upload =
-        new Upload(
-            publication,
-            asked.files(),
-            job,
-            new CompletableFuture<>(),
-            new AtomicLong(System.nanoTime()),
-            new AtomicBoolean(),
-            run.ended());
-    uploads.put(name, upload);
-    job.report("uploading", 0);
-    var last = new CompletableFuture<Object>();
-    // Not a virtual thread: the audit computes for seconds, and would keep requests off a carrier.
-    Thread.ofPlatform().name("publish").daemon().start(() -> work(name, upload, last::complete));
-    try {
+  /** Finds the member's party, or makes one, which starts its build once it is whole. */
+  private Party join(int uploader, int parts, Party.Member member) {
+    Supplier<Party> fresh =
+        () -> {
+          var party = new Party(parts, new Job(Consent.within(CONFIRMS_WITHIN), member.sender()));
+          String series = parts == 1 ? member.series() : member.asked().id();
+          // Not a virtual thread: the audit computes for seconds, and would keep requests off a
+          // carrier.
+          party.whole.thenRunAsync(
+              () -> work(party, begin(series, party.job)),
+              Thread.ofPlatform().name("publish").daemon()::start);
+          party.admits(uploader, parts, member);
+          return party;
+        };
+    return parts == 1
+        ? fresh.get()
+        : partiesById.compute(
+            member.asked().id(),
+            (_, known) ->
+                known != null && known.admits(uploader, parts, member) ? known : fresh.get());
+  }
+
+  /** Streams one member's events. */
+  private void serve(
+      Party party,
+      int uploader,
+      boolean idIsFree,
+      BooleanSupplier leads,
+      Request request,
+      OutputStream out)
+      throws IOException {
+    while (!awaitAny(party.whole)) {
+      if (!request.isConnected() || !leads.getAsBoolean()) {
+        send(out, failure(ApiException.unavailable("this origin no longer leads")));
+        return;
+      } else if (party.sinceLastJoined().compareTo(GATHERING) > 0) {
+        send(
+            out,
+            failure(
+                new ApiException(
+                    409,
+                    "part_missing",
+                    "no command has come for part %s of %d: all parts must run at the same time"
+                        .formatted(party.missing(), party.size()))));
+        return;
+      }
       send(
           out,
-          Json.object(
-              "upload",
-              name,
-              "last_silence_ms",
-              LastSilence.MILLIS,
-              "prints_first",
-              publication.resumes() || preparation.isDone(asked.cut()),
-              "names",
-              publication.nameCount()));
-      int put = 0;
-      while (request.isConnected()) {
-        CompletableFuture<?> next = consent.nextQuestion();
-        int question = consent.question();
-        if (question > put) {
-          send(out, Json.object("step", job.progress().step(), "share", 0, "confirm", question));
-          put = question;
-        }
-        CompletableFuture.anyOf(last, next)
-            .completeOnTimeout(false, EVENT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-            .join();
-        if (last.isDone()) {
-          send(out, last.join());
-          return;
-        }
-        send(out, job.progress());
-      }
-    } finally {
-      job.cancel();
+          new Job.Progress(
+              "waiting for part %s of %d".formatted(party.missing(), party.size()), 0));
     }
+    // A lone command has yet to hear anything, so a refusal is the answer itself.
+    while (!awaitAny(party.opened, party.last)) {
+      if (party.size() > 1 || site.remote().isPlaced()) {
+        send(out, party.job.progress());
+      }
+    }
+    if (party.size() == 1 && party.opened.isCompletedExceptionally() && !site.remote().isPlaced()) {
+      throw Errors.explain(party.opened.exceptionNow());
+    } else if (party.opened.state() == Future.State.SUCCESS) {
+      var event = new LinkedHashMap<>(party.opened.join());
+      event.putAll(
+          Json.object(
+              "first_file",
+              party.firstFileOf(uploader),
+              "id_is_free",
+              idIsFree,
+              "last_silence_ms",
+              LastSilence.MILLIS));
+      send(out, event);
+    }
+    Consent consent = party.job.consent();
+    for (int put = 0; request.isConnected(); ) {
+      CompletableFuture<?> next = consent.nextQuestion();
+      int question = consent.question();
+      if (question > put && party.confirms(uploader)) {
+        send(
+            out, Json.object("step", party.job.progress().step(), "share", 0, "confirm", question));
+        put = question;
+      }
+      awaitAny(party.last, next);
+      if (party.last.isDone()) {
+        send(out, party.last.join());
+        return;
+      }
+      send(out, party.job.progress());
+    }
+  }
+
+  /** False if none has ended by the time of the next event. */
+  private static boolean awaitAny(CompletableFuture<?>... futures) {
+    return CompletableFuture.anyOf(futures)
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, EVENT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   /** The name in its certificate, or else the one that it gives. */
@@ -317,87 +361,130 @@ public final class PublishRoutes {
   }
 
   /** Does the publish, cleans up, and gives the last event. Only the first that it gives counts. */
-  private void work(String name, Upload upload, Consumer<Object> last) {
-    try (Publication publication = upload.publication()) {
-      try {
-        PublishResult result = publish(upload);
-        LOG.info("publish done: {}; {}", result, upload.job().times());
-        // Deleting a large spill takes seconds, which the publisher need not wait for.
-        last.accept(Json.object("result", result));
-      } catch (CancellationException e) {
-        if (!upload.withdrawn().get()) {
-          interrupted.keep(upload.files(), publication.interrupt());
-        }
-        throw e;
+  private void work(Party party, Run run) {
+    String name = UUID.randomUUID().toString();
+    boolean admitted = room.tryAcquire();
+    try {
+      if (!admitted) {
+        throw ApiException.busy("this origin is taking " + OPEN_UPLOADS + " publishes already");
+      }
+      PublishRequest asked = party.request();
+      var start =
+          new Intake.Head(
+              () -> interrupted.take(asked.files()), () -> preparation.share(asked.cut()));
+      try (var publication = new Publication(site, asked, party.size(), party.job, start)) {
+        uploads.put(name, new Upload(party, publication));
+        party.job.report("uploading", 0);
+        party.opened.complete(opening(name, publication.crew(), asked));
+        publish(party, publication, asked);
       }
     } catch (Exception | Error e) {
-      ApiException error = Errors.explain(e);
+      party.opened.completeExceptionally(e);
+      ApiException error =
+          e instanceof CancellationException && party.withdrawn() >= 0
+              ? new ApiException(
+                  409,
+                  "part_failed",
+                  "nothing was published: the command of part %d has failed"
+                      .formatted(party.withdrawn() + 1))
+              : Errors.explain(e);
       // The message may quote a key.
       LOG.info("publish ended with an error: {}", error.code());
-      var event =
-          Json.object(
-              "status", error.status(), "error", error.code(), "message", error.getMessage());
+      var event = failure(error);
       if (e instanceof WrongStampException wrong) {
         event.putAll(wrong.fields());
       }
-      last.accept(event);
+      party.last.complete(event);
     } finally {
       uploads.remove(name);
-      room.release();
-      upload.ended().complete(true);
+      if (admitted) {
+        room.release();
+      }
+      run.ended().complete(true);
     }
   }
 
-  private PublishResult publish(Upload upload)
+  private static Map<String, @Nullable Object> failure(ApiException error) {
+    return Json.object(
+        "status", error.status(), "error", error.code(), "message", error.getMessage());
+  }
+
+  /** The event that says where the rows go. */
+  private Map<String, @Nullable Object> opening(String name, Crew crew, PublishRequest asked) {
+    Intake here = crew.intake();
+    return here != null
+        ? Json.object(
+            "upload",
+            name,
+            "prints_first",
+            here.resumes() || preparation.isDone(asked.cut()),
+            "names",
+            here.nameCount())
+        : Json.object(
+            "upload",
+            name,
+            "servers",
+            crew.servers().stream()
+                .map(builder ->
+                    Json.object(
+                        "url",
+                        builder.server().http(),
+                        "upload",
+                        crew.nameOf(builder),
+                        "groups",
+                        builder.groups().numbers()))
+                .toList());
+  }
+
+  private void publish(Party party, Publication publication, PublishRequest asked)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    Sent sent = awaitRows(upload);
+    try {
+      SentRows.Sums sent = awaitRows(party, publication.crew());
+      // Deleting a large spill takes seconds, which the publisher need not wait for.
+      party.last.complete(build(party.job, publication, sent));
+    } catch (CancellationException e) {
+      Intake here = publication.crew().intake();
+      if (here != null && party.withdrawn() < 0) {
+        Optional.ofNullable(here.interrupt())
+            .ifPresent(rows -> interrupted.keep(asked.files(), rows));
+      }
+      throw e;
+    }
+  }
+
+  private Object build(Job job, Publication publication, SentRows.Sums sent)
+      throws IOException, InterruptedException {
     while (!turn.tryAcquire(EVENT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
-      upload.job().report("waiting for another publish", 0);
+      job.report("waiting for another publish", 0);
     }
     try {
-      return upload.publication().finish(sent.rows(), sent.digest(), sent.excess());
+      PublishResult result = publication.finish(sent);
+      LOG.info("publish done: {}; {}", result, job.times());
+      return Json.object("result", result);
+    } catch (Publication.PublishedException e) {
+      return Json.object("earlier", e.version());
     } finally {
       turn.release();
     }
   }
 
-  private static Sent awaitRows(Upload upload)
-      throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    while (true) {
+  private static SentRows.Sums awaitRows(Party party, Crew crew)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    long bytes = 0;
+    for (long heardNanos = System.nanoTime(); ; ) {
       try {
-        return upload.sentRows().get(FLUSH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        return party.sent.get(FLUSH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
-        upload.job().check();
-        upload.publication().flush();
-        if (System.nanoTime() - upload.heardNanos().get() > LONGEST_SILENCE.toNanos()) {
+        party.job.check();
+        Optional.ofNullable(crew.intake()).ifPresent(Intake::flush);
+        if (crew.uploadedBytes() > bytes) {
+          bytes = crew.uploadedBytes();
+          heardNanos = System.nanoTime();
+        } else if (System.nanoTime() - heardNanos > LONGEST_SILENCE.toNanos()) {
           throw e;
         }
       }
     }
-  }
-
-  private Response prints(Request request) {
-    long from = request.queryLong("from");
-    if (from < 0 || from >= Partitions.COUNT) {
-      throw ApiException.badRequest("there is no partition " + from);
-    }
-    return Response.of(Response.BINARY, upload(request).publication().prints((int) from, PATIENCE));
-  }
-
-  private Response take(Request request, Intake intake) throws IOException {
-    Upload upload = upload(request);
-    byte[] slice = request.bytes(Block.MAX_BYTES);
-    upload.heardNanos().set(System.nanoTime());
-    try {
-      intake.add(upload.publication(), slice);
-    } catch (MalformedException e) {
-      throw ApiException.badRequest(
-          "these are not rows as this release sends them: " + e.getMessage());
-    } catch (IOException | RefusedException e) {
-      upload.sentRows().completeExceptionally(e);
-      throw Errors.explain(e);
-    }
-    return Response.json(Map.of());
   }
 
   private Response end(Request request) {
@@ -406,7 +493,13 @@ public final class PublishRoutes {
     if (digest == null || !digest.matches(DIGEST) || (excess != null && !excess.matches(DIGEST))) {
       throw ApiException.badRequest("the rows' digest is missing: use this release's command");
     }
-    upload(request).sentRows().complete(new Sent(request.queryLong("rows"), digest, excess));
+    party(request)
+        .end(
+            uploader(request),
+            new SentRows.Sums(
+                request.queryLong("rows"),
+                Digest.parse(digest),
+                excess == null ? null : Digest.parse(excess)));
     return Response.json(Map.of());
   }
 
@@ -415,22 +508,25 @@ public final class PublishRoutes {
     String ticket = TicketRoutes.of(request);
     Upload upload = uploads.get(request.pathParameter("upload"));
     if (upload != null) {
-      upload.job().consent().give(ticket);
+      upload.party().job.consent().give(ticket);
     }
     return Response.json(Map.of());
   }
 
   private Response withdraw(Request request) {
-    upload(request).withdrawn().set(true);
+    party(request).withdraw(uploader(request));
     return Response.json(Map.of());
   }
 
-  private Upload upload(Request request) {
-    Upload upload = uploads.get(request.pathParameter("upload"));
-    if (upload == null || upload.sentRows().isDone()) {
-      throw ApiException.unavailable(
-          "this origin has no such upload open: start the publish again");
-    }
-    return upload;
+  private static int uploader(Request request) {
+    return Math.clamp(request.queryLong("uploader", 0), 0, PublishRequest.MAX_PARTS);
+  }
+
+  private Optional<Upload> open(String name) {
+    return Optional.ofNullable(uploads.get(name)).filter(upload -> !upload.party().sent.isDone());
+  }
+
+  private Party party(Request request) {
+    return open(request.pathParameter("upload")).orElseThrow(IntakeRoutes::noSuchUpload).party();
   }
 }

@@ -11,9 +11,12 @@ import io.tidemark.formats.Json;
 import io.tidemark.net.Transport;
 import io.tidemark.node.Metrics;
 import io.tidemark.node.NodeHost;
+import io.tidemark.node.http.HttpServer;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.parts.TableServer;
 import io.tidemark.origin.tables.TableFigures;
+import io.tidemark.publish.build.BuildService;
+import io.tidemark.server.routes.BuildRoutes;
 import io.tidemark.stream.Directory;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
@@ -34,6 +37,8 @@ final class HeldTable {
   final TableServer server;
   private final TableScope scope;
   private final Env bulkEnv;
+  private final BuildService builds;
+  private final HttpServer routes;
 
   HeldTable(
       NodeHost host,
@@ -53,6 +58,16 @@ final class HeldTable {
     Disk disk =
         scope.own(host.disk().folder(TableName.FOLDER).folder(NamedTables.folderOf(name, logId)));
     server = new TableServer(loops, disk, host.self(), new OwnLog(origins, logId), bulk, stream);
+    builds =
+        new BuildService(
+            server,
+            host.dir()
+                .resolve(TableName.FOLDER)
+                .resolve(NamedTables.folderOf(name, logId))
+                .resolve("scratch"));
+    routes = host.http().server().newView();
+    BuildRoutes.register(routes, builds);
+    routes.serveAs(name);
   }
 
   /** The origins' catalog, unless it is of another table of this name, which has another folder. */
@@ -109,6 +124,8 @@ final class HeldTable {
 
   /** Completes once it has stopped. */
   CompletableFuture<?> close() {
+    routes.close();
+    builds.close();
     return server
         .close()
         .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)

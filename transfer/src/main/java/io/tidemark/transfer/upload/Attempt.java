@@ -36,7 +36,6 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -58,9 +57,6 @@ public final class Attempt {
   /** More than this outrun an origin's disk, and each holds a block in memory. */
   private static final int MAX_THREADS = 12;
 
-  /** With fewer under way, the link would idle while each end works on an answer. */
-  private static final int PRINT_REQUESTS = 4;
-
   /** Hears of the step under way, and how much of it is done. It throws to give up. */
   public interface Watcher {
     void progress(String step, double share);
@@ -68,6 +64,7 @@ public final class Attempt {
 
   private final Origins origins;
   private final PublishRequest request;
+  private final Part part;
   private final UUID series;
   private final @Nullable String writer;
   private final TableReader table;
@@ -81,6 +78,9 @@ public final class Attempt {
   private boolean turnedAway;
   private final Silences silences = new Silences(EVENT_PATIENCE, System::nanoTime);
 
+  /** Whether this or an earlier attempt was a part of an upload under an id that was free. */
+  private boolean joined;
+
   /**
    * @param series the same for all of a command's attempts, so that an origin ends the one before
    * @param checkParts gets the rows of each file once all are read, and throws to refuse them
@@ -88,6 +88,7 @@ public final class Attempt {
   public Attempt(
       Origins origins,
       PublishRequest request,
+      Part part,
       UUID series,
       @Nullable String writer,
       TableReader table,
@@ -96,6 +97,7 @@ public final class Attempt {
     rows = new AtomicLongArray(request.files().size());
     this.origins = origins;
     this.request = request;
+    this.part = part;
     this.series = series;
     this.writer = writer;
     this.table = table;
@@ -130,13 +132,17 @@ public final class Attempt {
    */
   public JsonNode run(Duration left, @Nullable Attempt before, boolean usePrints, Watcher watcher)
       throws IOException {
+    joined = before != null && before.joined;
     try (Reply reply = start(left, before)) {
       server = reply.server();
       var events = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
       JsonNode event = next(events);
+      for (; event.has("step"); event = next(events)) {
+        watcher.progress(event.path("step").asString(), 0);
+      }
       if (event.has("wants")) {
         // The id has been used, so the rows are read only to show that they are the same.
-        read(UploadNames.none(), _ -> {});
+        read(UploadNames.none(), 0, UploadBlock::pack);
         return Replies.tree(
             origins.callAt(reply.server(), request().query("digest", digest.get())));
       } else if (!event.has("upload")) {
@@ -144,26 +150,25 @@ public final class Attempt {
       }
       silences.begin(Duration.ofMillis(event.path("last_silence_ms").asLong(0)));
       String path = "/v1/publish/" + event.path("upload").asString();
-      Consumer<byte[]> sender =
-          slice -> send(reply, Call.post(path + "/rows").body(Call.BINARY, slice));
-      var names =
-          new UploadNames(
-              event.path("names").asInt(0),
-              list -> send(reply, Call.post(path + "/names").body(Call.BINARY, list)));
-      try (var uplink = new SliceSender(sender, System::nanoTime);
+      joined = !part.isWhole() && event.path("id_is_free").asBoolean(false);
+      int firstFile = event.path("first_file").asInt(0);
+      try (var receivers = new Receivers(origins, reply.server(), event, part);
           var confirmation = new Confirmation(origins, reply.server(), path)) {
+        var names = new UploadNames(event.path("names").asInt(0), receivers::sendNames);
         boolean printsFirst = event.path("prints_first").asBoolean(false);
         CompletableFuture<?> learned =
             !usePrints
                 ? CompletableFuture.completedFuture(0)
-                : printsFirst ? learn(reply, path, 0) : learnIfItPays(reply, path);
+                : printsFirst
+                    ? receivers.learn(known, 0, Partitions.COUNT)
+                    : learnIfItPays(receivers);
         // Until the prints come, whole rows use a link that would be idle. But the first rows are
         // the very ones that an earlier attempt sent, and prints that are ready come at once.
         CompletableFuture<?> ready = printsFirst ? learned : CompletableFuture.completedFuture(0);
         return follow(
             events,
             ready.thenRunAsync(
-                () -> upload(reply, path, names, uplink), Thread::startVirtualThread),
+                () -> upload(reply, path, names, firstFile, receivers), Thread::startVirtualThread),
             watcher,
             confirmation);
       }
@@ -176,7 +181,7 @@ public final class Attempt {
    * origin that can.
    */
   private Reply start(Duration left, @Nullable Attempt before) {
-    if (before == null && origins.urls().size() > 1) {
+    if (before == null && part.isWhole() && origins.urls().size() > 1) {
       for (String wish :
           request.cut() == null || request.changedOnly()
               ? List.of("follower")
@@ -192,41 +197,23 @@ public final class Attempt {
   }
 
   /** In a rewrite, prints would cost the origin a tenth of its work and save nothing. */
-  private CompletableFuture<?> learnIfItPays(Reply started, String path) {
-    Thread.startVirtualThread(() -> learn(started, path, 0, Fingerprints.SAMPLED));
-    return known.paying().thenCompose(_ -> learn(started, path, Fingerprints.SAMPLED));
-  }
-
-  /** Fetches the prints of the rows that the origin has, from a partition on. */
-  private CompletableFuture<?> learn(Reply started, String path, int first) {
-    IntUnaryOperator start = i -> first + i * (Partitions.COUNT - first) / PRINT_REQUESTS;
-    return CompletableFuture.allOf(
-        IntStream.range(0, PRINT_REQUESTS)
-            .mapToObj(i ->
-                CompletableFuture.runAsync(
-                    () -> learn(started, path, start.applyAsInt(i), start.applyAsInt(i + 1)),
-                    Thread::startVirtualThread))
-            .toArray(CompletableFuture[]::new));
-  }
-
-  private void learn(Reply started, String path, int first, int end) {
-    try {
-      for (int next = first; next < end; ) {
-        next = known.add(next, send(started, Call.get(path + "/prints").query("from", next)));
-      }
-    } catch (UnavailableException | RefusedException e) {
-      // The upload has ended, or goes on with more of its rows whole.
-    }
+  private CompletableFuture<?> learnIfItPays(Receivers receivers) {
+    var _ = receivers.learn(known, 0, Fingerprints.SAMPLED);
+    return known
+        .paying()
+        .thenCompose(_ -> receivers.learn(known, Fingerprints.SAMPLED, Partitions.COUNT));
   }
 
   private Call request() {
     // An older origin refuses a field that it does not know, even a null one.
     ObjectNode fields = Json.mapper().valueToTree(request);
     fields.putPOJO("files", new Places(request.files()).sent());
-    return Call.post("/v1/publish")
+    return part.on(Call.post("/v1/publish"))
         .query("series", series)
         .query("writer", writer)
         .query("confirms", true)
+        .query("divides", true)
+        .query("rejoins", joined ? true : null)
         .json(Json.bytes(fields.removeNulls()))
         .patience(EVENT_PATIENCE);
   }
@@ -286,7 +273,9 @@ public final class Attempt {
       return event;
     }
     turnedAway = true;
-    String message = new Places(request.files()).spell(event.path("message").asString(""));
+    String message =
+        new Places(part.isWhole() ? request.files() : List.of())
+            .spell(event.path("message").asString(""));
     JsonNode spelled = message.isEmpty() ? event : ((ObjectNode) event).put("message", message);
     var refusal = RefusedException.of(event.path("status").asInt(), Json.bytes(spelled));
     throw refusal.status() < 500
@@ -294,9 +283,10 @@ public final class Attempt {
         : new UnavailableException(server + ": " + refusal.getMessage(), refusal);
   }
 
-  private void upload(Reply started, String path, UploadNames names, SliceSender uplink) {
+  private void upload(
+      Reply started, String path, UploadNames names, int firstFile, Receivers receivers) {
     try {
-      read(names, uplink::add);
+      read(names, firstFile, receivers::send);
     } catch (UnavailableException | CancellationException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
@@ -305,7 +295,7 @@ public final class Attempt {
           ? new UncheckedIOException(unreadable)
           : (RuntimeException) e;
     }
-    uplink.drain();
+    receivers.drain();
     send(
         started,
         Call.post(path + "/end")
@@ -323,39 +313,42 @@ public final class Attempt {
     }
   }
 
-  private void read(UploadNames names, Consumer<byte[]> slices) throws IOException {
+  private void read(UploadNames names, int firstFile, Consumer<UploadBlock> sender)
+      throws IOException {
     table.read(
         Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
-        () -> new Sender(new UploadBlock(known, names), slices));
+        () -> new Sender(new UploadBlock(known, names), firstFile, sender));
     checkParts.accept(rows::get);
   }
 
-  /** Never sent twice: rows that arrived twice would be taken for duplicate keys. */
   private byte[] send(Reply started, Call call) {
-    return origins.callAt(started.server(), call.patience(SLICE_PATIENCE).retryFor(Duration.ZERO));
+    return origins.callAt(
+        started.server(), part.on(call).patience(SLICE_PATIENCE).retryFor(Duration.ZERO));
   }
 
   private final class Sender implements RowSink {
     private final UploadBlock block;
-    private final Consumer<byte[]> slices;
+    private final int firstFile;
+    private final Consumer<UploadBlock> sender;
     private final long[] counts = new long[rows.length()];
 
     private long knownLines;
 
-    Sender(UploadBlock block, Consumer<byte[]> slices) {
+    Sender(UploadBlock block, int firstFile, Consumer<UploadBlock> sender) {
       this.block = block;
-      this.slices = slices;
+      this.firstFile = firstFile;
+      this.sender = sender;
     }
 
     @Override
     public void row(int file, long place, byte[] row, int length) {
-      block.add(file, place, row, length);
+      block.add(firstFile + file, place, row, length);
       added(file);
     }
 
     @Override
     public boolean takesUnparsed(int file, long place, byte[] line, int offset, int length) {
-      boolean isKnown = block.addIfKnown(file, place, line, offset, length);
+      boolean isKnown = block.addIfKnown(firstFile + file, place, line, offset, length);
       if (isKnown) {
         knownLines++;
         added(file);
@@ -365,7 +358,7 @@ public final class Attempt {
 
     @Override
     public void deletion(int file, long place, byte[] key) {
-      block.addDeletion(file, place, key);
+      block.addDeletion(firstFile + file, place, key);
       added(file);
     }
 
@@ -377,7 +370,7 @@ public final class Attempt {
     }
 
     private void flush() {
-      block.pack().forEach(slices);
+      sender.accept(block);
     }
 
     @Override

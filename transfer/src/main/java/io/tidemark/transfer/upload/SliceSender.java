@@ -1,5 +1,6 @@
 package io.tidemark.transfer.upload;
 
+import io.tidemark.core.Groups;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CancellationException;
@@ -28,6 +29,7 @@ final class SliceSender implements AutoCloseable {
 
   private final Consumer<byte[]> sender;
   private final LongSupplier clock;
+  private final long mostWaitingBytes;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
@@ -39,6 +41,12 @@ final class SliceSender implements AutoCloseable {
 
   /** {@code sender} returns once the origin has the slice. */
   SliceSender(Consumer<byte[]> sender, LongSupplier clock) {
+    this(sender, clock, Groups.ALL);
+  }
+
+  /** For one of several, which takes these groups. */
+  SliceSender(Consumer<byte[]> sender, LongSupplier clock, Groups groups) {
+    mostWaitingBytes = groups.shareOf(WAITING_BYTES);
     this.sender = sender;
     this.clock = clock;
   }
@@ -47,7 +55,7 @@ final class SliceSender implements AutoCloseable {
   void add(byte[] slice) {
     lock.lock();
     try {
-      awaitWhile(() -> waitingBytes >= WAITING_BYTES);
+      awaitWhile(() -> waitingBytes >= mostWaitingBytes);
       waiting.add(slice);
       waitingBytes += slice.length;
       startMore();

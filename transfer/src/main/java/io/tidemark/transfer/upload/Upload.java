@@ -62,8 +62,17 @@ public final class Upload {
   /** Returns the last event, which has a "result" or an "earlier" version. */
   public JsonNode publish(PublishRequest request, List<TableFile> files, TableOptions options)
       throws IOException {
+    return publish(request, Part.WHOLE, files, options);
+  }
+
+  /** The same for one part's files. */
+  public JsonNode publish(
+      PublishRequest request, Part part, List<TableFile> files, TableOptions options)
+      throws IOException {
     List<Path> parts =
-        request.checksParts() ? files.stream().map(TableFile::path).toList() : List.of();
+        request.checksParts() && part.isWhole()
+            ? files.stream().map(TableFile::path).toList()
+            : List.of();
     UUID series = UUID.randomUUID();
     Attempt before = null;
     int stayedDown = 0;
@@ -72,7 +81,10 @@ public final class Upload {
       var attempt =
           new Attempt(
               origins,
-              NumberedParts.endShort(files) ? request.forcing(Guess.PARTS) : request,
+              part.isWhole() && NumberedParts.endShort(files)
+                  ? request.forcing(Guess.PARTS)
+                  : request,
+              part,
               series,
               writer,
               new TableReader(files, options),

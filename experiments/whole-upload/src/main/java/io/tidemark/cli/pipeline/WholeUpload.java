@@ -6,6 +6,7 @@ import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
 import io.tidemark.formats.table.TableReader;
 import io.tidemark.transfer.upload.Attempt;
+import io.tidemark.transfer.upload.Part;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,7 +43,9 @@ public final class WholeUpload {
     try (var origins = new Origins(List.of(args[0]), null)) {
       for (int i = 0; i < 2 * ROUNDS; i++) {
         var table = new TableReader(files, TableOptions.DEFAULTS);
-        time(new Attempt(origins, request, UUID.randomUUID(), null, table, _ -> {}), i % 2 == 1);
+        time(
+            new Attempt(origins, request, Part.WHOLE, UUID.randomUUID(), null, table, _ -> {}),
+            i % 2 == 1);
       }
     }
   }

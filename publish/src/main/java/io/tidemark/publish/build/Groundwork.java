@@ -1,15 +1,7 @@
-package io.tidemark.publish;
+package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.publish.build.Baseline;
-import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.KnownRows;
-import io.tidemark.publish.build.Received;
-import io.tidemark.publish.build.RollForward;
-import io.tidemark.publish.build.Seam;
-import io.tidemark.publish.build.Weight;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,7 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What an origin does while the rows arrive: it works out which rows it has already, and then sorts
+ * What a share does while the rows arrive: it works out which rows it has already, and then sorts
  * the log that the build lacks. Both only save time, so a failure here fails no publish.
  */
 final class Groundwork implements Closeable {
@@ -44,8 +36,8 @@ final class Groundwork implements Closeable {
     @Nullable Baseline at(long position) throws IOException;
   }
 
-  private final BuildSite site;
-  private final Received received;
+  private final RowSite site;
+  private final List<Received> received;
   private final Job printing = new Job();
   private final Job sorting = new Job();
 
@@ -65,10 +57,10 @@ final class Groundwork implements Closeable {
 
   /** Starts at once. It sorts the log through {@code head}, or with 0 none of it. */
   Groundwork(
-      BuildSite site,
-      Received received,
+      RowSite site,
+      List<Received> received,
       long head,
-      Function<Job, Seam> locate,
+      ToLongFunction<Job> locate,
       Baselines baselines) {
     this.site = site;
     this.received = received;
@@ -78,9 +70,9 @@ final class Groundwork implements Closeable {
             task -> Thread.ofPlatform().name("groundwork").daemon().start(task));
   }
 
-  private void work(long head, Function<Job, Seam> locate, Baselines baselines) {
+  private void work(long head, ToLongFunction<Job> locate, Baselines baselines) {
     try {
-      long first = locate.apply(sorting).first();
+      long first = locate.applyAsLong(sorting);
       Baseline started = baselines.at(first);
       baseline = started;
       if (started != null) {
@@ -90,7 +82,7 @@ final class Groundwork implements Closeable {
         printEarlier();
         if (started != null) {
           // The upload may wait for prints, and nothing for the log.
-          printing.awaitWork(started.settled(Fingerprints.SAMPLED - 1));
+          printing.awaitWork(started.sampled());
           printing.check();
           if (started.wanted().completeOnTimeout(false, 1, TimeUnit.SECONDS).join()) {
             printing.awaitWork(started.done());
@@ -112,7 +104,7 @@ final class Groundwork implements Closeable {
   }
 
   private void printEarlier() {
-    long bytes = received.spill().earlierRawBytes();
+    long bytes = received.getFirst().spill().earlierRawBytes();
     if (bytes > 0) {
       var next = earlier.iterator();
       site.workers()
@@ -135,7 +127,10 @@ final class Groundwork implements Closeable {
     settled(first).completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join();
     var ready = new ArrayList<long[]>();
     for (int next = first, count = 0;
-        next < Partitions.COUNT && count < PRINTS_AT_ONCE && settled(next).isDone();
+        next < Partitions.COUNT
+            && Partitions.isIn(site.groups(), next)
+            && count < PRINTS_AT_ONCE
+            && settled(next).isDone();
         next++) {
       ready.add(
           LongStream.concat(known().baselinePrints(next), Arrays.stream(earlier.get(next).join()))

@@ -1,4 +1,4 @@
-package io.tidemark.publish;
+package io.tidemark.publish.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

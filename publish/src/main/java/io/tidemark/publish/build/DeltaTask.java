@@ -1,0 +1,55 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.core.VersionChain;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Writes a delta from a base, at the base's position.
+ *
+ * @param witnessed whether to keep a {@link Witness} of it
+ */
+record DeltaTask(int piece, Order order, Order.Base base, Limit limit, boolean witnessed)
+    implements Task<Yield> {
+  /**
+   * The most that the whole delta may take as it travels, and the most rows that it may name.
+   *
+   * @param optional whether the version can do without it, and so does if the disks lack the room
+   */
+  record Limit(long bytes, long rows, boolean optional) {
+    /** For a delta that only spares some hosts this chain. */
+    static Limit beside(VersionChain chain) {
+      return new Limit(
+          (long) (Build.MAX_DELTA * chain.bytes()), Long.MAX_VALUE, /* optional= */ true);
+    }
+  }
+
+  @Override
+  public void run(Share share, RowSite site, Job job, Consumer<Yield> results) throws IOException {
+    Plan plan = share.plan(order, site, job);
+    Plan.Kin kin = Objects.requireNonNullElse(plan.kin(), new Plan.Kin(0, null));
+    long position = base.position();
+    ErasedRows erased = plan.restores() ? ErasedRows.NONE : ErasedRows.at(position, site, job);
+    long after = plan.logAfter(erased, site.catalog().logAfter());
+    Piece own = share.start(piece, site, order.store());
+    Yield end;
+    try (var divergence = new Divergence(site, kin.version(), base.version(), job);
+        var fresh =
+            new RollForward(
+                site, Math.min(after, Objects.requireNonNullElse(kin.position(), after)));
+        Findings findings = own.findings(plan, erased, base.version(), position, job)) {
+      Written delta =
+          new DeltaPass(site, plan, limit, findings, own, job)
+              .run(
+                  share.rowsOf(base),
+                  position,
+                  divergence,
+                  plan.log(fresh, position, job),
+                  witnessed ? own.witness() : null);
+      end = new Yield(List.of(delta), findings.found(), own.edits());
+    }
+    results.accept(end);
+  }
+}

@@ -1,0 +1,67 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.Manifest;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Share} keeps of a draft until it is committed or given up. One task at a time. */
+final class Piece implements Closeable {
+  /** The index of the output that records a build's {@link Edits}. */
+  static final int EDITS = -1;
+
+  final DiskBudget room;
+
+  private final RowSite site;
+  private final boolean stores;
+  private final Map<Integer, ChunkOutput> outputs = new TreeMap<>();
+  private @Nullable Witness witness;
+
+  Piece(RowSite site, boolean stores) {
+    this.site = site;
+    this.stores = stores;
+    room = new DiskBudget(site, stores);
+  }
+
+  ChunkOutput output(int index) {
+    return outputs.computeIfAbsent(index, _ -> new ChunkOutput(site, stores));
+  }
+
+  Witness witness() throws IOException {
+    witness = witness != null ? witness : new Witness(site);
+    return witness;
+  }
+
+  /** Takes over the edits' output, if there is one. */
+  Findings findings(Plan plan, ErasedRows erased, long base, long position, Job job)
+      throws IOException {
+    var findings = new Findings(site, plan, erased, base, position, job);
+    Optional.ofNullable(findings.edits()).ifPresent(edits -> outputs.put(EDITS, edits.output()));
+    return findings;
+  }
+
+  /** Null unless it records edits. */
+  @Nullable List<Manifest.Chunk> edits() {
+    return outputs.containsKey(EDITS) ? output(EDITS).chunks() : null;
+  }
+
+  ChunkId seal(int output, Manifest manifest) throws IOException {
+    room.keep();
+    return Objects.requireNonNull(outputs.get(output)).finish(manifest);
+  }
+
+  @Override
+  public void close() throws IOException {
+    room.close();
+    outputs.values().forEach(ChunkOutput::close);
+    if (witness != null) {
+      witness.close();
+    }
+  }
+}

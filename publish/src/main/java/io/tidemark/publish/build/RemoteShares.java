@@ -1,0 +1,238 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.core.Failures;
+import io.tidemark.core.Groups;
+import io.tidemark.origin.control.Builder;
+import io.tidemark.store.NotReadyException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The table servers' shares of a build, as its origin leads them. There are none unless the table
+ * is placed.
+ */
+final class RemoteShares implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RemoteShares.class);
+
+  /** Time enough for the servers to dial an origin that has just started. */
+  private static final Duration HIRING = Duration.ofSeconds(10);
+
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final String name = UUID.randomUUID().toString();
+
+  private final BuildSite site;
+  private final Lead lead;
+  private final Job job;
+  private final Job answering;
+  private final List<Builder> builders;
+  private final Map<String, Long> uploadedBytes = new ConcurrentHashMap<>();
+
+  /** Most shares ask the same. */
+  private final Map<Question, CompletableFuture<Long>> answers = new ConcurrentHashMap<>();
+
+  private long serial;
+  private volatile boolean needed = true;
+  private volatile boolean closed;
+
+  RemoteShares(BuildSite site, Lead lead, Job job) throws IOException {
+    this.site = site;
+    this.lead = lead;
+    this.job = job;
+    answering = job.branch();
+    builders = site.remote().isPlaced() ? hire() : List.of();
+    shares(builders).forEach(share -> Thread.startVirtualThread(() -> watch(share)));
+  }
+
+  private List<RemoteShare> shares(List<Builder> division) {
+    return division.stream()
+        .map(each -> new RemoteShare(site.remote(), each, nameOf(each)))
+        .toList();
+  }
+
+  String nameOf(Builder builder) {
+    return name + "-" + Long.toHexString(builder.groups().bits());
+  }
+
+  /** Does without the servers that will not take a share. */
+  private List<Builder> hire() throws IOException {
+    var unfit = new ConcurrentSkipListMap<String, String>();
+    for (long start = System.nanoTime(); ; job.check()) {
+      try {
+        List<Builder> division = site.remote().divide(unfit.keySet());
+        int before = unfit.size();
+        job.awaitWork(
+            inParallel(
+                shares(division),
+                share -> {
+                  try {
+                    share.tell(new Wire.Hire(share.name(), Wire.FORMAT, share.groups()));
+                  } catch (UncheckedIOException e) {
+                    unfit.put(share.node().name(), String.valueOf(e.getMessage()));
+                  }
+                }));
+        if (unfit.size() == before) {
+          return division;
+        }
+        LOG.info("a build does without some table servers: {}", unfit.values());
+      } catch (NotReadyException e) {
+        String why =
+            String.join(
+                "; ", Stream.concat(Stream.of(e.getMessage()), unfit.values().stream()).toList());
+        if (System.nanoTime() - start > HIRING.toNanos()) {
+          throw new IOException(why, e);
+        }
+        unfit.clear();
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+    }
+  }
+
+  /** Completes once all have ended, or as soon as one fails. */
+  private static CompletableFuture<Void> inParallel(
+      List<RemoteShare> shares, Consumer<RemoteShare> work) {
+    List<CompletableFuture<Void>> each =
+        shares.stream()
+            .map(share ->
+                CompletableFuture.runAsync(() -> work.accept(share), Thread::startVirtualThread))
+            .toList();
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new));
+    each.forEach(one ->
+        one.whenComplete(
+            (_, failure) -> Optional.ofNullable(failure).ifPresent(all::completeExceptionally)));
+    return all;
+  }
+
+  private void watch(RemoteShare share) {
+    try {
+      while (!closed) {
+        share.<Wire.News>call(
+            new Wire.Watch(share.name(), Facts.lostAt(site)),
+            new Job(),
+            news -> {
+              uploadedBytes.put(share.name(), news.uploadedBytes());
+              news.questions().forEach(question -> answer(share, question));
+            });
+      }
+    } catch (RuntimeException e) {
+      lose(e);
+    }
+  }
+
+  private void answer(RemoteShare share, Question question) {
+    answers
+        .computeIfAbsent(
+            question,
+            _ ->
+                CompletableFuture.supplyAsync(
+                    () -> lead.ask(question, answering.branch()),
+                    Thread.ofPlatform().name("publish-answer").daemon()::start))
+        .handleAsync(
+            (value, failure) -> {
+              share.tell(
+                  failure == null
+                      ? new Wire.Answer(share.name(), question, value, null)
+                      : new Wire.Answer(share.name(), question, 0, Wire.Failure.of(failure)));
+              return true;
+            },
+            Thread::startVirtualThread)
+        .whenComplete((_, failure) -> Optional.ofNullable(failure).ifPresent(this::lose));
+  }
+
+  private void lose(Throwable cause) {
+    if (isNeeded()) {
+      needed = false;
+      job.fail(new IOException(Failures.cause(cause).getMessage(), cause));
+    }
+  }
+
+  List<Builder> builders() {
+    return builders;
+  }
+
+  long uploadedBytes() {
+    return uploadedBytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** False once one is lost, or all are dismissed. */
+  boolean isNeeded() {
+    return needed && !closed;
+  }
+
+  void dismiss() {
+    needed = false;
+  }
+
+  private synchronized Facts facts() {
+    return Facts.at(site, ++serial);
+  }
+
+  /** See {@link Crew#each}. The first failure stops the rest. */
+  <R> void each(
+      Function<Groups, @Nullable Task<R>> tasks, boolean sifted, Job leader, Consumer<R> results) {
+    Facts facts = facts();
+    var runs = new HashMap<RemoteShare, Wire.Run>();
+    var jobs = new HashMap<RemoteShare, Job>();
+    for (RemoteShare share : shares(builders)) {
+      Task<R> task = tasks.apply(share.groups());
+      if (task != null) {
+        runs.put(share, new Wire.Run(share.name(), facts, sifted, task));
+        jobs.put(share, leader.branch());
+      }
+    }
+    var handed = new Handover<R>();
+    handed.endWith(
+        inParallel(
+            List.copyOf(runs.keySet()),
+            share -> {
+              Job own = Objects.requireNonNull(jobs.get(share));
+              share.<R>call(
+                  Objects.requireNonNull(runs.get(share)), own, result -> handed.put(result, own));
+            }));
+    try {
+      while (handed.take(POLL, results)) {
+        report(jobs.values(), leader);
+      }
+    } finally {
+      jobs.values().forEach(Job::cancel);
+    }
+  }
+
+  /** The step of the share that has come least far. */
+  private static void report(Collection<Job> shares, Job leader) {
+    leader.check();
+    shares.stream()
+        .map(Job::progress)
+        .filter(progress -> !progress.step().equals(Job.STARTING))
+        .min(Comparator.comparingDouble(Job.Progress::share))
+        .ifPresent(least -> leader.report(least.step(), least.share()));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    answering.cancel();
+    // One that does not hear this drops its share once nobody watches it.
+    var _ = inParallel(shares(builders), share -> share.tell(new Wire.Dismiss(share.name())));
+  }
+}

@@ -1,0 +1,153 @@
+package io.tidemark.publish;
+
+import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Batch;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Groups;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
+import io.tidemark.origin.control.Builder;
+import io.tidemark.origin.control.Pinned;
+import io.tidemark.origin.parts.ServerRows;
+import io.tidemark.publish.build.BuildService;
+import io.tidemark.publish.build.Intake;
+import io.tidemark.publish.build.RemoteBuilders;
+import io.tidemark.store.Scan;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Table servers in this process, which share an origin's log, chunks and tables, and hear only
+ * bytes from it.
+ */
+final class TestServers implements RemoteBuilders, ServerRows, ServerRows.PartLog, AutoCloseable {
+  /** None unless the table is to count as placed. */
+  volatile List<Builder> builders = List.of();
+
+  /** Servers that do not answer. */
+  final Set<String> down = ConcurrentHashMap.newKeySet();
+
+  private final TestOrigin origin;
+  private final BuildService service;
+  private final Map<Long, Scan> scans = new ConcurrentHashMap<>();
+  private final AtomicLong pins = new AtomicLong();
+
+  TestServers(TestOrigin origin, Path scratch) {
+    this.origin = origin;
+    service = new BuildService(this, scratch);
+  }
+
+  /** Divides the groups unevenly among so many. */
+  void divideAmong(int count) {
+    IntUnaryOperator start =
+        server -> server + (Groups.COUNT - count) * server * server / (count * count);
+    builders =
+        IntStream.range(0, count)
+            .mapToObj(i ->
+                new Builder(
+                    new Node("server-" + i, Role.TABLE_SERVER, "", "", "", "", Slice.WHOLE),
+                    Groups.range(start.applyAsInt(i), start.applyAsInt(i + 1))))
+            .toList();
+  }
+
+  Intake intake(String share) {
+    return service.intake(share);
+  }
+
+  @Override
+  public boolean isPlaced() {
+    return !builders.isEmpty();
+  }
+
+  @Override
+  public List<Builder> divide(Set<String> without) {
+    return builders;
+  }
+
+  @Override
+  public CompletableFuture<Pinned> pin(long version, List<Builder> readers) {
+    return origin
+        .scan(version, 0)
+        .thenApply(scan -> {
+          long id = pins.incrementAndGet();
+          scans.put(id, scan);
+          return new Pinned(
+              id,
+              scan.position(),
+              scan.rows(),
+              scan.rowBytes(),
+              scan.shardDigests(),
+              () -> scans.remove(id).close());
+        });
+  }
+
+  @Override
+  public InputStream call(Node server, byte[] message) throws IOException {
+    if (down.contains(server.name())) {
+      throw new IOException("connection refused");
+    }
+    Pipe pipe = Pipe.open();
+    Thread.startVirtualThread(() -> {
+      try (OutputStream out = Channels.newOutputStream(pipe.sink())) {
+        service.serve(message, out);
+      } catch (IOException e) {
+        // The origin has hung up.
+      }
+    });
+    return Channels.newInputStream(pipe.source());
+  }
+
+  @Override
+  public Chunks chunks() {
+    return origin.chunks;
+  }
+
+  @Override
+  public Groups groups() {
+    return Groups.ALL;
+  }
+
+  @Override
+  public PartLog log(int part) {
+    return this;
+  }
+
+  @Override
+  public Scan pinned(long pin, int shard) {
+    return scans.get(pin);
+  }
+
+  @Override
+  public Catalog catalog() {
+    return origin.catalog();
+  }
+
+  @Override
+  public long head() {
+    return origin.log.head();
+  }
+
+  @Override
+  public Iterator<Batch> batches(long after, long through) {
+    return origin.log.batches(after, through);
+  }
+
+  @Override
+  public void close() {
+    service.close();
+  }
+}

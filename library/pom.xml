@@ -6,7 +6,7 @@
   <artifactId>tidemark-java</artifactId>
   <version>0.5.0</version>
   <name>Tidemark for Java</name>
-  <description>Subscriber and Writer in one jar, with private copies of Netty, Jackson and hash4j.</description>
+  <description>Subscriber and Writer in one jar, with private copies of Netty, Jackson, hash4j and Prometheus's model.</description>
   <licenses>
     <license>
       <name>Apache-2.0</name>
@@ -21,8 +21,39 @@
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-client</artifactId>
+      <artifactId>tidemark-sidecar</artifactId>
       <version>${project.version}</version>
+      <!-- It is here for its HTTP port, which reads no table files and makes no certificates. -->
+      <exclusions>
+        <exclusion>
+          <groupId>de.siegmar</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.apache.commons</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>dev.hardwood</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.xerial.snappy</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>at.yawk.lz4</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.brotli</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.bouncycastle</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 
@@ -47,7 +78,9 @@
               <include>io.tidemark</include>
               <include>io.netty</include>
               <include>tools.jackson.core</include>
+              <include>com.fasterxml.jackson.core</include>
               <include>com.dynatrace.hash4j</include>
+              <include>io.prometheus</include>
             </includes>
           </artifactSet>
           <relocations>
@@ -68,6 +101,14 @@
               <pattern>com.dynatrace.hash4j</pattern>
               <shadedPattern>io.tidemark.shaded.com.dynatrace.hash4j</shadedPattern>
             </relocation>
+            <relocation>
+              <pattern>com.fasterxml.jackson</pattern>
+              <shadedPattern>io.tidemark.shaded.com.fasterxml.jackson</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>io.prometheus</pattern>
+              <shadedPattern>io.tidemark.shaded.io.prometheus</shadedPattern>
+            </relocation>
           </relocations>
           <filters>
             <filter>
@@ -76,12 +117,14 @@
                 <exclude>module-info.class</exclude>
                 <exclude>io/tidemark/api/publish/**</exclude>
                 <exclude>io/tidemark/api/status/**</exclude>
+                <exclude>io/tidemark/formats/table/**</exclude>
+                <exclude>io/tidemark/node/authority/**</exclude>
                 <exclude>META-INF/MANIFEST.MF</exclude>
                 <exclude>META-INF/INDEX.LIST</exclude>
                 <exclude>META-INF/io.netty.versions.properties</exclude>
                 <exclude>META-INF/maven/**</exclude>
                 <exclude>META-INF/native-image/**</exclude>
-                <exclude>META-INF/services/**</exclude>
+                <exclude>%regex[META-INF/services/(?!io\.tidemark\.).+]</exclude>
                 <exclude>META-INF/versions/**</exclude>
               </excludes>
             </filter>

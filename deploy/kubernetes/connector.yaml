@@ -22,6 +22,9 @@ spec:
             - --bootstrap-server=kafka:9092
             - --topic=segments
             - --credentials=/etc/tidemark
+            - --http=0.0.0.0:7442
+          ports:
+            - {name: http, containerPort: 7442}
           envFrom:
             - configMapRef: {name: tidemark}
           resources:

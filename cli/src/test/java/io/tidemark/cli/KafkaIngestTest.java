@@ -1,8 +1,12 @@
 package io.tidemark.cli;
 
+import io.tidemark.client.http.Call;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.client.http.Origins;
+import io.tidemark.simkit.Ports;
 import io.tidemark.simkit.Seed;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -119,6 +123,29 @@ class KafkaIngestTest extends WithKafka {
           .isEqualTo(LongStream.rangeClosed(1, sent[partition]).boxed().toList());
       assertThat(source("tags-" + partition).get("offset").asLong()).isEqualTo(sent[partition] - 1);
     }
+  }
+
+  @Test
+  void itsMetricsCountWhatItSaved() throws Exception {
+    send("counted", increment("counted", "n", 1), "junk", increment("counted", "n", 2));
+    succeed(arguments("counted", "--start-at", "earliest").toArray());
+    String http = "127.0.0.1:" + Ports.free(1);
+    Process connector = launch(arguments("counted", "--http", http), 101);
+    try (var port = new Origins(List.of("http://" + http), null)) {
+      await()
+          .atMost(LIMIT)
+          .ignoreExceptions()
+          .untilAsserted(() ->
+              assertThat(new String(port.call(Call.get("/metrics")), UTF_8))
+                  .contains(
+                      "tidemark_connector_records_total 2",
+                      "tidemark_connector_set_aside_total 1",
+                      "tidemark_connector_partitions{state=\"reading\"} 1",
+                      "tidemark_connector_write_seconds_count"));
+    } finally {
+      connector.destroyForcibly().waitFor();
+    }
+    assertThat(ingestToEnd("counted", "--http", "0.0.0.0:0").err()).contains("--insecure");
   }
 
   private static Process launch(List<String> arguments, int number) throws IOException {

@@ -87,7 +87,7 @@ final class AttachedSubscriber extends TableSubscriber {
 
   @Override
   public View view() {
-    return new View(table.open(null), reopening, clock());
+    return new View(table.open(null), reopening, clock(), reads());
   }
 
   @Override

@@ -235,6 +235,17 @@ final class FleetSubscriber extends TableSet<HeldTable> {
     }
   }
 
+  /** The port is closed first. */
+  synchronized void serve(HttpPort port) {
+    opened.push(port);
+    try {
+      port.serve(this);
+    } catch (RuntimeException | Error e) {
+      close();
+      throw e;
+    }
+  }
+
   Supervisor supervisor() {
     return defaultTable().supervisor();
   }

@@ -55,7 +55,7 @@ abstract sealed class StoreSubscriber extends TableSubscriber permits HeldTable,
   @Override
   public View view() {
     requireReady();
-    return new View(reopen(store().newView()), reopening, clock());
+    return new View(reopen(store().newView()), reopening, clock(), reads());
   }
 
   /** Opens the view, or a new one if another table has taken the place of its own. */

@@ -158,6 +158,9 @@ public sealed interface Subscriber extends AutoCloseable permits TableSubscriber
   /** That of {@code default}, or of its only table. */
   Status status();
 
+  /** Counts this process's lookups in the table, for the same table as {@link #status}. */
+  Reads reads();
+
   /** Leaves the fleet and frees its tables' memory. Open views expire. */
   @Override
   void close();

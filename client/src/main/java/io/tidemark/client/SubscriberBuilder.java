@@ -50,6 +50,7 @@ public final class SubscriberBuilder {
   private String region = Node.DEFAULT_REGION;
   private String zone = "default";
   private @Nullable Address listen;
+  private @Nullable Address http;
   private @Nullable String advertise;
   private String statusUrl = "";
   private @Nullable Path credentials;
@@ -165,7 +166,16 @@ public final class SubscriberBuilder {
     return this;
   }
 
-  /** A URL for operators, shown beside its name in the fleet's status. */
+  /**
+   * Opens a sidecar's HTTP port at this {@code HOST:PORT}, with its reads, status, readiness and
+   * metrics. The {@linkplain Status#node status} has its URL.
+   */
+  public SubscriberBuilder http(@Nullable String address) {
+    http = address == null ? null : Address.parse(address);
+    return this;
+  }
+
+  /** A URL for operators, shown beside its name in the fleet's status. By default that of {@link #http}. */
   public SubscriberBuilder statusUrl(String url) {
     statusUrl = url;
     return this;
@@ -291,6 +301,8 @@ public final class SubscriberBuilder {
     if (directory == null) {
       throw new IllegalArgumentException("a subscriber needs a directory");
     }
+    HttpPort port = null;
+    FleetSubscriber started = null;
     try {
       Credentials loaded = credentials == null ? shared : Credentials.load(credentials);
       List<URI> urls = Origins.parse(origins, loaded != null);
@@ -305,6 +317,9 @@ public final class SubscriberBuilder {
           loaded.requireTable(Role.SUBSCRIBER, each);
         }
       }
+      if (http != null) {
+        port = HttpPort.open(new HttpPort.Settings(directory, ownName, region, zone, address, http, advertise, loaded, insecure));
+      }
       var options =
           new FleetSubscriber.Options(
               new KnownOrigins(origins, loaded != null),
@@ -316,13 +331,21 @@ public final class SubscriberBuilder {
               zone,
               address,
               advertise,
-              statusUrl,
+              port != null && statusUrl.isEmpty() ? port.url() : statusUrl,
               loaded);
-      return share == null
+      started = share == null
           ? new FleetSubscriber(options, eachTable())
           : share.startIn(() -> new FleetSubscriber(options, eachTable()));
+      if (port != null) {
+        started.serve(port);
+      }
+      return started;
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
+    } finally {
+      if (port != null && started == null) {
+        port.close();
+      }
     }
   }
 

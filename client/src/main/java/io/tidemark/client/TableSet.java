@@ -85,7 +85,16 @@ sealed class TableSet<T extends TableSubscriber> implements Subscriber permits F
 
   @Override
   public Status status() {
-    return (held.size() == 1 ? held.firstEntry().getValue() : defaultTable()).status();
+    return onlyOrDefault().status();
+  }
+
+  @Override
+  public Reads reads() {
+    return onlyOrDefault().reads();
+  }
+
+  private T onlyOrDefault() {
+    return held.size() == 1 ? held.firstEntry().getValue() : defaultTable();
   }
 
   @Override

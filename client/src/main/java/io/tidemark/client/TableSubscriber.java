@@ -24,6 +24,7 @@ abstract sealed class TableSubscriber implements Subscriber
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
+  private final Reads reads = new Reads();
 
   abstract TableName name();
 
@@ -34,6 +35,11 @@ abstract sealed class TableSubscriber implements Subscriber
   /** Whether its log was then still the origins'. A position says nothing in any other log. */
   boolean followedOriginsAt(long nanos) {
     return true;
+  }
+
+  @Override
+  public Reads reads() {
+    return reads;
   }
 
   @Override

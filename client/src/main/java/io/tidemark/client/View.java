@@ -7,6 +7,7 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.replica.Staleness;
 import io.tidemark.store.Row;
 import io.tidemark.store.TableView;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
@@ -27,16 +28,22 @@ import org.jspecify.annotations.Nullable;
 public final class View implements AutoCloseable {
   private final UnaryOperator<TableView> reopening;
   private final Clock clock;
+  private final Reads reads;
   private TableView view;
 
+  // Kept here, so that a lookup writes to no memory that threads share.
+  private long lookups;
+  private long misses;
+
   View(TableView view, Clock clock) {
-    this(view, TableView::open, clock);
+    this(view, TableView::open, clock, new Reads());
   }
 
   /**
    * @param reopening opens the view again, or one of a table that has taken its table's place
    */
-  View(TableView view, UnaryOperator<TableView> reopening, Clock clock) {
+  View(TableView view, UnaryOperator<TableView> reopening, Clock clock, Reads reads) {
+    this.reads = reads;
     this.view = view;
     this.reopening = reopening;
     this.clock = clock;
@@ -44,17 +51,19 @@ public final class View implements AutoCloseable {
 
   /** The key's row, valid until the view closes, or null if there is none. */
   public @Nullable Row get(byte[] key) {
-    return view.get(key);
+    Row row = view.get(key);
+    count(1, row == null ? 0 : 1);
+    return row;
   }
 
   /** As {@link #get(byte[])}, for the key's UTF-8 bytes. */
   public @Nullable Row get(String key) {
-    return Utf8.isText(key) ? view.get(key.getBytes(UTF_8)) : null;
+    return Utf8.isText(key) ? get(key.getBytes(UTF_8)) : null;
   }
 
   /** Points the caller's own row at the key's, and says whether there is one. */
   public boolean get(byte[] key, int offset, int length, Row into) {
-    return view.get(key, offset, length, into);
+    return count(1, view.get(key, offset, length, into) ? 1 : 0) > 0;
   }
 
   /**
@@ -62,7 +71,9 @@ public final class View implements AutoCloseable {
    * one, as their cache misses overlap.
    */
   public List<@Nullable Row> getAll(List<byte[]> keys) {
-    return view.getAll(keys);
+    List<@Nullable Row> rows = view.getAll(keys);
+    count(rows.size(), rows.size() - Collections.frequency(rows, null));
+    return rows;
   }
 
   /**
@@ -70,7 +81,21 @@ public final class View implements AutoCloseable {
    * theirs, and returns how many {@linkplain Row#exists exist}.
    */
   public int getAll(byte[][] keys, int count, Row[] into) {
-    return view.getAll(keys, count, into);
+    return count(count, view.getAll(keys, count, into));
+  }
+
+  private int count(int asked, int found) {
+    lookups += asked;
+    misses += asked - found;
+    return found;
+  }
+
+  private void report() {
+    if (lookups > 0) {
+      reads.add(lookups, misses);
+      lookups = 0;
+      misses = 0;
+    }
   }
 
   /**
@@ -110,12 +135,14 @@ public final class View implements AutoCloseable {
 
   /** Moves to the current state, whether it was open or closed. Its earlier rows expire. */
   public View reopen() {
+    report();
     view = reopening.apply(view);
     return this;
   }
 
   @Override
   public void close() {
+    report();
     view.close();
   }
 }

@@ -159,6 +159,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
    * Unless it is told to leave, a static member keeps its partitions until its session runs out.
    */
   private End cutOff() {
+    feed.tally().retries.increment();
     groupOffsets.finish();
     onClose = GroupMembershipOperation.LEAVE_GROUP;
     return End.CUT_OFF;
@@ -166,6 +167,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
 
   private void step() {
     resumeLocated();
+    feed.tally().holds(owned.size(), active.size());
     locatePaused();
     if (!awaitsBacklog() && contactDue.now()) {
       contact();
@@ -384,6 +386,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   }
 
   private void retrying(RuntimeException problem) {
+    feed.tally().retries.increment();
     if (!inTrouble) {
       LOG.warn("Ingesting -> retrying: {}", problem.getMessage());
     }
@@ -425,6 +428,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
 
   @Override
   public void close() {
+    feed.tally().holds(0, 0);
     consumer.close(CloseOptions.timeout(CONTACT).withGroupMembershipOperation(onClose));
   }
 }

@@ -442,15 +442,16 @@ final class Partition {
       }
     }
     boolean release5 = feed.release5().get();
+    long startNanos = System.nanoTime();
     try {
       Call call = Call.post("/v1/changes").json(body(advance, through, mark, release5));
-      feed.writeSender().deliver(call, System.nanoTime() + RETRY_LIMIT.toNanos(), () -> {});
+      feed.writeSender().deliver(call, startNanos + RETRY_LIMIT.toNanos(), () -> {});
     } catch (RuntimeException e) {
       feed.usability().refund(id, cost);
       throw e;
     }
     feed.usability().earn(id, cost == 0 ? advance.records() : 0);
-    feed.tally().saved(advance);
+    feed.tally().saved(advance, System.nanoTime() - startNanos);
     noted.removeIf(at -> at <= through);
     generation += through < offset ? 1 : 0;
     offset = through;

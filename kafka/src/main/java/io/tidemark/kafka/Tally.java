@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.net.OwnerOnly;
+import io.tidemark.node.Timings;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,14 +15,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Shows what this connector has done, in its log and its {@code --set-aside} file. A record is
+ * Shows what this connector has done, in its log, its metrics and its {@code --set-aside} file. A record is
  * noted before the source moves past it, so a crash may note one twice but never hides one. Safe on
  * any thread.
  */
@@ -31,11 +34,16 @@ public final class Tally implements Closeable {
   /** A producer that sends nothing but junk must not flood the log. */
   private static final int LOGGED_ONE_BY_ONE = 100;
 
+  final Timings writes = new Timings();
+  final LongAdder retries = new LongAdder();
   private final OutputStream file;
   private final Set<String> loggedFields = new HashSet<>();
   private long noted;
+  private long records;
   private long changes;
   private long setAside;
+  private int reading;
+  private int waiting;
 
   public Tally(@Nullable Path path) throws IOException {
     if (path != null && Files.isRegularFile(OwnerOnly.createIfMissing(path))) {
@@ -72,7 +80,9 @@ public final class Tally implements Closeable {
   }
 
   /** Counts a write that the origins have confirmed. */
-  synchronized void saved(Advance advance) {
+  synchronized void saved(Advance advance, long tookNanos) {
+    writes.add(tookNanos);
+    records += advance.records();
     changes += advance.changes();
     setAside += advance.setAside();
     for (String field : advance.passedOver().keySet()) {
@@ -82,6 +92,19 @@ public final class Tally implements Closeable {
             BytesJson.quote(field.getBytes(UTF_8)));
       }
     }
+  }
+
+  synchronized void holds(int partitions, int read) {
+    reading = read;
+    waiting = partitions - read;
+  }
+
+  synchronized Map<String, Integer> partitions() {
+    return Map.of("reading", reading, "waiting", waiting);
+  }
+
+  synchronized long records() {
+    return records;
   }
 
   public synchronized long changes() {

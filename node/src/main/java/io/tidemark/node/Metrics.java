@@ -12,6 +12,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tidemark.core.Health;
 import io.tidemark.core.Problem;
 import io.tidemark.core.TableName;
+import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -121,8 +122,12 @@ public final class Metrics {
     return scrape(_ -> true);
   }
 
-  /** The answer to {@code GET /metrics}, for a caller who may see these tables. */
-  Response scrape(Predicate<TableName> visible) throws IOException {
+  /** The answer to {@code GET /metrics}, with the tables that its caller may see. */
+  public Response scrape(Request request) throws IOException {
+    return scrape(request::mayUse);
+  }
+
+  private Response scrape(Predicate<TableName> visible) throws IOException {
     var families = new HashMap<Family, Map<Labels, Object>>();
     for (Source source : sources) {
       TableName of = source.table;

@@ -134,7 +134,7 @@ public final class NodeHttp implements AutoCloseable {
           return Response.json(Map.of("ready", true));
         });
     metrics.gauge("ready", "1 while /readyz answers 200.", () -> whyNotReady.get() == null ? 1 : 0);
-    routes.get("/metrics", Permission.OBSERVE, request -> metrics.scrape(request::mayUse));
+    routes.get("/metrics", Permission.OBSERVE, metrics::scrape);
     routes.get(
         "/v1/status",
         Permission.OBSERVE,

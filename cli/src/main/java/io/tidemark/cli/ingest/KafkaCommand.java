@@ -17,6 +17,7 @@ import io.tidemark.kafka.Goal;
 import io.tidemark.kafka.Isolation;
 import io.tidemark.kafka.Locator;
 import io.tidemark.kafka.Lookout;
+import io.tidemark.kafka.MetricsPort;
 import io.tidemark.kafka.Outage;
 import io.tidemark.kafka.Overlap;
 import io.tidemark.kafka.Rehearsal;
@@ -29,6 +30,7 @@ import io.tidemark.kafka.TopicFeed;
 import io.tidemark.kafka.Usability;
 import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.load.BookmarkClient;
+import io.tidemark.net.Address;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -120,6 +122,12 @@ public final class KafkaCommand extends Action {
           "For --until-end and --dry-run: how long to wait for Kafka and the origins at the start. Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
+  @Option(names = "--http", paramLabel = "HOST:PORT", description = "Serve /metrics and /healthz here.")
+  @Nullable Address http;
+
+  @Option(names = "--insecure", description = "Let --http listen beyond loopback without credentials.")
+  boolean insecure;
+
   private volatile boolean stopped;
 
   @Override
@@ -135,7 +143,8 @@ public final class KafkaCommand extends Action {
     String groupId = properties.getProperty(ConsumerConfig.GROUP_ID_CONFIG);
     var finished = new CompletableFuture<Void>();
     try (Origins origins = cluster.connect();
-        var tally = new Tally(setAsideFile)) {
+        var tally = new Tally(setAsideFile);
+        var _ = http == null || start.placing().given() ? null : new MetricsPort(http, cluster.credentials(), insecure, cluster.table(), tally)) {
       Admin admin = patiently(() -> ClientSetup.open(properties, Admin::create));
       try (var brokers = new Brokers(properties)) {
         var feed =

@@ -45,7 +45,8 @@ class EmbeddedHttpTest {
                     .contains("\"a\":\"1\""));
         try (var port = new Origins(List.of(url), null)) {
           assertThat(new String(port.call(Call.get("/metrics")), UTF_8))
-              .contains("tidemark_reads_total 4", "tidemark_read_misses_total 1", "tidemark_ready 1");
+              .contains(
+                  "tidemark_reads_total 4", "tidemark_read_misses_total 1", "tidemark_ready 1");
         }
       }
       // Neither a host that has closed nor one that fails to start keeps the port.

@@ -1,10 +1,10 @@
 package io.tidemark.cli;
 
-import io.tidemark.client.http.Call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.simkit.Ports;
 import io.tidemark.simkit.Seed;
@@ -129,7 +129,7 @@ class KafkaIngestTest extends WithKafka {
   void itsMetricsCountWhatItSaved() throws Exception {
     send("counted", increment("counted", "n", 1), "junk", increment("counted", "n", 2));
     succeed(arguments("counted", "--start-at", "earliest").toArray());
-    String http = "127.0.0.1:" + Ports.free(1);
+    String http = "127.0.0.1:" + Ports.three();
     Process connector = launch(arguments("counted", "--http", http), 101);
     try (var port = new Origins(List.of("http://" + http), null)) {
       await()

@@ -175,7 +175,10 @@ public final class SubscriberBuilder {
     return this;
   }
 
-  /** A URL for operators, shown beside its name in the fleet's status. By default that of {@link #http}. */
+  /**
+   * A URL for operators, shown beside its name in the fleet's status. By default that of {@link
+   * #http}.
+   */
   public SubscriberBuilder statusUrl(String url) {
     statusUrl = url;
     return this;
@@ -318,7 +321,10 @@ public final class SubscriberBuilder {
         }
       }
       if (http != null) {
-        port = HttpPort.open(new HttpPort.Settings(directory, ownName, region, zone, address, http, advertise, loaded, insecure));
+        port =
+            HttpPort.open(
+                new HttpPort.Settings(
+                    directory, ownName, region, zone, address, http, advertise, loaded, insecure));
       }
       var options =
           new FleetSubscriber.Options(
@@ -333,9 +339,10 @@ public final class SubscriberBuilder {
               advertise,
               port != null && statusUrl.isEmpty() ? port.url() : statusUrl,
               loaded);
-      started = share == null
-          ? new FleetSubscriber(options, eachTable())
-          : share.startIn(() -> new FleetSubscriber(options, eachTable()));
+      started =
+          share == null
+              ? new FleetSubscriber(options, eachTable())
+              : share.startIn(() -> new FleetSubscriber(options, eachTable()));
       if (port != null) {
         started.serve(port);
       }

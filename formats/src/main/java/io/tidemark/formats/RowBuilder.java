@@ -128,6 +128,15 @@ public final class RowBuilder {
     add(value, 0, value.length);
   }
 
+  /** Copies a tag, with its deadline. */
+  public void put(TagCursor tag) {
+    add(tag.array(), tag.nameOffset(), tag.nameLength());
+    add(tag.array(), tag.valueOffset(), tag.valueLength());
+    if (tag.deadline() != Deadlines.NEVER) {
+      expire(tag.name(), tag.deadline());
+    }
+  }
+
   /** Adds a tag that stands for a null, in a row that will be laid over another. */
   public void remove(byte[] name) {
     put(name, new byte[0]);

@@ -27,14 +27,17 @@ public final class RowJson {
    * leaves the field out and pandas writes null: both are a row with no tags.
    */
   public static byte[] readRow(JsonParser in, RowBuilder tags) {
-    return readLine(in, tags, /* deletions= */ false).key();
+    return readLine(in, tags, /* deletions= */ false, /* merges= */ false).key();
   }
 
   /** A row's key, and whether the row is to go. */
   public record Line(byte[] key, boolean deleted) {}
 
-  /** As {@link #readRow}. With {@code deletions} it also takes the field "deleted". */
-  public static Line readLine(JsonParser in, RowBuilder tags, boolean deletions) {
+  /**
+   * As {@link #readRow}. With {@code deletions} it also takes the field "deleted", and with {@code
+   * merges} a null value is a {@link RowBuilder#remove removal}.
+   */
+  public static Line readLine(JsonParser in, RowBuilder tags, boolean deletions, boolean merges) {
     JsonStreams.expect(in, JsonToken.START_OBJECT, ROW_SHAPE);
     JsonToken deleted = null;
     byte[] key = null;
@@ -47,7 +50,7 @@ public final class RowJson {
         key = BytesJson.read(in, "a key");
       } else if (field.equals("tags") && !tagged) {
         if (in.currentToken() != JsonToken.VALUE_NULL) {
-          readTags(in, tags);
+          readTags(in, tags, merges);
         }
         tagged = true;
       } else if (field.equals("expires") && !timed) {
@@ -55,7 +58,7 @@ public final class RowJson {
         timed = true;
       } else if (field.equals("deleted") && !deletions) {
         throw new FormatException(
-            "unexpected field \"deleted\": only a build with --changed-only can delete rows");
+            "unexpected field \"deleted\": only a build with --changed-only or --merge can delete rows");
       } else if (field.equals("deleted") && deleted == null) {
         deleted = in.currentToken();
         if (!deleted.isBoolean() && deleted != JsonToken.VALUE_NULL) {
@@ -80,34 +83,56 @@ public final class RowJson {
     return tags.tags();
   }
 
+  /** The key of a line that {@link #writeRow} wrote, whose tags it leaves unread. */
+  public static byte[] keyOfExported(byte[] line, int offset, int length) {
+    try (JsonParser in = Json.mapper().createParser(line, offset, length)) {
+      if (in.nextToken() != JsonToken.START_OBJECT || !"key".equals(in.nextName())) {
+        throw new FormatException(ROW_SHAPE);
+      }
+      in.nextToken();
+      return BytesJson.read(in, "a key");
+    }
+  }
+
   static void readTags(JsonParser in, RowBuilder tags) {
+    readTags(in, tags, /* merges= */ false);
+  }
+
+  private static void readTags(JsonParser in, RowBuilder tags, boolean merges) {
     if (in.currentToken() == JsonToken.START_ARRAY) {
       while (in.nextToken() != JsonToken.END_ARRAY) {
-        readPair(in, tags);
+        readPair(in, tags, merges);
       }
       return;
     }
     JsonStreams.expect(in, JsonToken.START_OBJECT, "tags must be an object of names and values");
     while (in.nextToken() == JsonToken.PROPERTY_NAME) {
       BytesJson.utf8(in, tags.text());
+      if (in.nextToken() == JsonToken.VALUE_NULL && merges) {
+        byte[] name = tags.text().toBytes();
+        tags.text().length(0);
+        tags.remove(name);
+        continue;
+      }
       tags.mark();
-      in.nextToken();
       BytesJson.read(in, "a tag's value", tags.text());
       tags.mark();
     }
   }
 
-  private static void readPair(JsonParser in, RowBuilder tags) {
+  private static void readPair(JsonParser in, RowBuilder tags, boolean merges) {
     JsonStreams.expect(in, JsonToken.START_OBJECT, PAIR_SHAPE);
     byte[] name = null;
     byte[] value = null;
+    boolean removed = false;
     for (String field; (field = in.nextName()) != null; ) {
       in.nextToken();
       // Spark calls it "key" in the entries of a map.
       if ((field.equals("name") || field.equals("key")) && name == null) {
         name = BytesJson.read(in, "a tag's name");
       } else if (field.equals("value") && value == null) {
-        value = BytesJson.read(in, "a tag's value");
+        removed = merges && in.currentToken() == JsonToken.VALUE_NULL;
+        value = removed ? new byte[0] : BytesJson.read(in, "a tag's value");
       } else {
         throw new FormatException(PAIR_SHAPE);
       }
@@ -115,7 +140,11 @@ public final class RowJson {
     if (name == null || value == null) {
       throw new FormatException(PAIR_SHAPE);
     }
-    tags.put(name, value);
+    if (removed) {
+      tags.remove(name);
+    } else {
+      tags.put(name, value);
+    }
   }
 
   /** Writes an encoded row: its key behind the key's length, then its tags. */

@@ -17,7 +17,11 @@ public final class MetricsPort implements AutoCloseable {
   private final HttpServer server;
 
   public MetricsPort(
-      Address address, @Nullable Credentials credentials, boolean insecure, TableName table, Tally tally)
+      Address address,
+      @Nullable Credentials credentials,
+      boolean insecure,
+      TableName table,
+      Tally tally)
       throws IOException {
     address.requireSafeToListen(credentials != null, insecure);
     var all = new Metrics();

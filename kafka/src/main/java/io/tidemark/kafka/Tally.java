@@ -24,9 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Shows what this connector has done, in its log, its metrics and its {@code --set-aside} file. A record is
- * noted before the source moves past it, so a crash may note one twice but never hides one. Safe on
- * any thread.
+ * Shows what this connector has done, in its log, its metrics and its {@code --set-aside} file. A
+ * record is noted before the source moves past it, so a crash may note one twice but never hides
+ * one. Safe on any thread.
  */
 public final class Tally implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Tally.class);

@@ -57,8 +57,12 @@ final class SidecarMetrics {
         "change_anomalies_total",
         "Changes that met a value that is no integer, overflowed, or passed the row limit.",
         from.read(Status::anomalies));
-    metrics.counter("reads_total", "Keys looked up, but for those of attached readers.", () -> subscriber.reads().keys());
-    metrics.counter("read_misses_total", "Those that had no row.", () -> subscriber.reads().misses());
+    metrics.counter(
+        "reads_total",
+        "Keys looked up, but for those of attached readers.",
+        () -> subscriber.reads().keys());
+    metrics.counter(
+        "read_misses_total", "Those that had no row.", () -> subscriber.reads().misses());
     metrics.problems(() -> subscriber.status().health());
   }
 

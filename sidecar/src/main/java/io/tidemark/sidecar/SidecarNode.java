@@ -1,27 +1,15 @@
 package io.tidemark.sidecar;
 
-import static io.tidemark.node.Figures.known;
-
-import io.tidemark.client.Status;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.SubscriberBuilder;
 import io.tidemark.core.Failures;
-import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.Role;
-import io.tidemark.core.TableName;
-import io.tidemark.formats.Json;
-import io.tidemark.node.NodeHttp;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.node.RunningNode;
 import io.tidemark.sidecar.redis.RedisServer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.StringJoiner;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a subscriber and puts its HTTP interface in front of it. */

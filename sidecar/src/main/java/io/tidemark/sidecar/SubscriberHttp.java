@@ -27,7 +27,16 @@ public final class SubscriberHttp implements HttpPort {
     public HttpPort open(Settings of) throws IOException {
       return new SubscriberHttp(
           new NodeOptions(
-              of.directory(), of.name(), of.region(), of.zone(), of.listen(), of.http(), of.advertise(), List.of(), of.credentials(), of.insecure()));
+              of.directory(),
+              of.name(),
+              of.region(),
+              of.zone(),
+              of.listen(),
+              of.http(),
+              of.advertise(),
+              List.of(),
+              of.credentials(),
+              of.insecure()));
     }
   }
 
@@ -62,7 +71,8 @@ public final class SubscriberHttp implements HttpPort {
       new HttpWatch(host, watches).addTo(http.server());
     }
     http.metrics()
-        .bulkBytes(() -> sum(host, Status::bulkBytesSent), () -> sum(host, Status::bulkBytesReceived));
+        .bulkBytes(
+            () -> sum(host, Status::bulkBytesSent), () -> sum(host, Status::bulkBytesReceived));
     http.start(
         () -> whyHostNotReady(host),
         table -> whyNotReady(held(host, table)),
@@ -100,17 +110,12 @@ public final class SubscriberHttp implements HttpPort {
   }
 
   private static long sum(Subscriber host, ToLongFunction<Status> count) {
-    return host.tables().stream()
-        .map(name -> host.table(name).status())
-        .mapToLong(count)
-        .sum();
+    return host.tables().stream().map(name -> host.table(name).status()).mapToLong(count).sum();
   }
 
   private static Map<TableName, Map<String, @Nullable Object>> status(Subscriber host) {
     var each = new HashMap<TableName, Map<String, @Nullable Object>>();
-    host
-        .tables()
-        .forEach(name -> each.put(new TableName(name), statusOf(host.table(name))));
+    host.tables().forEach(name -> each.put(new TableName(name), statusOf(host.table(name))));
     return each;
   }
 

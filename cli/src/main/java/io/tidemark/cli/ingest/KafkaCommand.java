@@ -122,10 +122,15 @@ public final class KafkaCommand extends Action {
           "For --until-end and --dry-run: how long to wait for Kafka and the origins at the start. Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
-  @Option(names = "--http", paramLabel = "HOST:PORT", description = "Serve /metrics and /healthz here.")
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "Serve /metrics and /healthz here.")
   @Nullable Address http;
 
-  @Option(names = "--insecure", description = "Let --http listen beyond loopback without credentials.")
+  @Option(
+      names = "--insecure",
+      description = "Let --http listen beyond loopback without credentials.")
   boolean insecure;
 
   private volatile boolean stopped;
@@ -144,7 +149,10 @@ public final class KafkaCommand extends Action {
     var finished = new CompletableFuture<Void>();
     try (Origins origins = cluster.connect();
         var tally = new Tally(setAsideFile);
-        var _ = http == null || start.placing().given() ? null : new MetricsPort(http, cluster.credentials(), insecure, cluster.table(), tally)) {
+        var _ =
+            http == null || start.placing().given()
+                ? null
+                : new MetricsPort(http, cluster.credentials(), insecure, cluster.table(), tally)) {
       Admin admin = patiently(() -> ClientSetup.open(properties, Admin::create));
       try (var brokers = new Brokers(properties)) {
         var feed =

@@ -16,6 +16,7 @@ import io.tidemark.formats.table.TimestampColumns;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.upload.LostParts;
+import io.tidemark.transfer.upload.Merge;
 import io.tidemark.transfer.upload.Part;
 import io.tidemark.transfer.upload.StampFile;
 import io.tidemark.transfer.upload.Upload;
@@ -49,6 +50,7 @@ import tools.jackson.databind.JsonNode;
       "  tidemark publish first.jsonl --at 0 --wait",
       "  cp input/_stamp.json build/ && tidemark publish build/ --id nightly-2027-01-05",
       "  tidemark publish changed.jsonl --changed-only --stamp input/",
+      "  tidemark cut --stamp scores/ && score-users scores/ && tidemark publish scores/ --merge",
       "  tidemark publish third/ --part 3/8 --id nightly-2027-01-05 --stamp input/",
       "  tidemark publish build/ --at-offsets offsets.json --tags-column tags --dry-run"
     })
@@ -87,6 +89,12 @@ public final class PublishCommand extends Action {
       description =
           "The files hold only the rows that differ from the stamp's cut. The line {\"key\": K, \"deleted\": true} removes one.")
   boolean changedOnly;
+
+  @Option(
+      names = "--merge",
+      description =
+          "Each line sets only the tags that it names in the cut's row, and null removes one. All else is as with --changed-only.")
+  boolean merge;
 
   @Option(
       names = "--wait",
@@ -212,26 +220,40 @@ public final class PublishCommand extends Action {
     checkUsage();
     Part part = part();
     StampFile stamp = stamp();
-    try (Origins origins = cluster.connect()) {
-      List<TableFile> files = TableFile.find(paths, format);
+    if (merge && (stamp.offsets() != null || expiredBy != null || stamp.expiredBy() != null)) {
+      throw usage(
+          "--merge reads the rows at a cut itself, so it takes no offsets or expired_by: use the stamp of `tidemark cut --stamp`");
+    }
+    List<TableFile> files = TableFile.find(paths, format);
+    try (Origins origins = cluster.connect();
+        Merge merging = merge ? new Merge(files) : null) {
       var options =
           new TableOptions(
               keyColumn,
               tagsColumn,
               nameField,
-              changedOnly,
+              changedOnly || merge,
               expiresColumn,
               valuesAreDeadlines,
               prefixes,
-              false);
+              merge);
       Set<String> timestamps = TimestampColumns.of(files, options, PublishRequest.ANY_TAG);
       // Origins of 0.4.1 refuse a request with either.
       boolean tells =
           (stamp.readAt() != null || !timestamps.isEmpty())
               && Replies.hasRelease5(Replies.tree(origins.call(Call.get("/v1/sources"))));
-      PublishRequest request = request(stamp, files, tells ? timestamps : null);
+      Set<String> told = tells ? timestamps : null;
+      PublishRequest request = request(stamp, files, expectedRows(stamp), told);
       if (request.checksParts() && part.isWhole()) {
         LostParts.check(paths, files.stream().map(TableFile::path).toList());
+      }
+      if (merging != null) {
+        merging.readJob(options, request.expectRows(), request.checksParts());
+        progress("laying the lines over the cut's rows");
+        Merge.Rows rows = merging.layOverCut(origins, stamp);
+        files = List.of(rows.file());
+        options = new TableOptions("key", null, null, true);
+        request = request(stamp, files, rows.count(), told);
       }
       String advice = "Run it again with --id " + id + ", which publishes it at most once";
       var upload = new Upload(origins, timeout, advice, this::progress).by(writer);
@@ -273,6 +295,8 @@ public final class PublishCommand extends Action {
       throw usage("--at and --expect-rows must be 0 or more");
     } else if (hold && oneWave) {
       throw usage("--hold stops after the canaries, and --one-wave has none");
+    } else if (merge && partText != null) {
+      throw usage("--merge takes no --part: give one command all the files");
     } else if (id.isEmpty()) {
       throw usage("--id is empty");
     }
@@ -303,17 +327,23 @@ public final class PublishCommand extends Action {
     return beside != null && beside.rows() != null ? beside : file;
   }
 
+  private @Nullable Long expectedRows(StampFile stamp) {
+    if (expectRows != null && stamp.rows() != null && !expectRows.equals(stamp.rows())) {
+      throw new Failure(
+          "the stamp counts %d rows, and --expect-rows %d".formatted(stamp.rows(), expectRows));
+    }
+    return expectRows != null ? expectRows : stamp.rows();
+  }
+
   /**
    * @param timestamps null to leave out all that origins of 0.4.1 do not know
    */
   private PublishRequest request(
-      StampFile stamp, List<TableFile> files, @Nullable Set<String> timestamps) {
-    if (expectRows != null && stamp.rows() != null && !expectRows.equals(stamp.rows())) {
-      throw new Failure(
-          "the stamp counts %d rows, and --expect-rows %d".formatted(stamp.rows(), expectRows));
-    } else if (expiredBy != null
-        && stamp.expiredBy() != null
-        && !expiredBy.equals(stamp.expiredBy())) {
+      StampFile stamp,
+      List<TableFile> files,
+      @Nullable Long rows,
+      @Nullable Set<String> timestamps) {
+    if (expiredBy != null && stamp.expiredBy() != null && !expiredBy.equals(stamp.expiredBy())) {
       throw new Failure(
           "the stamp has expired_by %d, and --expired-by %d"
               .formatted(stamp.expiredBy(), expiredBy));
@@ -324,7 +354,7 @@ public final class PublishCommand extends Action {
         stamp.offsets(),
         stamp.logId(),
         files.stream().map(TableFile::placePrefix).toList(),
-        expectRows != null ? expectRows : stamp.rows(),
+        rows,
         Set.copyOf(force),
         dryRun,
         hold,
@@ -335,8 +365,9 @@ public final class PublishCommand extends Action {
         null,
         stamp.cut(),
         stamp.point(),
-        changedOnly ? true : null,
-        stamp.expiredBy() != null ? stamp.expiredBy() : expiredBy,
+        changedOnly || merge ? true : null,
+        // A merge drops no tag for having expired, so each removal is meant.
+        merge ? Long.valueOf(0) : stamp.expiredBy() != null ? stamp.expiredBy() : expiredBy,
         timestamps == null ? null : stamp.readAt(),
         timestamps,
         keepLiveCounters ? true : null);

@@ -85,7 +85,7 @@ final class CsvPart implements Part {
     return new Header(line, key, bytes, byName, Set.copyOf(names));
   }
 
-  private static boolean row(Header header, long line, List<String> fields, Output out) {
+  private boolean row(Header header, long line, List<String> fields, Output out) {
     if (fields.getFirst().startsWith("\ufeff")
         || (header.nameSet().contains(fields.getFirst())
             && header.nameSet().equals(Set.copyOf(fields)))) {
@@ -106,6 +106,8 @@ final class CsvPart implements Part {
               "column " + (i + 1) + " has a value, but no name in the header");
         }
         tags.put(header.names().get(i), fields.get(i).getBytes(UTF_8));
+      } else if (i != header.key() && options.merges() && header.names().get(i).length > 0) {
+        tags.remove(header.names().get(i));
       }
     }
     out.row(line, fields.get(header.key()).getBytes(UTF_8));

@@ -20,7 +20,7 @@ final class JsonLinesPart implements Part {
   private final Closeable in;
   private final Cutter cutter;
   private final LongConsumer progress;
-  private final boolean deletions;
+  private final TableOptions options;
 
   /** Only a plain local file can be read at several places at once. */
   static Part open(TableFile file, TableOptions options, LongConsumer progress) throws IOException {
@@ -43,7 +43,7 @@ final class JsonLinesPart implements Part {
     this.in = in;
     this.cutter = cutter;
     this.progress = progress;
-    deletions = options.deletions();
+    this.options = options;
   }
 
   @Override
@@ -66,7 +66,10 @@ final class JsonLinesPart implements Part {
       }
       RowJson.Line line =
           JsonStreams.whole(
-              bytes, offset, length, json -> RowJson.readLine(json, out.tags(), deletions));
+              bytes,
+              offset,
+              length,
+              json -> RowJson.readLine(json, out.tags(), options.deletions(), options.merges()));
       if (line.deleted()) {
         out.deletion(number, line.key());
       } else {

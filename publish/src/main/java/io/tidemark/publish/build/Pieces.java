@@ -47,13 +47,17 @@ final class Pieces implements AutoCloseable {
     return finish(output, output(output).chunks(), table, cursors);
   }
 
-  /** Does the same with its edits, if it has any, and names them in the version of this delta. */
+  /**
+   * Does the same with its edits, if it has any, and names them in the version of this delta. Their
+   * manifest has no time of the build, so it is never the delta's, though the chunks may be.
+   */
   NewVersion withEdits(NewVersion version, Manifest.@Nullable Table delta, Cursors cursors)
       throws IOException {
     List<Manifest.Chunk> edits = Objects.requireNonNull(sum).edits();
     return edits == null
         ? version
-        : version.withEdits(finish(Piece.EDITS, edits, Objects.requireNonNull(delta), cursors));
+        : version.withEdits(
+            finish(Piece.EDITS, edits, Objects.requireNonNull(delta), cursors.withBuilt(null)));
   }
 
   private Transfer finish(

@@ -259,8 +259,7 @@ final class ServedTable {
         Duration.ofSeconds(1),
         "roll the version before forward",
         () -> {
-          // A placed table's rows would all cross the network, twice.
-          if (origin.rows().held().isAll() && origin.takesChores()) {
+          if (origin.takesChores()) {
             publisher
                 .readiness()
                 .keep(state.control().releases().defaultTarget(), origin.feed().through());

@@ -60,11 +60,19 @@ The simulator passed at the first try. Real processes then found two faults, bot
 
 A wrong guess: that the rollout could lose patience after the same ten minutes in which a permit lapses. It went live just before the lapse, so no rollout was ever halted. It waits twenty.
 
+## Three later faults
+
+| Fault | Cause | Mended by | The other way |
+|---|---|---|---|
+| A build whose hosts a liveness probe stops would be fed the whole fleet | A clean stop took the host off the roster, and its permit with it | It stays listed while it has a permit. That lapses after ten silent minutes, or at the third restart | Freeing the place and counting a strike at once. A deploy would then halt a good rollout within seconds |
+| A stuck host drained for a chain that overflowed in its replay | Only the origins know how large a version is now | Their answer for shard digests now has the size, and the host asks first. With no answer it tries, as before | Its own growth since that position, which is wrong for changes that replace the other version's rows |
+| A host with under about 1.4 tables of room never adopted | With no way back, it needed the cautious estimate to fit | A table of another history stands still, so a checkpoint at its very position is a way back that needs no log | Trusting a closer forecast, with no way back |
+
+Strikes were counted by the leader's decisions. Five hosts that a deploy replaced within 15 s would have been three strikes, ten minutes later. Now all permits that were out at a strike count with it.
+
 ## Left
 
 - Attached readers get no notice through the shared file, only through the agent's `/readyz`.
 - A host that waits for a permit keeps the snapshot that it downloaded, so it replays up to an hour of log while it is away.
-- A chain that overflows only in its replay still costs one drain (`WayBackTest`). The host's own growth since that position would forecast it, but wrongly for changes that replace the other version's rows, and a wrong no leaves it stuck.
 - The turn to stage has only a unit test. Two tables of 43 MB under one cap of 3.9 tables both drained, as a small table keeps half of the spare room to itself.
-- An adoption drains only if the cautious estimate fits, as no way leads back from it.
 - Permits are counted by table. Hosts that hold two tables which are rewritten together can be away twice over.

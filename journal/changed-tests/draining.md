@@ -9,3 +9,10 @@ No assertion, limit or seed changed.
 | `RowSplicerTest` | Its longest run of changes is a field, still 5 in the old test. A new test uses 60 | A hot row in a replay takes a new path |
 
 A second reader finds these as strict. That no host drains without a permit is left to `DrainStoriesTest` and the record check.
+
+## Later changes
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `WayBackTest.theHostStaysReadyThroughThatTry` | It was expected to fail. Its stand-in origins now state the version's size, as real ones do, and it is renamed for that | It still requires readiness for 90 s. It also requires the reason, and that the host takes the version once that fits |
+| `DrainStoriesTest.noFaultAtAnyStepTakesMoreHostsAwayThanAllowed` | Adds the download, the return of the permit, and clean stops. It waits for a step and a leader at once | The thirty earlier pairs of a fault and a step remain |

@@ -57,7 +57,7 @@ final class HollowRefreshCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path blob = Files.createTempFile("hollow", "");
     try {
-      addRows(0);
+      addRows(table, producer, opaque, 0);
       try (var out = new BufferedOutputStream(Files.newOutputStream(blob), 1 << 20)) {
         new HollowBlobWriter(producer).writeSnapshot(out);
       }
@@ -73,14 +73,14 @@ final class HollowRefreshCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static HollowBlobInput open(Path blob) throws IOException {
+  static HollowBlobInput open(Path blob) throws IOException {
     return HollowBlobInput.serial(new BufferedInputStream(Files.newInputStream(blob), 1 << 20));
   }
 
   private void refresh(int percentBefore, int percent, Path blob) throws IOException {
     producer.prepareForNextCycle();
     long start = System.nanoTime();
-    addRows(percent);
+    addRows(table, producer, opaque, percent);
     try (var out = new BufferedOutputStream(Files.newOutputStream(blob), 1 << 20)) {
       new HollowBlobWriter(producer).writeDelta(out);
     }
@@ -99,12 +99,12 @@ final class HollowRefreshCommand implements Callable<Integer> {
   }
 
   /** Adds every row, of which this share have the new tag. */
-  private void addRows(int percent) throws IOException {
+  static void addRows(Path table, HollowWriteStateEngine producer, boolean opaque, int percent) throws IOException {
     new TableReader(TableFile.find(List.of(table), null), TableOptions.DEFAULTS)
-        .read(THREADS, () -> sink(percent));
+        .read(THREADS, () -> sink(producer, opaque, percent));
   }
 
-  private RowSink sink(int percent) {
+  private static RowSink sink(HollowWriteStateEngine producer, boolean opaque, int percent) {
     BiConsumer<byte[], byte[]> adder =
         opaque ? HollowStore.adder(producer) : HollowLists.adder(producer);
     var editor = new RowEditor();

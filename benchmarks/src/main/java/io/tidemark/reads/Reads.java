@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       SizesCommand.class,
       HollowCommand.class,
       HollowRefreshCommand.class,
+      HollowStartCommand.class,
       WideCommand.class,
       ShareCommand.class,
       FirstReadCommand.class,

@@ -23,7 +23,7 @@ final class ChainDownload {
   private final List<Download> downloads;
   private final CompletableFuture<List<Manifest>> manifests;
 
-  /** {@code adopts} says that the step continues no table. */
+  /** {@code adopts} says that the step continues no table, and that the served rows will stay. */
   ChainDownload(ReplicaParts parts, Step step, Chunks.Fetch how, Groups groups, boolean adopts) {
     this.bulk = parts.chunks();
     this.local = how == Chunks.Fetch.LOCAL;
@@ -105,6 +105,11 @@ final class ChainDownload {
       }
     }
     return new Manifest(largest, chunks);
+  }
+
+  /** The same for the first link alone. */
+  Manifest snapshot() {
+    return sliced(manifests.resultNow().getFirst());
   }
 
   /** About what a manifest of these groups alone would be like. Only its sizes count. */

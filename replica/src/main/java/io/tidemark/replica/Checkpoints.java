@@ -229,7 +229,7 @@ final class Checkpoints implements Keeper {
     if (idle() && problem.isEmpty()) {
       schedule.outdatedNow();
     }
-    return !idle() || (problem.isEmpty() && !parts.state().diverged());
+    return !idle() || (problem.isEmpty() && !parts.state().diverged() && !mustStay());
   }
 
   @Override
@@ -459,19 +459,19 @@ final class Checkpoints implements Keeper {
   }
 
   private boolean due() {
-    if (parts.state().diverged() || table.position() == strandedAt || !schedule.mayStart()) {
-      return false;
-    }
-    boolean foreign = parts.served().foreign();
-    // It may be the last copy of its history, or the last from which a backup can be made.
-    if (foreign
-        && (checkpoint instanceof Foreign
-            || (checkpoint instanceof Placed && !parts.served().hasLevelCursors()))) {
+    if (parts.state().diverged() || table.position() == strandedAt || !schedule.mayStart() || mustStay()) {
       return false;
     }
     return gap.exists()
-        || (!foreign && checkpoint.manifests().stream().anyMatch(strays::contains))
+        || (!parts.served().foreign() && checkpoint.manifests().stream().anyMatch(strays::contains))
         || schedule.hasOutgrown(checkpoint);
+  }
+
+  /** It may be the last copy of its history, or the last from which a backup can be made. */
+  private boolean mustStay() {
+    return parts.served().foreign()
+        && (checkpoint instanceof Foreign
+            || (checkpoint instanceof Placed && !parts.served().hasLevelCursors()));
   }
 
   /** No checkpoint can shorten log that was never applied, and the parents still have it. */

@@ -56,6 +56,10 @@ final class Needs {
    * @param staging the step that is being carried out already, if any
    */
   @Nullable Need next(Catalog catalog, Target target, @Nullable Staging staging) {
+    Step back = parts.served().foreign() ? wayBack.step() : null;
+    if (back != null) {
+      return new Need(back, Reach.SWITCH);
+    }
     boolean underWay = staging != null;
     var routes =
         new RoutePlanner(

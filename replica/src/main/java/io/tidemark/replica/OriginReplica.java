@@ -202,7 +202,7 @@ public final class OriginReplica {
       return null;
     }
     try (Scan scan = state.scan()) {
-      return new ShardDigests(version, scan.position(), scan.shardDigests());
+      return new ShardDigests(version, scan.position(), scan.shardDigests(), scan.rows(), scan.rowBytes());
     }
   }
 

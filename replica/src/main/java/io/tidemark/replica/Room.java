@@ -1,5 +1,7 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Footprint;
 import io.tidemark.core.Manifest;
@@ -48,6 +50,7 @@ final class Room {
   private final Drain drain;
   private final Growth growth = new Growth();
   private @Nullable CompletableFuture<Void> settled;
+  private @Nullable CompletableFuture<ShardDigests> atHead;
   private long stuckAt;
   private boolean stored;
   private boolean holding;
@@ -124,17 +127,40 @@ final class Room {
       settled = null;
       return Answer.WAIT;
     }
-    return drainAndEmpty(givesWay, mayFail(manifest) ? serving || !full : isCanary());
+    boolean replays = serving && step.transfer().position() < table.position();
+    Answer fits = replays ? fitsAtHead() : Answer.GO;
+    return fits != Answer.GO
+        ? fits
+        : drainAndEmpty(givesWay, mayFail(manifest) ? serving || !full : isCanary());
   }
 
-  /** No way leads back from another history, so a host that may veto it keeps its rows. */
+  /** A host that may veto the table keeps its rows, as for any refresh. */
   private Answer findForAdoption(Manifest manifest) {
     return table.loaded()
             && outcomes.failedBeside(step)
             && !parts.observer().reviews()
-            && table.hasRoomInstead(manifest)
-        ? drainAndEmpty(true, false)
+            && wayBack.worthTrying(step.manifests(), manifest)
+        ? drainAndEmpty(true, !table.hasRoomInstead(manifest))
         : Answer.GO;
+  }
+
+  /**
+   * The log since a snapshot may have made its version too large, which only the origins know. If
+   * none answers, a try will show it.
+   */
+  private Answer fitsAtHead() {
+    if (atHead == null) {
+      atHead = parts.feed().shardDigests(step.version());
+      atHead.whenCompleteAsync((_, _) -> parts.wake().run(), parts.env().loop());
+    }
+    if (atHead.state() != CompletableFuture.State.SUCCESS) {
+      return atHead.isDone() ? Answer.GO : Answer.WAIT;
+    }
+    Groups held = table.groups();
+    ShardDigests now = atHead.resultNow();
+    return table.mayHaveRoomInstead(download.snapshot(), held.shareOf(now.rows()), held.shareOf(now.rowBytes()))
+        ? Answer.GO
+        : Answer.TOO_LARGE;
   }
 
   /** Two tables that each staged half of a version would both have to drain. */

@@ -80,6 +80,9 @@ final class Staging implements StageBuilder.Owner {
   /** Fixed when it is planned: only a step that was meant to adopt may take the position back. */
   private final boolean sameHistory;
 
+  /** Whether it brings back the rows that were dropped for an adoption, and so changes no state. */
+  private final boolean undoesDrop;
+
   private final ChainDownload download;
   private final Admission admission;
   private final LastServed lastServed;
@@ -128,6 +131,7 @@ final class Staging implements StageBuilder.Owner {
     this.seenAppliedBytes = parts.served().appliedBytes();
     this.onEnd = onEnd;
 
+    this.undoesDrop = wayBack.is(step) && step.kind() == Step.Kind.CHECKPOINT;
     this.sameHistory = continuesServed();
 
     if (table.loaded() && !sameHistory) {
@@ -136,14 +140,14 @@ final class Staging implements StageBuilder.Owner {
     boolean own = step.kind() == Step.Kind.CHECKPOINT || wayBack.is(step);
     var how = own ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
     Groups groups = step.bringsGroups() ? table.groups() : parts.damage().kept(table.groups());
-    download = new ChainDownload(parts, step, how, groups, !sameHistory);
+    download = new ChainDownload(parts, step, how, groups, !sameHistory && !outcomes.failedBeside(step));
     builder = new StageBuilder(parts, step, download, this);
     room = new Room(parts, step, download, wayBack, outcomes, drain);
     download.manifests().whenCompleteAsync(this::onManifests, parts.env().loop());
   }
 
   private boolean continuesServed() {
-    return table.loaded() && (!parts.served().foreign() || rebuildsLostState());
+    return table.loaded() && (!parts.served().foreign() || undoesDrop || rebuildsLostState());
   }
 
   /** Whether it takes a step of an earlier process again, in a history that the origins lack. */
@@ -323,10 +327,10 @@ final class Staging implements StageBuilder.Owner {
       return false;
     }
 
-    if (released()
+    if (undoesDrop || (released()
         && admission.admits(parts.feed().catalog(), step)
         && reviewed(staged)
-        && noted(to)) {
+        && noted(to))) {
       switchTo(staged, to);
     }
     return false;
@@ -405,7 +409,7 @@ final class Staging implements StageBuilder.Owner {
 
     parts.served().switched(to.logId(), chain, sameHistory, step.commit());
     parts.served().cursors().loaded(builder.cursors(), sameHistory, table.position());
-    if (step.kind() == Step.Kind.CHECKPOINT) {
+    if (step.kind() == Step.Kind.CHECKPOINT && !undoesDrop) {
       parts.served().restored();
     }
     end(new Switched(loadedAt, builder.logBytes() + logBytes, verifiedPosition, sameHistory));

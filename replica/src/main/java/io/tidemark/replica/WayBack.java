@@ -58,9 +58,12 @@ final class WayBack {
   private @Nullable VersionChain checkpoint() {
     Catalog catalog = parts.feed().catalog();
     VersionChain kept = keeper.checkpointOf(table.version());
+    if (parts.served().foreign()) {
+      // Its log is set aside for an adoption, but such a table stands still.
+      return kept != null && kept.snapshot().position() == table.position() ? kept : null;
+    }
     return kept != null
             && catalog != null
-            && !parts.served().foreign()
             && kept.snapshot().position() >= catalog.logAfter()
         ? kept
         : keeper.checkpointOfTable();
@@ -81,11 +84,15 @@ final class WayBack {
   /** The step that restores the dropped table; null if none is due. */
   @Nullable Step step() {
     VersionChain kept = due ? checkpoint() : null;
-    taken =
-        kept == null
-            ? null
-            : Step.chain(table.version(), kept).committedIn(parts.served().commit());
+    taken = kept == null ? null : stepTo(kept).committedIn(parts.served().commit());
     return taken;
+  }
+
+  /** The catalog can say nothing of another history's versions. */
+  private Step stepTo(VersionChain kept) {
+    return parts.served().foreign()
+        ? Step.checkpoint(kept.manifests())
+        : Step.chain(table.version(), kept);
   }
 
   boolean isDue() {

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.ShardDigests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -191,6 +192,12 @@ final class Versions {
 
   Map<String, Map<String, String>> rows(long version) {
     return rows.get(version);
+  }
+
+  /** A version's size now, with no digests. */
+  ShardDigests size(long version) {
+    long rowBytes = encoded(version).mapToLong(row -> row.length).sum();
+    return new ShardDigests(version, feed.head(), List.of(), rows.get(version).size(), rowBytes);
   }
 
   Digest digest(long version) {

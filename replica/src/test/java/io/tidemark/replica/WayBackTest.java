@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WayBackTest {
   private static final Map<String, String> BLOB = Map.of("blob", "x".repeat(500_000));
@@ -53,15 +52,20 @@ class WayBackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the replay shows that it does not fit",
-      withExceptions = AssertionError.class)
-  void theHostStaysReadyThroughThatTry() {
+  void theHostStaysReadyIfAnOriginSaysHowLargeTheVersionHasGrown() {
+    versions.feed.sizes = versions::size;
     afterARollbackThatOverflows(
         null,
         host -> {
           sim.tryUntil(() -> !host.replica.ready(), ofSeconds(90));
           assertThat(host.replica.ready()).isTrue();
+          assertThat(host.replica.health().reason()).contains("would not fit");
+          for (int row = 0; row < 25; row++) {
+            versions.save(Change.delete("more" + row));
+          }
+          versions.cutSnapshot();
+          sim.runUntil(() -> host.replica.table().version() == 4, ofSeconds(60));
+          host.assertLevel();
         });
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.function.LongFunction;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Batch;
@@ -152,9 +153,14 @@ final class WholeLog implements Feed {
     return agreed;
   }
 
+  /** Answers for shard digests, if it is set. */
+  LongFunction<ShardDigests> sizes;
+
   @Override
   public CompletableFuture<ShardDigests> shardDigests(long version) {
-    return CompletableFuture.failedFuture(new IOException("no origin answers"));
+    return sizes == null
+        ? CompletableFuture.failedFuture(new IOException("no origin answers"))
+        : CompletableFuture.completedFuture(sizes.apply(version));
   }
 
   @Override

@@ -254,14 +254,18 @@ public final class Table implements AutoCloseable {
 
   /** Whether it has any chance to. Short of {@link #hasRoomInstead}, only a try can tell. */
   public boolean mayHaveRoomInstead(Manifest snapshot) {
-    // Each chunk repeats the names that it uses, so a table with many can be smaller in memory.
     Manifest.Table other = snapshot.table();
-    double growth =
-        other == null
-            ? 0
-            : Math.max((double) other.rows() / rows(), (double) other.rowBytes() / rowBytes());
-    return Footprint.leastMemoryBytes(snapshot) <= memoryCapBytes()
-        || growth * engine.takenBytes() <= memoryCapBytes();
+    return other == null || mayHaveRoomInstead(snapshot, other.rows(), other.rowBytes());
+  }
+
+  /** The same, once changes have brought the snapshot's table to this size. */
+  public boolean mayHaveRoomInstead(Manifest snapshot, long laterRows, long laterRowBytes) {
+    Manifest.Table other = Objects.requireNonNull(snapshot.table());
+    double grown = (double) laterRowBytes / (double) Math.max(1, other.rowBytes());
+    // Each chunk repeats the names that it uses, so a table with many can be smaller in memory.
+    double ofOwn = Math.max((double) laterRows / rows(), (double) laterRowBytes / rowBytes());
+    return grown * (double) Footprint.leastMemoryBytes(snapshot) <= memoryCapBytes()
+        || ofOwn * engine.takenBytes() <= memoryCapBytes();
   }
 
   /**

@@ -32,6 +32,9 @@ final class DrainPilot implements Decider {
 
   private static final int MAX_STRIKES = 3;
 
+  /** A host that has started so often without returning is not going to. */
+  private static final int MAX_RESTARTS = 3;
+
   /** Each decision sends a catalog to every node, so a large fleet gets one in a few seconds. */
   private static final Duration PAUSE_PER_NODE = Duration.ofMillis(1);
 
@@ -72,7 +75,7 @@ final class DrainPilot implements Decider {
     long now = wallMillis.getAsLong();
     long usualMillis = before.usualMillis();
     var held = new ArrayList<Permit>();
-    boolean lapsed = false;
+    var lapsed = new ArrayList<Permit>();
     for (Permit permit : before.held()) {
       Report report = survey.heard(permit.host());
       // A clock that was set back hides which process is the later, until the first is long gone.
@@ -80,20 +83,27 @@ final class DrainPilot implements Decider {
         if (survey.silentFor(permit.host()).compareTo(Permits.LAPSE) < 0) {
           held.add(permit);
         } else {
-          log.warn("{} has not returned from its drain, and its permit has lapsed", permit.host());
-          lapsed = true;
+          lapsed.add(permit);
         }
       } else if (report.health().drainRequest() != 0 || !Survey.answers(report)) {
-        held.add(permit.renewedBy(report));
+        Permit renewed = permit.renewedBy(report);
+        (renewed.restarts() < MAX_RESTARTS ? held : lapsed).add(renewed);
       } else if (!report.health().outdated()) {
         long awayMillis = Math.max(1, now - permit.grantedMillis());
         usualMillis = usualMillis == 0 ? awayMillis : (3 * usualMillis + awayMillis) / 4;
         strikes = 0;
       }
     }
+    for (Permit permit : lapsed) {
+      log.warn("{} has not returned from its drain, and its permit has lapsed", permit.host());
+    }
+    boolean struck =
+        !lapsed.isEmpty()
+            && (strikes == 0
+                || lapsed.stream().anyMatch(each -> each.grantedMillis() >= before.struckMillis()));
+    strikes += struck ? 1 : 0;
     // The last strike halts the rollout, and no further host is to be lost to it.
-    strikes += lapsed ? 1 : 0;
-    if (!lapsed) {
+    if (lapsed.isEmpty()) {
       held.addAll(grants(control, held, usualMillis, survey, now));
     }
     return held.equals(before.held())
@@ -101,7 +111,7 @@ final class DrainPilot implements Decider {
         : Optional.of(
             new Command.SetPermits(
                 new Permits(
-                    before.serial() + 1, List.copyOf(held), usualMillis, version, strikes)));
+                    before.serial() + 1, List.copyOf(held), usualMillis, version, strikes, struck ? now : before.struckMillis())));
   }
 
   private List<Permit> grants(

@@ -8,19 +8,30 @@ import io.tidemark.stream.Report;
  * One host's leave to be unready while it loads a version in the place of its rows.
  *
  * @param request see {@link io.tidemark.core.Health#drainRequest}
- * @param incarnation that of the report which asked, as is the sequence
+ * @param incarnation that of the host's latest process, which asked or first reported in this
+ *     sequence
+ * @param restarts how often the host has started again since it was granted
  */
 public record Permit(
-    String host, long request, long incarnation, long sequence, long grantedMillis) {
+    String host, long request, long incarnation, long sequence, long grantedMillis, int restarts) {
   static Permit answering(String host, Report asking, long nowMillis) {
     return new Permit(
-        host, asking.health().drainRequest(), asking.incarnation(), asking.sequence(), nowMillis);
+        host, asking.health().drainRequest(), asking.incarnation(), asking.sequence(), nowMillis, 0);
   }
 
   /** A host that asks anew, as after a restart, goes on in the place that it has. */
   Permit renewedBy(Report later) {
     long asked = later.health().drainRequest();
-    return asked == 0 || asked == request ? this : answering(host, later, grantedMillis);
+    boolean restarted = later.incarnation() != incarnation;
+    return !restarted && (asked == 0 || asked == request)
+        ? this
+        : new Permit(
+            host,
+            asked == 0 ? request : asked,
+            later.incarnation(),
+            later.sequence(),
+            grantedMillis,
+            restarts + (restarted ? 1 : 0));
   }
 
   /** Whether the host said this after it asked. A new leader may hold only an earlier report. */
@@ -32,10 +43,10 @@ public record Permit(
 
   void write(FieldWriter out) {
     out.string(1, host).fixed(2, request).fixed(3, incarnation).uint(4, sequence);
-    out.uint(5, grantedMillis);
+    out.uint(5, grantedMillis).uint(6, restarts);
   }
 
   static Permit read(FieldReader in) {
-    return new Permit(in.string(1), in.fixed(2), in.fixed(3), in.uint(4), in.uint(5));
+    return new Permit(in.string(1), in.fixed(2), in.fixed(3), in.uint(4), in.uint(5), in.upTo(6, Integer.MAX_VALUE));
   }
 }

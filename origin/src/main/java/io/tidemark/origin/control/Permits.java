@@ -15,9 +15,11 @@ import java.util.Set;
  * @param usualMillis about how long recent hosts were away; 0 before any has returned
  * @param version the one that was going out at the last decision; 0 if none was
  * @param strikes how often permits have lapsed in that rollout, with no host back in between
+ * @param struckMillis when the last of those was counted. The permits that were out by then count
+ *     with it, as one deploy or outage can take all their hosts
  */
-public record Permits(long serial, List<Permit> held, long usualMillis, long version, int strikes) {
-  static final Permits NONE = new Permits(0, List.of(), 0, 0, 0);
+public record Permits(long serial, List<Permit> held, long usualMillis, long version, int strikes, long struckMillis) {
+  static final Permits NONE = new Permits(0, List.of(), 0, 0, 0, 0);
 
   /** A host that is silent for so long takes no place. One that is away for so long is late. */
   static final Duration LAPSE = Duration.ofMinutes(10);
@@ -44,15 +46,15 @@ public record Permits(long serial, List<Permit> held, long usualMillis, long ver
     return held.stream().map(Permit::request).toList();
   }
 
-  /** A host that has left cleanly, or was forgotten, takes no place. */
+  /** A host that was forgotten takes no place. */
   Permits among(Set<String> counted) {
     List<Permit> kept = held.stream().filter(permit -> counted.contains(permit.host())).toList();
-    return new Permits(serial, kept, usualMillis, version, strikes);
+    return new Permits(serial, kept, usualMillis, version, strikes, struckMillis);
   }
 
   void write(FieldWriter out) {
     out.uint(1, serial).messages(2, held, Permit::write).uint(3, usualMillis);
-    out.uint(4, version).uint(5, strikes);
+    out.uint(4, version).uint(5, strikes).uint(6, struckMillis);
   }
 
   static Permits read(FieldReader in) {
@@ -61,6 +63,7 @@ public record Permits(long serial, List<Permit> held, long usualMillis, long ver
         in.messages(2, Permit::read),
         in.uint(3),
         in.uint(4),
-        in.upTo(5, Integer.MAX_VALUE));
+        in.upTo(5, Integer.MAX_VALUE),
+ in.uint(6));
   }
 }

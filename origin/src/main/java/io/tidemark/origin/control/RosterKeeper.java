@@ -101,10 +101,14 @@ final class RosterKeeper implements Decider {
             && survey.silentFor(name).compareTo(settings.rosterExpiry()) > 0);
   }
 
-  /** Whether others still depend on a node that has stopped, so that it stays listed. */
+  /**
+   * Whether others still depend on a node that has stopped, so that it stays listed. A drained host
+   * keeps its place, or a build that gets its hosts stopped would be fed one after another.
+   */
   private static boolean isMissed(Report last, Roster roster, boolean anyRelayHeard) {
     return last.node().role() == Role.RELAY
         ? !anyRelayHeard && !roster.nodes(Role.SUBSCRIBER).isEmpty()
-        : last.health().has(Problem.Kind.STILL_READ);
+        : last.health().has(Problem.Kind.STILL_READ)
+ || roster.permits().isHeldBy(last.node().name());
   }
 }

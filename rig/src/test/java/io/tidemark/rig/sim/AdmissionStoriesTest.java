@@ -1,5 +1,7 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.core.Digest;
+import io.tidemark.core.Health;
 import static io.tidemark.core.Health.State.DIVERGED;
 import static io.tidemark.core.Health.State.LIVE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -972,5 +974,39 @@ class AdmissionStoriesTest {
     until(() -> ready() && !former.equals(host().health().logId()));
     until(() -> host().health().state() == LIVE);
     host().reader().requireExact();
+  }
+
+  @ParameterizedTest(name = "it fits: {0}")
+  @ValueSource(booleans = {false, true})
+  void aHostWithLessRoomThanTheEstimateAdoptsATableThatFitsAndGoesBackFromOneThatDoesNot(
+      boolean fits) {
+    hasReview = false;
+    start();
+    fleet.writing(false);
+    publish(blobs("large", 200));
+    restartWithRoomFor(2 << 20);
+    Health former = host().health();
+    Digest digest = host().subscription().replica().table().digest();
+    fleet.isolate(List.copyOf(fleet.subscribers()));
+    fleet.recreateLog();
+    until(fleet::isSettled);
+    publish(blobs("other", fits ? 200 : 240));
+    fleet.healNetwork();
+    fleet.adopt();
+    until(() -> !ready());
+    until(() -> ready() && !host().subscription().replica().draining());
+    if (fits) {
+      until(() -> host().health().state() == LIVE);
+      host().reader().requireExact();
+      return;
+    }
+    for (int life = 0; life < 2; life++) {
+      assertThat(host().health().logId()).isEqualTo(former.logId());
+      assertThat(host().subscription().replica().table().digest()).isEqualTo(digest);
+      staysReadyFor(ofSeconds(40));
+      fleet.isolate(List.of(host()));
+      host().start();
+      until(this::ready);
+    }
   }
 }

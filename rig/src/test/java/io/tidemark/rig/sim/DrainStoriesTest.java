@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,15 +37,26 @@ class DrainStoriesTest {
   private final Set<SimSubscriber> everDrained = new HashSet<>();
 
   enum Step {
+    DOWNLOADING,
     ASKING,
     PERMITTED,
     GIVING_NOTICE,
     EMPTIED,
-    CATCHING_UP
+    CATCHING_UP,
+    GIVING_BACK
   }
+
+  private static final List<List<Step>> STEPS_BY_REWRITE =
+      List.of(
+          List.of(Step.DOWNLOADING, Step.ASKING),
+          List.of(Step.PERMITTED),
+          List.of(Step.GIVING_NOTICE),
+          List.of(Step.EMPTIED),
+          List.of(Step.CATCHING_UP, Step.GIVING_BACK));
 
   enum Fault {
     HOST_KILLED,
+    HOST_STOPPED,
     HOST_PAUSED,
     HOST_CUT_OFF,
     LEADER_KILLED,
@@ -63,10 +73,12 @@ class DrainStoriesTest {
   @EnumSource
   void noFaultAtAnyStepTakesMoreHostsAwayThanAllowed(Fault fault) {
     startWithRoomForOne(hosts);
-    for (Step step : Step.values()) {
+    for (List<Step> steps : STEPS_BY_REWRITE) {
       long version = rewrite();
-      until(() -> hosts.stream().anyMatch(host -> isAt(step, host)));
-      strike(fault, hosts.stream().filter(host -> isAt(step, host)).findFirst().orElseThrow());
+      for (Step step : steps) {
+        until(() -> leader() != null && hosts.stream().anyMatch(host -> isAt(step, host)));
+        strike(fault, hosts.stream().filter(host -> isAt(step, host)).findFirst().orElseThrow());
+      }
       untilAllServe(version);
     }
     assertThat(everDrained).containsAll(hosts);
@@ -142,22 +154,26 @@ class DrainStoriesTest {
     Member victim = fault.name().startsWith("HOST") ? host : leader();
     switch (fault) {
       case HOST_KILLED, LEADER_KILLED -> victim.host.kill();
+      case HOST_STOPPED -> {
+        until(host.subscription().announceLeaving()::isDone);
+        victim.host.kill();
+      }
       case HOST_PAUSED, LEADER_PAUSED -> victim.host.pause();
       case HOST_CUT_OFF, LEADER_CUT_OFF -> fleet.isolate(List.of(victim));
     }
     sim.runFor(Duration.ofMillis(sim.random().nextLong(500, 12_000)));
     switch (fault) {
-      case HOST_KILLED, LEADER_KILLED -> victim.start();
+      case HOST_KILLED, HOST_STOPPED, LEADER_KILLED -> victim.start();
       case HOST_PAUSED, LEADER_PAUSED -> victim.host.resume();
       case HOST_CUT_OFF, LEADER_CUT_OFF -> fleet.healNetwork();
     }
   }
 
   private OriginHost leader() {
-    Predicate<OriginHost> leads =
-        origin -> origin.life() != null && origin.life().origin().consensus().isLeader();
-    until(() -> fleet.origins().stream().anyMatch(leads));
-    return fleet.origins().stream().filter(leads).findFirst().orElseThrow();
+    return fleet.origins().stream()
+        .filter(origin -> origin.life() != null && origin.life().origin().consensus().isLeader())
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean isAt(Step step, SimSubscriber host) {
@@ -166,11 +182,14 @@ class DrainStoriesTest {
     boolean permitted = fleet.catalog().permits().contains(request);
     boolean outdated = host.health().outdated();
     return switch (step) {
+      case DOWNLOADING -> request == 0 && outdated && !replica.draining();
       case ASKING -> request != 0 && !permitted;
       case PERMITTED -> permitted && !replica.draining();
       case GIVING_NOTICE -> replica.draining() && replica.ready() && outdated;
       case EMPTIED -> replica.draining() && !replica.ready();
       case CATCHING_UP -> replica.draining() && replica.ready() && !outdated;
+      case GIVING_BACK ->
+          request == 0 && fleet.control().roster().permits().isHeldBy(host.node.name());
     };
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.origin.control;
 
+import java.util.HashSet;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -111,6 +113,55 @@ class DrainTest {
     assertThat(away()).hasSize(3);
   }
 
+  @ParameterizedTest(name = "and started again: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRolloutHaltsIfAProbeKeepsStoppingDrainedHostsCleanly(boolean restarted) {
+    story = new Story(10);
+    prepare(ofDays(1));
+    long version = story.publish(new Terms("", 0, false, true));
+    var lost = new HashSet<Actor>();
+    for (int minute = 0; minute < 35 && story.control().rollingVersion() == version; minute++) {
+      story.run(ofMinutes(1));
+      List<Actor> probed = away();
+      lost.addAll(probed);
+      probed.forEach(this::stopCleanly);
+      if (restarted) {
+        probed.forEach(DrainTest::startAgain);
+      }
+    }
+    assertThat(story.version(version).note()).contains("keep failing to return");
+    assertThat(lost).hasSize(3);
+  }
+
+  @Test
+  void aDeployThatReplacesEveryDrainedHostHaltsNothing() {
+    story = new Story(20, Story.SETTINGS.withMaxUnready(25));
+    prepare(ofMinutes(1));
+    long version = story.publish(new Terms("", 0, false, true));
+    story.runUntil(() -> away().size() == 5);
+    List<Actor> replaced = away();
+    for (Actor host : replaced) {
+      stopCleanly(host);
+      story.run(ofSeconds(3));
+    }
+    story.run(ofMinutes(9));
+    assertThat(away()).isEqualTo(replaced);
+    story.runUntil(() -> story.catalog().live() == version);
+    assertThat(story.control().roster().nodes()).hasSize(15);
+  }
+
+  private void stopCleanly(Actor host) {
+    host.leaving = true;
+    story.run(ofSeconds(2));
+    host.silent = true;
+  }
+
+  private static void startAgain(Actor host) {
+    host.incarnation++;
+    host.leaving = false;
+    host.silent = false;
+  }
+
   @Test
   void aPausedRolloutTakesNoFurtherHostAway() {
     story = new Story(10);
@@ -135,7 +186,7 @@ class DrainTest {
     away().getFirst().silent = true;
     story.newLeader();
     story.watch.hear(before);
-    story.apply(new Command.SetPermits(new Permits(given.serial(), List.of(), 0, 0, 0)));
+    story.apply(new Command.SetPermits(new Permits(given.serial(), List.of(), 0, 0, 0, 0)));
     story.run(ofSeconds(10));
     assertThat(story.control().roster().permits()).isEqualTo(given);
   }

@@ -155,13 +155,8 @@ class Site:
         time.sleep(1)  # The log is on its way to the disks.
 
     def copy(self, source: str, target: str) -> None:
-        """Chunks never change, so they are only linked."""
         shutil.rmtree(self.folder / target, ignore_errors=True)
-        shutil.copytree(
-            self.folder / source,
-            self.folder / target,
-            copy_function=lambda old, new: (os.link if str(old).endswith(".chunks") else shutil.copy)(old, new),
-        )
+        shutil.copytree(self.folder / source, self.folder / target)
 
     def prepare(self) -> None:
         starts, table = set(self.args.starts), self.folder / "table"
@@ -176,17 +171,15 @@ class Site:
                 others.append(beside.submit(run, f"bin/rig table {self.folder}/next {self.rows} --churn 1 --rewrite"))
             with self.origin():
                 run(f"bin/tidemark publish {table} --at 0 --origin {self.url}")
-            self.copy("origin", "origin-aged")
-            if starts & {"fresh", "late"}:
-                self.prepare_restarts()
             if starts & {"cold", "slice", "rollout"}:
                 self.age()
+            if starts & {"fresh", "late"}:
+                self.prepare_restarts()
             for other in others:
                 other.result()
         shutil.rmtree(table)
 
     def age(self) -> None:
-        self.copy("origin-aged", "origin")
         most, log = AGED_LOG_SHARE * size(self.folder / "origin/chunks"), self.folder / "origin/log"
         with self.origin():
             self.fill(most / 200)
@@ -210,8 +203,8 @@ class Site:
         with self.origin(), self.host("sidecar", 0) as host:
             seconds_until(lambda: host.status().get("ready"))
             self.fill(changes, host)
-        self.copy("origin", "origin-late")
-        self.copy("host-0", "host-late")
+        (self.folder / "origin").rename(self.folder / "origin-late")
+        own.rename(self.folder / "host-late")
 
     def clear(self, lane: int) -> None:
         shutil.rmtree(self.folder / f"host-{lane}", ignore_errors=True)
@@ -236,6 +229,7 @@ class Site:
                 self.clear(lane)
                 if start in ("fresh", "late"):
                     self.copy(f"host-{start}", f"host-{lane}")
+            os.sync()
             with ThreadPoolExecutor() as lanes:
                 print(*lanes.map(lambda lane: self.start(start, some[lane], lane), range(len(some))), sep="\n")
 

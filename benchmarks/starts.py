@@ -215,7 +215,9 @@ class Site:
         spent, ready = processor_seconds(host.pid) - spent, host.status()
         seconds_until(lambda: host.status()["verified_position"] >= ready["position"])
         megabytes = (ready["bulk_bytes_received"] - (before["bulk_bytes_received"] if before else 0)) / 1e6
-        return f"{what} {seconds:.2f} s, v{ready['version']} at {ready['position']}, {megabytes:.0f} MB: {in_words(spent)}"
+        return (
+            f"{what} {seconds:.2f} s, v{ready['version']} at {ready['position']}, {megabytes:.0f} MB: {in_words(spent)}"
+        )
 
     def start(self, start: str, kind: str, lane: int) -> str:
         with self.host(kind, lane, "default:0/8" if start == "slice" else "default") as host:

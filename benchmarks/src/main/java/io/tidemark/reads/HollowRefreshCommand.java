@@ -99,7 +99,8 @@ final class HollowRefreshCommand implements Callable<Integer> {
   }
 
   /** Adds every row, of which this share have the new tag. */
-  static void addRows(Path table, HollowWriteStateEngine producer, boolean opaque, int percent) throws IOException {
+  static void addRows(Path table, HollowWriteStateEngine producer, boolean opaque, int percent)
+      throws IOException {
     new TableReader(TableFile.find(List.of(table), null), TableOptions.DEFAULTS)
         .read(THREADS, () -> sink(producer, opaque, percent));
   }

@@ -8,7 +8,8 @@ import java.util.List;
  * @param rows with {@code rowBytes}, tells a host whether the state could fit; both are 0 from
  *     release 0.4.1
  */
-public record ShardDigests(long version, long position, List<Digest> shards, long rows, long rowBytes) {
+public record ShardDigests(
+    long version, long position, List<Digest> shards, long rows, long rowBytes) {
   public ShardDigests(long version, long position, List<Digest> shards) {
     this(version, position, shards, 0, 0);
   }
@@ -21,7 +22,12 @@ public record ShardDigests(long version, long position, List<Digest> shards, lon
 
   public static ShardDigests read(FieldReader in) {
     var digests =
-        new ShardDigests(in.uint(1), in.uint(2), in.value(3, all -> all.list(Digest::decode)), in.uint(4), in.uint(5));
+        new ShardDigests(
+            in.uint(1),
+            in.uint(2),
+            in.value(3, all -> all.list(Digest::decode)),
+            in.uint(4),
+            in.uint(5));
     Decoder.require(digests.shards.size() == Shards.COUNT, "wrong number of shards");
     return digests;
   }

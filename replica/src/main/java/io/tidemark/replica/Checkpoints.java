@@ -459,7 +459,10 @@ final class Checkpoints implements Keeper {
   }
 
   private boolean due() {
-    if (parts.state().diverged() || table.position() == strandedAt || !schedule.mayStart() || mustStay()) {
+    if (parts.state().diverged()
+        || table.position() == strandedAt
+        || !schedule.mayStart()
+        || mustStay()) {
       return false;
     }
     return gap.exists()

@@ -202,7 +202,8 @@ public final class OriginReplica {
       return null;
     }
     try (Scan scan = state.scan()) {
-      return new ShardDigests(version, scan.position(), scan.shardDigests(), scan.rows(), scan.rowBytes());
+      return new ShardDigests(
+          version, scan.position(), scan.shardDigests(), scan.rows(), scan.rowBytes());
     }
   }
 

@@ -1,11 +1,11 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.ShardDigests;
-import io.tidemark.core.Groups;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Footprint;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
@@ -158,7 +158,8 @@ final class Room {
     }
     Groups held = table.groups();
     ShardDigests now = atHead.resultNow();
-    return table.mayHaveRoomInstead(download.snapshot(), held.shareOf(now.rows()), held.shareOf(now.rowBytes()))
+    return table.mayHaveRoomInstead(
+            download.snapshot(), held.shareOf(now.rows()), held.shareOf(now.rowBytes()))
         ? Answer.GO
         : Answer.TOO_LARGE;
   }

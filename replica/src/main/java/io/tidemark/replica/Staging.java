@@ -140,7 +140,8 @@ final class Staging implements StageBuilder.Owner {
     boolean own = step.kind() == Step.Kind.CHECKPOINT || wayBack.is(step);
     var how = own ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
     Groups groups = step.bringsGroups() ? table.groups() : parts.damage().kept(table.groups());
-    download = new ChainDownload(parts, step, how, groups, !sameHistory && !outcomes.failedBeside(step));
+    download =
+        new ChainDownload(parts, step, how, groups, !sameHistory && !outcomes.failedBeside(step));
     builder = new StageBuilder(parts, step, download, this);
     room = new Room(parts, step, download, wayBack, outcomes, drain);
     download.manifests().whenCompleteAsync(this::onManifests, parts.env().loop());
@@ -327,10 +328,11 @@ final class Staging implements StageBuilder.Owner {
       return false;
     }
 
-    if (undoesDrop || (released()
-        && admission.admits(parts.feed().catalog(), step)
-        && reviewed(staged)
-        && noted(to))) {
+    if (undoesDrop
+        || (released()
+            && admission.admits(parts.feed().catalog(), step)
+            && reviewed(staged)
+            && noted(to))) {
       switchTo(staged, to);
     }
     return false;

@@ -62,9 +62,7 @@ final class WayBack {
       // Its log is set aside for an adoption, but such a table stands still.
       return kept != null && kept.snapshot().position() == table.position() ? kept : null;
     }
-    return kept != null
-            && catalog != null
-            && kept.snapshot().position() >= catalog.logAfter()
+    return kept != null && catalog != null && kept.snapshot().position() >= catalog.logAfter()
         ? kept
         : keeper.checkpointOfTable();
   }

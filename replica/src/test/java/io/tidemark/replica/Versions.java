@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.ShardDigests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Point;
 import io.tidemark.core.Role;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tags;

@@ -111,7 +111,12 @@ final class DrainPilot implements Decider {
         : Optional.of(
             new Command.SetPermits(
                 new Permits(
-                    before.serial() + 1, List.copyOf(held), usualMillis, version, strikes, struck ? now : before.struckMillis())));
+                    before.serial() + 1,
+                    List.copyOf(held),
+                    usualMillis,
+                    version,
+                    strikes,
+                    struck ? now : before.struckMillis())));
   }
 
   private List<Permit> grants(

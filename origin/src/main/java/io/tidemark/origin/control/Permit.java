@@ -16,7 +16,12 @@ public record Permit(
     String host, long request, long incarnation, long sequence, long grantedMillis, int restarts) {
   static Permit answering(String host, Report asking, long nowMillis) {
     return new Permit(
-        host, asking.health().drainRequest(), asking.incarnation(), asking.sequence(), nowMillis, 0);
+        host,
+        asking.health().drainRequest(),
+        asking.incarnation(),
+        asking.sequence(),
+        nowMillis,
+        0);
   }
 
   /** A host that asks anew, as after a restart, goes on in the place that it has. */
@@ -47,6 +52,12 @@ public record Permit(
   }
 
   static Permit read(FieldReader in) {
-    return new Permit(in.string(1), in.fixed(2), in.fixed(3), in.uint(4), in.uint(5), in.upTo(6, Integer.MAX_VALUE));
+    return new Permit(
+        in.string(1),
+        in.fixed(2),
+        in.fixed(3),
+        in.uint(4),
+        in.uint(5),
+        in.upTo(6, Integer.MAX_VALUE));
   }
 }

@@ -18,7 +18,13 @@ import java.util.Set;
  * @param struckMillis when the last of those was counted. The permits that were out by then count
  *     with it, as one deploy or outage can take all their hosts
  */
-public record Permits(long serial, List<Permit> held, long usualMillis, long version, int strikes, long struckMillis) {
+public record Permits(
+    long serial,
+    List<Permit> held,
+    long usualMillis,
+    long version,
+    int strikes,
+    long struckMillis) {
   static final Permits NONE = new Permits(0, List.of(), 0, 0, 0, 0);
 
   /** A host that is silent for so long takes no place. One that is away for so long is late. */
@@ -64,6 +70,6 @@ public record Permits(long serial, List<Permit> held, long usualMillis, long ver
         in.uint(3),
         in.uint(4),
         in.upTo(5, Integer.MAX_VALUE),
- in.uint(6));
+        in.uint(6));
   }
 }

@@ -109,6 +109,6 @@ final class RosterKeeper implements Decider {
     return last.node().role() == Role.RELAY
         ? !anyRelayHeard && !roster.nodes(Role.SUBSCRIBER).isEmpty()
         : last.health().has(Problem.Kind.STILL_READ)
- || roster.permits().isHeldBy(last.node().name());
+            || roster.permits().isHeldBy(last.node().name());
   }
 }

@@ -232,7 +232,8 @@ public final class PlacedRows implements TableRows, RemoteRows {
                             version,
                             pin.position(),
                             parts.stream().flatMap(part -> part.shards().stream()).toList(),
- parts.stream().mapToLong(part -> part.rows()).sum(), parts.stream().mapToLong(part -> part.rowBytes()).sum()))));
+                            parts.stream().mapToLong(part -> part.rows()).sum(),
+                            parts.stream().mapToLong(part -> part.rowBytes()).sum()))));
   }
 
   /** A part whose servers do not answer is passed over, so that the others are swept. */

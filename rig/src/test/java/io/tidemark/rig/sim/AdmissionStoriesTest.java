@@ -1,7 +1,5 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.core.Digest;
-import io.tidemark.core.Health;
 import static io.tidemark.core.Health.State.DIVERGED;
 import static io.tidemark.core.Health.State.LIVE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,6 +12,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
+import io.tidemark.core.Digest;
+import io.tidemark.core.Health;
 import io.tidemark.core.Shards;
 import io.tidemark.origin.control.Command;
 import io.tidemark.replica.Observer;

@@ -1,7 +1,5 @@
 package io.tidemark.origin.control;
 
-import java.util.HashSet;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -16,10 +14,12 @@ import io.tidemark.core.Slice;
 import io.tidemark.origin.control.Story.Actor;
 import io.tidemark.server.status.StatusAssembler;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DrainTest {
   private Story story = new Story(0);
@@ -156,7 +156,11 @@ class DrainTest {
     host.silent = true;
   }
 
+  /** It is unready anyway, so it asks for nothing. */
   private static void startAgain(Actor host) {
+    host.drains = null;
+    host.drainRequest = 0;
+    host.stuck = true;
     host.incarnation++;
     host.leaving = false;
     host.silent = false;

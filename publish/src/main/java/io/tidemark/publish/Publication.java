@@ -300,6 +300,10 @@ public final class Publication implements AutoCloseable {
       if (base != 0 && !request.forces(Guess.SIZE)) {
         likeness.checkSize(draft.found().lapsed());
       }
+      // Another table has other tags.
+      if (base != 0 && !request.forces(Guess.CONTENT) && !request.forces(Guess.TABLE)) {
+        ContentCheck.run(draft.measures(), sentRows, request.changedOnly(), lease.after(), site, job);
+      }
 
       if (request.dryRun()) {
         application.trial(draft.measures().position(), basis.files(), job);

@@ -34,7 +34,10 @@ public enum Guess {
   /** The build may lack changes with no source that a former log saved. */
   FORMER,
   /** The origins cannot tell what the job did to a counter from what expired. */
-  WINDOW;
+  WINDOW,
+
+  /** In most rows a tag vanishes, loses its deadline, or falls from many values to one. */
+ CONTENT;
 
   /**
    * What a bare {@code --force} sends. Every release reads these, and together they pass the checks

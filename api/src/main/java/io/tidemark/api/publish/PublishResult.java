@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param refreshMemoryBytes what a subscriber needs while it stages it beside the base
  * @param uploadedBytes what the last attempt sent, which leaves out rows that the origin had
  * @param notice what will stop a later build of this job, if anything is known to
+ * @param tags with samples in a dry run; null from origins of release 0.4.1
  */
 public record PublishResult(
     @Nullable Long version,
@@ -31,4 +32,11 @@ public record PublishResult(
     long memoryBytes,
     long refreshMemoryBytes,
     long uploadedBytes,
-    @Nullable String notice) {}
+    @Nullable String notice, @Nullable TagReport tags) {
+  /** For the log, which never has a row's contents. */
+  @Override
+  public String toString() {
+    return "version %s at position %d, %d rows; against %d: %d added, %d removed, %d changed; seam %s"
+        .formatted(version, position, rows, base, added, removed, changed, seam);
+  }
+}

@@ -108,7 +108,7 @@ public final class PublishCommand extends Action {
       paramLabel = "CHECK",
       preprocessor = BareForce.class,
       description =
-          "Pass every check that is a guess, or only those named: size, table, parts, cut, older, offsets, sourceless, reused, seam, window, gap, replayed, former.")
+          "Pass every check that is a guess, or only those named: size, table, content, parts, cut, older, offsets, sourceless, reused, seam, window, gap, replayed, former.")
   List<Guess> force = new ArrayList<>();
 
   @Option(

@@ -2,6 +2,7 @@ package io.tidemark.publish.build;
 
 import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
+import io.tidemark.publish.content.TagTally;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +10,26 @@ import org.jspecify.annotations.Nullable;
  * How a new version differs from a base, both at one position.
  *
  * @param stagedBytes the size of the added and changed rows, which a refresh holds beside the base
+ * @param tags what it does to them, where that was asked
  */
-public record Difference(long added, long removed, long changed, long stagedBytes) {
-  static final Difference NONE = new Difference(0, 0, 0, 0);
+public record Difference(long added, long removed, long changed, long stagedBytes, TagTally tags) {
+ static final Difference NONE = new Difference(0, 0, 0, 0);
+
+  Difference(long added, long removed, long changed, long stagedBytes) {
+    this(added, removed, changed, stagedBytes, TagTally.NONE);
+  }
+
+  /** That of a version with no base. */
+  static Difference ofAll(Rows next) {
+    return new Difference(next.all().size(), 0, 0, BuildTotals.sizeOf(next.all()).bytes());
+  }
+
+  /** The same for one whole partition, with its tags. {@code samples} asks for examples. */
+  Difference tallied(Rows base, Rows next, boolean samples) {
+    // A job may drop what has expired since the last change.
+    long now = System.currentTimeMillis() / 1000;
+    return rows() == 0 ? this : new Difference(added, removed, changed, stagedBytes, TagSample.of(this, base, next, now, samples));
+  }
 
   /**
    * Writes the delta's entries for one shard, given each version's rows in that shard. Without
@@ -62,6 +80,6 @@ public record Difference(long added, long removed, long changed, long stagedByte
         added + other.added,
         removed + other.removed,
         changed + other.changed,
-        stagedBytes + other.stagedBytes);
+        stagedBytes + other.stagedBytes, tags.plus(other.tags));
   }
 }

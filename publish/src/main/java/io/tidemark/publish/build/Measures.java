@@ -55,7 +55,6 @@ public record Measures(
         deltaBytes,
         wholeBytes,
         Math.min(byDeltaBytes, Footprint.memoryBytes(base.rows(), baseCompactBytes) + wholeBytes),
-        uploadedBytes,
-        notice);
+        uploadedBytes, notice, difference.tags().report());
   }
 }

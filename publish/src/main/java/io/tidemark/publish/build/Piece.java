@@ -19,7 +19,7 @@ final class Piece implements Closeable {
   final DiskBudget room;
 
   private final RowSite site;
-  private final boolean stores;
+  final boolean stores;
   private final Map<Integer, ChunkOutput> outputs = new TreeMap<>();
   private @Nullable Witness witness;
 

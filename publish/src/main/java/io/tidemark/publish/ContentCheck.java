@@ -1,0 +1,56 @@
+package io.tidemark.publish;
+
+import io.tidemark.api.publish.Guess;
+import io.tidemark.api.status.Words;
+import io.tidemark.core.BatchIndex;
+import io.tidemark.core.Change;
+import io.tidemark.core.TagCursor;
+import io.tidemark.core.Tags;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.Measures;
+import io.tidemark.publish.content.TagTally;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+
+/** Refuses a build that does plain harm to a tag in over half of the rows that it gives. */
+final class ContentCheck {
+  private static final int MIN_ROWS = 1_000;
+  private static final int NAMED = 3;
+
+  /** A tag that most rows have is a counter if any of so many latest changes increments it. */
+  private static final long SEARCHED_CHANGES = 1_000_000;
+
+  private ContentCheck() {}
+
+  /** {@code sentRows} includes the deletions of a build of changed rows. */
+  static void run(Measures draft, long sentRows, boolean changedOnly, long logAfter, BuildSite site, Job job) {
+    long given = sentRows - (changedOnly ? draft.difference().removed() : 0);
+    if (given < MIN_ROWS) {
+      return;
+    }
+    var harms = new ArrayList<>(draft.difference().tags().harms(given / 2));
+    // A job may well reset or drop counters. Only a build that would be refused pays for the search.
+    long after = Math.max(logAfter, draft.position() - SEARCHED_CHANGES);
+    for (var batches = site.log().range(after, draft.position()); !harms.isEmpty() && batches.hasNext(); job.check()) {
+      var batch = BatchIndex.of(batches.next());
+      for (int i = 0; i < batch.size(); i++) {
+        TagCursor tag = batch.op(i) == Change.Op.INCREMENT ? batch.change(i).tags().cursor() : Tags.EMPTY.cursor();
+        if (tag.next()) {
+          harms.removeIf(harm -> harm.concerns(tag.name()));
+        }
+      }
+    }
+    if (!harms.isEmpty()) {
+      throw new RefusedException(
+          "content_ruined",
+          "the content check failed: of the build's %s rows, %s.%s If that is right, add %s"
+              .formatted(
+                  Words.count(given),
+                  harms.stream().limit(NAMED).map(TagTally.Harm::describe).collect(Collectors.joining("; ")),
+                  changedOnly ? " Each line of a --changed-only build replaces its whole row." : "",
+                  Guess.CONTENT.flag()));
+    }
+  }
+}

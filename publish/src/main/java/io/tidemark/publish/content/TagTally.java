@@ -1,0 +1,111 @@
+package io.tidemark.publish.content;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.api.publish.TagReport;
+import io.tidemark.api.status.Words;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import io.tidemark.formats.BytesJson;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** For each tag, how many rows gain, lose or change it. Its size is bounded. Immutable. */
+public final class TagTally {
+  public static final TagTally NONE = new TagTally(Map.of(), false);
+
+  private static final int FAMILIES_KEPT = 512;
+
+  /** A family with more names is reported as one. */
+  private static final int NAMES_LISTED = 8;
+
+  private static final int LINES = 100;
+
+  /** What a build does to a tag in so many rows. {@code tag} is a name, or a family's label. */
+  public record Harm(String tag, String what, long rows) {
+    /** Whether it is about this tag. */
+    public boolean concerns(byte[] name) {
+      return tag.equals(new String(name, ISO_8859_1)) || tag.equals(Family.labelOf(name, 0, name.length));
+    }
+
+    public String describe() {
+      return "the tag %s would %s in %s rows".formatted(BytesJson.quote(tag.getBytes(ISO_8859_1)), what, Words.count(rows));
+    }
+  }
+
+  private final Map<String, Family> families;
+  private final boolean estimated;
+
+  TagTally(Map<String, Family> families, boolean estimated) {
+    boolean tooMany = families.size() > FAMILIES_KEPT;
+    this.families = tooMany ? Family.heaviest(families, FAMILIES_KEPT / 2, each -> each.all().total()) : families;
+    this.estimated = estimated || tooMany;
+  }
+
+  public TagTally plus(TagTally other) {
+    if (other.families.isEmpty() || families.isEmpty()) {
+      return families.isEmpty() ? other : this;
+    }
+    var both = new HashMap<>(families);
+    other.families.forEach((label, family) -> both.merge(label, family, Family::plus));
+    return new TagTally(both, estimated || other.estimated);
+  }
+
+  /** The three plain kinds of ruin, where they befall more than so many rows. */
+  public List<Harm> harms(long mostRows) {
+    var harms = new ArrayList<Harm>();
+    new TreeMap<>(families)
+        .forEach((label, family) -> {
+          int before = harms.size();
+          new TreeMap<>(family.names()).forEach((name, counts) -> addHarms(name, counts, mostRows, harms));
+          if (harms.size() == before) {
+            addHarms(label, family.all(), mostRows, harms);
+          }
+        });
+    return harms;
+  }
+
+  private static void addHarms(String tag, Counts counts, long mostRows, List<Harm> harms) {
+    Stream.of(
+            new Harm(tag, "vanish", Math.round(counts.vanished)),
+            new Harm(tag, "lose its deadline", Math.round(counts.undated)),
+            new Harm(tag, "fall from many values to one", Math.round(counts.flattened())))
+        .filter(harm -> harm.rows > mostRows)
+        .forEach(harms::add);
+  }
+
+  public TagReport report() {
+    var lines = new TreeMap<String, Counts>();
+    families.forEach((label, family) -> {
+      boolean byName = !family.crowded() && family.names().size() <= NAMES_LISTED;
+      lines.putAll(byName ? family.names() : Map.of(label, family.all()));
+    });
+    return new TagReport(
+        lines.entrySet().stream()
+            .sorted(Comparator.comparingDouble(line -> -line.getValue().total()))
+            .limit(LINES)
+            .map(line -> line(line.getKey(), line.getValue()))
+            .toList(),
+        Math.max(0, lines.size() - LINES),
+        estimated);
+  }
+
+  private static TagReport.Tag line(String name, Counts counts) {
+    return new TagReport.Tag(
+        new String(name.getBytes(ISO_8859_1), UTF_8), Math.round(counts.gained), Math.round(counts.lost), Math.round(counts.changed), List.copyOf(counts.samples));
+  }
+
+  public void write(FieldWriter out) {
+    out.map(1, families, Family::write).bool(2, estimated);
+  }
+
+  public static TagTally read(FieldReader in) {
+    return new TagTally(in.map(1, Family::read), in.bool(2));
+  }
+}

@@ -130,8 +130,10 @@ class RestrictionsTest extends TableStory {
     assertThatThrownBy(() -> write("caps", rows(1000, 1001, 1)))
         .hasMessageContaining("limited to 1.0 MB");
     assertThatThrownBy(() -> write("caps", rows(0, 1, 1001))).hasMessageContaining("limited");
+    assertThatThrownBy(() -> write("caps", List.of(Change.increment("k", "m", 1))))
+        .hasMessageContaining("limited");
     write("caps", rows(0, 10, 1000));
-    write("caps", List.of(Change.increment("k", "n", 1), Change.erase("r999")));
+    write("caps", List.of(Change.increment("k", "n", 2500), Change.erase("r999")));
     assertThat(run("versions", "--table", "caps", "--json").json().at("/versions/0/rows").asInt())
         .isBetween(1000, 1001);
 

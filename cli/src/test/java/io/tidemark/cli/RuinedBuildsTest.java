@@ -15,20 +15,28 @@ class RuinedBuildsTest extends TableStory {
   private Path table(int rows, String tags) throws IOException {
     return lines(
         IntStream.range(0, rows)
-            .mapToObj(i -> "{'key': 'u%d', 'tags': {'pad': '%s', %s}}".formatted(i, "x".repeat(1000), tags.replace("#", "" + i)))
+            .mapToObj(i ->
+                "{'key': 'u%d', 'tags': {'pad': '%s', %s}}"
+                    .formatted(i, "x".repeat(1000), tags.replace("#", "" + i)))
             .collect(Collectors.joining("\n")));
   }
 
   @Test
   void aSampleOfALargeBuildShowsItsRuin() throws IOException {
-    assertThat(run("publish", table(20_000, "'consent': '1', 'score': '#'"), "--at", 0).out()).contains("consent: gained by about 20,000 rows");
+    assertThat(run("publish", table(20_000, "'consent': '1', 'score': '#'"), "--at", 0).out())
+        .contains("consent: gained by about 20,000 rows");
     Path ruined = table(20_000, "'score': '0'");
 
     Outcome refused = origin.run("publish", ruined, "--at", 0);
 
     assertThat(refused.code()).isOne();
-    assertThat(refused.err()).contains("\"consent\" would vanish in 20,000 rows", "\"score\" would fall from many values to one", "--force=content");
-    assertThat(run("publish", ruined, "--at", 0, "--force=content", "--dry-run").out()).contains("consent: lost by about 20,000 rows", "\"consent\": \"1\" -> none");
+    assertThat(refused.err())
+        .contains(
+            "\"consent\" would vanish in 20,000 rows",
+            "\"score\" would fall from many values to one",
+            "--force=content");
+    assertThat(run("publish", ruined, "--at", 0, "--force=content", "--dry-run").out())
+        .contains("consent: lost by about 20,000 rows", "\"consent\": \"1\" -> none");
   }
 
   @Test
@@ -36,6 +44,7 @@ class RuinedBuildsTest extends TableStory {
     run("publish", table(1000, "'seen': '#'"), "--at", 0);
     long at = write("default", List.of(Change.increment("u1", "seen", 1)));
 
-    assertThat(run("publish", table(1000, "'seen': '0'"), "--at", at).out()).contains("seen: changed in 999 rows");
+    assertThat(run("publish", table(1000, "'seen': '0'"), "--at", at).out())
+        .contains("seen: changed in 999 rows");
   }
 }

@@ -95,7 +95,10 @@ public record Restriction(
           case WRITER -> "the writer " + writer + " is blocked";
           case WRITES, BUILDS -> "the table's " + kind + " are frozen";
           case SIZE ->
-              String.format(Locale.ROOT, "the table is limited to %,.1f MB", maxBytes / 1e6);
+              "the table is limited to "
+                  + (maxBytes < 1_000_000
+                      ? maxBytes + " B"
+                      : String.format(Locale.ROOT, "%,.1f MB", maxBytes / 1e6));
         };
     return what
         + (untilMs == 0 ? "" : " until " + Instant.ofEpochSecond(untilMs / 1000))

@@ -227,6 +227,11 @@ public final class RowDraft {
     edits = kept;
   }
 
+  /** Whether it has the tag that this cursor names. */
+  public boolean has(TagCursor named) {
+    return find(named).value != null;
+  }
+
   public boolean exists() {
     return exists;
   }

@@ -25,18 +25,25 @@ final class ContentCheck {
   private ContentCheck() {}
 
   /** {@code sentRows} includes the deletions of a build of changed rows. */
-  static void run(Measures draft, long sentRows, boolean changedOnly, long logAfter, BuildSite site, Job job) {
+  static void run(
+      Measures draft, long sentRows, boolean changedOnly, long logAfter, BuildSite site, Job job) {
     long given = sentRows - (changedOnly ? draft.difference().removed() : 0);
     if (given < MIN_ROWS) {
       return;
     }
     var harms = new ArrayList<>(draft.difference().tags().harms(given / 2));
-    // A job may well reset or drop counters. Only a build that would be refused pays for the search.
+    // A job may well reset or drop counters. Only a build that would be refused pays for the
+    // search.
     long after = Math.max(logAfter, draft.position() - SEARCHED_CHANGES);
-    for (var batches = site.log().range(after, draft.position()); !harms.isEmpty() && batches.hasNext(); job.check()) {
+    for (var batches = site.log().range(after, draft.position());
+        !harms.isEmpty() && batches.hasNext();
+        job.check()) {
       var batch = BatchIndex.of(batches.next());
       for (int i = 0; i < batch.size(); i++) {
-        TagCursor tag = batch.op(i) == Change.Op.INCREMENT ? batch.change(i).tags().cursor() : Tags.EMPTY.cursor();
+        TagCursor tag =
+            batch.op(i) == Change.Op.INCREMENT
+                ? batch.change(i).tags().cursor()
+                : Tags.EMPTY.cursor();
         if (tag.next()) {
           harms.removeIf(harm -> harm.concerns(tag.name()));
         }
@@ -48,7 +55,10 @@ final class ContentCheck {
           "the content check failed: of the build's %s rows, %s.%s If that is right, add %s"
               .formatted(
                   Words.count(given),
-                  harms.stream().limit(NAMED).map(TagTally.Harm::describe).collect(Collectors.joining("; ")),
+                  harms.stream()
+                      .limit(NAMED)
+                      .map(TagTally.Harm::describe)
+                      .collect(Collectors.joining("; ")),
                   changedOnly ? " Each line of a --changed-only build replaces its whole row." : "",
                   Guess.CONTENT.flag()));
     }

@@ -302,7 +302,8 @@ public final class Publication implements AutoCloseable {
       }
       // Another table has other tags.
       if (base != 0 && !request.forces(Guess.CONTENT) && !request.forces(Guess.TABLE)) {
-        ContentCheck.run(draft.measures(), sentRows, request.changedOnly(), lease.after(), site, job);
+        ContentCheck.run(
+            draft.measures(), rows.count(), request.changedOnly(), lease.after(), site, job);
       }
 
       if (request.dryRun()) {

@@ -37,7 +37,7 @@ public enum Guess {
   WINDOW,
 
   /** In most rows a tag vanishes, loses its deadline, or falls from many values to one. */
- CONTENT;
+  CONTENT;
 
   /**
    * What a bare {@code --force} sends. Every release reads these, and together they pass the checks

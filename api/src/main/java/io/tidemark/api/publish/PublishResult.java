@@ -32,7 +32,8 @@ public record PublishResult(
     long memoryBytes,
     long refreshMemoryBytes,
     long uploadedBytes,
-    @Nullable String notice, @Nullable TagReport tags) {
+    @Nullable String notice,
+    @Nullable TagReport tags) {
   /** For the log, which never has a row's contents. */
   @Override
   public String toString() {

@@ -103,11 +103,23 @@ public record Receipt(long after, int count, List<Fault> faults) {
   }
 
   public void write(FieldWriter out) {
-    out.uint(1, after).uint(2, count).values(3, faults, Fault::encode);
+    // A writer of release 0.4.1 knows no restrictions, and hears of a row that would be too large.
+    List<Fault> plain =
+        faults.isEmpty()
+            ? faults
+            : faults.stream()
+                .map(each ->
+                    each.restriction == null
+                        ? each
+                        : new Fault(each.part, 0, RowEditor.Outcome.ROW_TOO_LARGE))
+                .toList();
+    out.uint(1, after).uint(2, count).values(3, plain, Fault::encode);
+    out.values(4, plain.equals(faults) ? List.of() : faults, Fault::encode);
   }
 
   public static Receipt read(FieldReader in) {
-    return new Receipt(in.uint(1), in.upTo(2, Limits.WRITE_CHANGES), in.values(3, Fault::decode));
+    return new Receipt(
+        in.uint(1), in.upTo(2, Limits.WRITE_CHANGES), in.values(in.has(4) ? 4 : 3, Fault::decode));
   }
 
   /** As a bookmarked write is answered, and as releases up to 0.3.0 stored it. */

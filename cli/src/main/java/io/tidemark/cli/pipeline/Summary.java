@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 final class Summary {
   private static final int TAGS_SHOWN = 12;
 
- private Summary() {}
+  private Summary() {}
 
   static String of(PublishResult result) {
     var lines = new ArrayList<String>();
@@ -66,13 +66,25 @@ final class Summary {
     var lines = new ArrayList<String>();
     for (TagReport.Tag tag : report.tags().subList(0, Math.min(TAGS_SHOWN, report.tags().size()))) {
       String counts =
-          Stream.of(Map.entry("gained by", tag.gained()), Map.entry("lost by", tag.lost()), Map.entry("changed in", tag.changed()))
+          Stream.of(
+                  Map.entry("gained by", tag.gained()),
+                  Map.entry("lost by", tag.lost()),
+                  Map.entry("changed in", tag.changed()))
               .filter(count -> count.getValue() > 0)
-              .map(count -> count.getKey() + (report.estimated() ? " about " : " ") + Words.count(count.getValue()))
+              .map(count ->
+                  count.getKey()
+                      + (report.estimated() ? " about " : " ")
+                      + Words.count(count.getValue()))
               .collect(Collectors.joining(", "));
       lines.add("  %s: %s rows".formatted(tag.name(), counts));
       for (TagReport.Sample sample : tag.samples()) {
-        lines.add("    in %s, %s: %s -> %s".formatted(sample.key(), sample.tag(), Objects.requireNonNullElse(sample.before(), "none"), Objects.requireNonNullElse(sample.after(), "none")));
+        lines.add(
+            "    in %s, %s: %s -> %s"
+                .formatted(
+                    sample.key(),
+                    sample.tag(),
+                    Objects.requireNonNullElse(sample.before(), "none"),
+                    Objects.requireNonNullElse(sample.after(), "none")));
       }
     }
     int more = report.tags().size() + report.unlisted() - TAGS_SHOWN;

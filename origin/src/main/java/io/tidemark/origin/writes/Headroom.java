@@ -4,6 +4,7 @@ import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Restriction;
 import io.tidemark.core.RowDraft;
+import io.tidemark.core.TagCursor;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.ArrayDeque;
@@ -65,10 +66,11 @@ public record Headroom(Restriction limit, long bytes) {
         RowDraft row = drafts.apply(change.key());
         if (row != null) {
           long before = size(change, row);
+          TagCursor tag = change.tags().cursor();
+          // A counter that gains digits takes hardly more memory, and must go on counting.
+          boolean counts = change.op() == Change.Op.INCREMENT && tag.next() && row.has(tag);
           row.apply(timed.apply(RowWrite.undated(change)), undo);
-          long more = size(change, row) - before;
-          // A counter that gains a digit takes no more memory, and must go on counting.
-          growth += change.op() == Change.Op.INCREMENT && more == 1 ? 0 : more;
+          growth += counts ? 0 : size(change, row) - before;
         }
       }
       if (growth <= Math.max(0, left)) {

@@ -117,7 +117,9 @@ final class DeltaPass {
     return new Part(
         partition,
         BuildTotals.of(next.all()).minus(BuildTotals.of(before.all())),
-        found.stream().reduce(Difference.NONE, Difference::plus).tallied(before, next, !plan.store()),
+        found.stream()
+            .reduce(Difference.NONE, Difference::plus)
+            .tallied(before, next, !plan.store()),
         rest);
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tags what it does to them, where that was asked
  */
 public record Difference(long added, long removed, long changed, long stagedBytes, TagTally tags) {
- static final Difference NONE = new Difference(0, 0, 0, 0);
+  static final Difference NONE = new Difference(0, 0, 0, 0);
 
   Difference(long added, long removed, long changed, long stagedBytes) {
     this(added, removed, changed, stagedBytes, TagTally.NONE);
@@ -28,7 +28,10 @@ public record Difference(long added, long removed, long changed, long stagedByte
   Difference tallied(Rows base, Rows next, boolean samples) {
     // A job may drop what has expired since the last change.
     long now = System.currentTimeMillis() / 1000;
-    return rows() == 0 ? this : new Difference(added, removed, changed, stagedBytes, TagSample.of(this, base, next, now, samples));
+    return rows() == 0
+        ? this
+        : new Difference(
+            added, removed, changed, stagedBytes, TagSample.of(this, base, next, now, samples));
   }
 
   /**
@@ -80,6 +83,7 @@ public record Difference(long added, long removed, long changed, long stagedByte
         added + other.added,
         removed + other.removed,
         changed + other.changed,
-        stagedBytes + other.stagedBytes, tags.plus(other.tags));
+        stagedBytes + other.stagedBytes,
+        tags.plus(other.tags));
   }
 }

@@ -55,6 +55,8 @@ public record Measures(
         deltaBytes,
         wholeBytes,
         Math.min(byDeltaBytes, Footprint.memoryBytes(base.rows(), baseCompactBytes) + wholeBytes),
-        uploadedBytes, notice, difference.tags().report());
+        uploadedBytes,
+        notice,
+        difference.tags().report());
   }
 }

@@ -128,4 +128,9 @@ public final class SentRows implements BuiltRows {
         job,
         results);
   }
+
+  /** How many the uploaders have sent, deletions included. */
+  public long count() {
+    return sent.rows();
+  }
 }

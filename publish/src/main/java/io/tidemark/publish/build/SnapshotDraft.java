@@ -90,7 +90,7 @@ final class SnapshotDraft implements Draft {
     var snapshot = new Manifest(tables.getFirst(), pieces.output(0).chunks());
     long compact = Footprint.compactBytes(snapshot);
     if (tables.size() == 1) {
-      var all = new Difference(totals().rows(), 0, 0, totals().bytes());
+      Difference all = pieces.output(0).difference();
       return new Measures(
           position, totals(), BuildTotals.ZERO, all, snapshot.bytes(), 0, compact, 0);
     }

@@ -24,10 +24,20 @@ final class TagSample {
 
   /** The rows have been compared, with this result. {@code samples} asks for examples. */
   static TagTally of(Difference difference, Rows base, Rows next, long time, boolean samples) {
-    long rowBytes = 1 + (difference.stagedBytes() + difference.removed() * anyLength(base)) / Math.max(1, difference.rows());
-    long wanted = Math.max(Math.max(LEAST_ROWS, LEAST_BYTES / rowBytes), difference.rows() / ONE_IN);
+    long rowBytes =
+        1
+            + (difference.stagedBytes() + difference.removed() * anyLength(base))
+                / Math.max(1, difference.rows());
+    long wanted =
+        Math.max(Math.max(LEAST_ROWS, LEAST_BYTES / rowBytes), difference.rows() / ONE_IN);
     List<EncodedRow> drawn = differing(base, next, (double) wanted / difference.rows());
-    return drawn.isEmpty() ? TagTally.NONE : tally(drawn, base, next, new Tallier(time, (double) difference.rows() / drawn.size(), samples));
+    return drawn.isEmpty()
+        ? TagTally.NONE
+        : tally(
+            drawn,
+            base,
+            next,
+            new Tallier(time, (double) difference.rows() / drawn.size(), samples));
   }
 
   private static int anyLength(Rows rows) {
@@ -45,7 +55,9 @@ final class TagSample {
         }
       }
     }
-    base.all().stream().filter(old -> isDrawn(old, share) && next.get(old) == null).forEach(keys::add);
+    base.all().stream()
+        .filter(old -> isDrawn(old, share) && next.get(old) == null)
+        .forEach(keys::add);
     return keys;
   }
 

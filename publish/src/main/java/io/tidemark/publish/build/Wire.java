@@ -6,10 +6,13 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.Failures;
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.publish.content.TagTally;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -31,7 +34,7 @@ import tools.jackson.databind.module.SimpleModule;
 /** What an origin and a table server say of a build, as lines of JSON. */
 final class Wire {
   /** Goes up whenever a message, a task or a result changes. */
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
 
   /** From the origin. Each is answered by {@link Event}s. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -90,6 +93,11 @@ final class Wire {
                   EncodedRow.class,
                   row -> Arrays.copyOfRange(row.array(), row.offset(), row.offset() + row.length()),
                   bytes -> EncodedRow.of(bytes, 0, bytes.length)))
+          .addModule(
+              asBytes(
+                  TagTally.class,
+                  tally -> FieldWriter.toBytes(tally::write),
+                  bytes -> TagTally.read(FieldReader.of(bytes))))
           .addModule(asBytes(Manifest.class, Manifest::toBytes, Manifest::fromBytes))
           .addModule(asBytes(Catalog.class, Catalog::toBytes, Catalog::fromBytes))
           .addModule(asBytes(Control.class, Control::forTableServers, Control::fromOrigin))

@@ -49,7 +49,8 @@ final class Counts {
 
   void noteNew(long hash, double rows) {
     if (newValues.size() == NEW_VALUES_KEPT && !newValues.containsKey(hash)) {
-      newValues.remove(Collections.min(newValues.entrySet(), Map.Entry.comparingByValue()).getKey());
+      newValues.remove(
+          Collections.min(newValues.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
     newValues.merge(hash, rows, Double::sum);
   }
@@ -60,7 +61,8 @@ final class Counts {
   }
 
   boolean lacksSample(boolean had, boolean has) {
-    return samples.stream().noneMatch(each -> (each.before() != null) == had && (each.after() != null) == has);
+    return samples.stream()
+        .noneMatch(each -> (each.before() != null) == had && (each.after() != null) == has);
   }
 
   Counts plus(Counts other) {
@@ -73,7 +75,9 @@ final class Counts {
       sum.undated += part.undated;
       part.oldValues.forEach(sum::noteOld);
       part.newValues.forEach(sum::noteNew);
-      part.samples.stream().filter(each -> sum.lacksSample(each.before() != null, each.after() != null)).forEach(sum.samples::add);
+      part.samples.stream()
+          .filter(each -> sum.lacksSample(each.before() != null, each.after() != null))
+          .forEach(sum.samples::add);
     }
     return sum;
   }
@@ -82,8 +86,18 @@ final class Counts {
     out.fixed(1, bits(gained)).fixed(2, bits(lost)).fixed(3, bits(changed));
     out.fixed(4, bits(vanished)).fixed(5, bits(undated));
     out.values(6, oldValues, (hash, to) -> to.i64(hash));
-    out.messages(7, newValues.entrySet(), (value, to) -> to.fixed(1, value.getKey()).fixed(2, bits(value.getValue())));
-    out.messages(8, samples, (each, to) -> to.string(1, each.key()).string(2, each.tag()).string(3, orEmpty(each.before())).string(4, orEmpty(each.after())));
+    out.messages(
+        7,
+        newValues.entrySet(),
+        (value, to) -> to.fixed(1, value.getKey()).fixed(2, bits(value.getValue())));
+    out.messages(
+        8,
+        samples,
+        (each, to) ->
+            to.string(1, each.key())
+                .string(2, each.tag())
+                .string(3, orEmpty(each.before()))
+                .string(4, orEmpty(each.after())));
   }
 
   static Counts read(FieldReader in) {
@@ -95,7 +109,15 @@ final class Counts {
     read.undated = number(in, 5);
     in.values(6, Decoder::i64).forEach(read::noteOld);
     in.forEach(7, value -> read.noteNew(value.fixed(1), number(value, 2)));
-    in.forEach(8, each -> read.samples.add(new TagReport.Sample(each.string(1), each.string(2), orNull(each.string(3)), orNull(each.string(4)))));
+    in.forEach(
+        8,
+        each ->
+            read.samples.add(
+                new TagReport.Sample(
+                    each.string(1),
+                    each.string(2),
+                    orNull(each.string(3)),
+                    orNull(each.string(4)))));
     return read;
   }
 

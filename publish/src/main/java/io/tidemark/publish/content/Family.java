@@ -36,7 +36,9 @@ record Family(Counts all, Map<String, Counts> names, boolean crowded) {
 
   static String labelOf(byte[] array, int offset, int length) {
     int prefix = prefixLength(array, offset, length);
-    return prefix < 0 ? new String(array, offset, length, ISO_8859_1) : new String(array, offset, prefix, ISO_8859_1) + "*";
+    return prefix < 0
+        ? new String(array, offset, length, ISO_8859_1)
+        : new String(array, offset, prefix, ISO_8859_1) + "*";
   }
 
   Family plus(Family other) {
@@ -46,21 +48,28 @@ record Family(Counts all, Map<String, Counts> names, boolean crowded) {
   }
 
   Family trimmed() {
-    return names.size() <= NAMES_KEPT ? this : new Family(all, heaviest(names, NAMES_KEPT, Counts::total), true);
+    return names.size() <= NAMES_KEPT
+        ? this
+        : new Family(all, heaviest(names, NAMES_KEPT, Counts::total), true);
   }
 
   static <T> Map<String, T> heaviest(Map<String, T> all, int most, ToDoubleFunction<T> rows) {
     return all.entrySet().stream()
-        .sorted(Comparator.comparingDouble((Map.Entry<String, T> each) -> -rows.applyAsDouble(each.getValue())))
+        .sorted(
+            Comparator.comparingDouble(
+                (Map.Entry<String, T> each) -> -rows.applyAsDouble(each.getValue())))
         .limit(most)
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   void write(FieldWriter out) {
-    out.message(3, all::write).map(4, names, (counts, to) -> to.message(2, counts::write)).bool(5, crowded);
+    out.message(3, all::write)
+        .map(4, names, (counts, to) -> to.message(2, counts::write))
+        .bool(5, crowded);
   }
 
   static Family read(FieldReader in) {
-    return new Family(in.message(3, Counts::read), in.map(4, each -> each.message(2, Counts::read)), in.bool(5));
+    return new Family(
+        in.message(3, Counts::read), in.map(4, each -> each.message(2, Counts::read)), in.bool(5));
   }
 }

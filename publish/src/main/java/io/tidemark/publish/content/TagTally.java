@@ -31,11 +31,13 @@ public final class TagTally {
   public record Harm(String tag, String what, long rows) {
     /** Whether it is about this tag. */
     public boolean concerns(byte[] name) {
-      return tag.equals(new String(name, ISO_8859_1)) || tag.equals(Family.labelOf(name, 0, name.length));
+      return tag.equals(new String(name, ISO_8859_1))
+          || tag.equals(Family.labelOf(name, 0, name.length));
     }
 
     public String describe() {
-      return "the tag %s would %s in %s rows".formatted(BytesJson.quote(tag.getBytes(ISO_8859_1)), what, Words.count(rows));
+      return "the tag %s would %s in %s rows"
+          .formatted(BytesJson.quote(tag.getBytes(ISO_8859_1)), what, Words.count(rows));
     }
   }
 
@@ -44,7 +46,10 @@ public final class TagTally {
 
   TagTally(Map<String, Family> families, boolean estimated) {
     boolean tooMany = families.size() > FAMILIES_KEPT;
-    this.families = tooMany ? Family.heaviest(families, FAMILIES_KEPT / 2, each -> each.all().total()) : families;
+    this.families =
+        tooMany
+            ? Family.heaviest(families, FAMILIES_KEPT / 2, each -> each.all().total())
+            : families;
     this.estimated = estimated || tooMany;
   }
 
@@ -63,7 +68,8 @@ public final class TagTally {
     new TreeMap<>(families)
         .forEach((label, family) -> {
           int before = harms.size();
-          new TreeMap<>(family.names()).forEach((name, counts) -> addHarms(name, counts, mostRows, harms));
+          new TreeMap<>(family.names())
+              .forEach((name, counts) -> addHarms(name, counts, mostRows, harms));
           if (harms.size() == before) {
             addHarms(label, family.all(), mostRows, harms);
           }
@@ -98,7 +104,11 @@ public final class TagTally {
 
   private static TagReport.Tag line(String name, Counts counts) {
     return new TagReport.Tag(
-        new String(name.getBytes(ISO_8859_1), UTF_8), Math.round(counts.gained), Math.round(counts.lost), Math.round(counts.changed), List.copyOf(counts.samples));
+        new String(name.getBytes(ISO_8859_1), UTF_8),
+        Math.round(counts.gained),
+        Math.round(counts.lost),
+        Math.round(counts.changed),
+        List.copyOf(counts.samples));
   }
 
   public void write(FieldWriter out) {

@@ -51,7 +51,8 @@ public final class Tallier {
         return more && tag.compareName(first, 0, first.length) == 0;
       }
       int from = tag.nameOffset();
-      return Family.prefixLength(tag.array(), from, tag.nameLength()) == prefix && Arrays.equals(tag.array(), from, from + prefix, first, 0, prefix);
+      return Family.prefixLength(tag.array(), from, tag.nameLength()) == prefix
+          && Arrays.equals(tag.array(), from, from + prefix, first, 0, prefix);
     }
 
     long valueHash() {
@@ -92,7 +93,8 @@ public final class Tallier {
     losses.clear();
     newcomers = 0;
     while (old.more || next.more) {
-      addFamily((!next.more || (old.more && old.tag.compareName(next.tag) <= 0) ? old : next).tag.name());
+      addFamily(
+          (!next.more || (old.more && old.tag.compareName(next.tag) <= 0) ? old : next).tag.name());
     }
     for (Loss loss : losses) {
       boolean renamed = loss.tags > 1 && 2 * newcomers >= Math.max(loss.tags, 4);
@@ -149,10 +151,18 @@ public final class Tallier {
         return;
       }
       if (family == null) {
-        family = families.computeIfAbsent(Family.labelOf(first, 0, first.length), _ -> new Family(new Counts(), new HashMap<>(), false));
+        family =
+            families.computeIfAbsent(
+                Family.labelOf(first, 0, first.length),
+                _ -> new Family(new Counts(), new HashMap<>(), false));
       }
       TagCursor tag = (has ? next : old).tag;
-      Counts own = family.names().computeIfAbsent(new String(tag.array(), tag.nameOffset(), tag.nameLength(), ISO_8859_1), _ -> new Counts());
+      Counts own =
+          family
+              .names()
+              .computeIfAbsent(
+                  new String(tag.array(), tag.nameOffset(), tag.nameLength(), ISO_8859_1),
+                  _ -> new Counts());
       if (had && oneValue) {
         replaced.add(old.valueHash());
       }
@@ -211,12 +221,20 @@ public final class Tallier {
 
   private void sample(Counts counts, boolean had, boolean has) {
     if (counts.lacksSample(had, has)) {
-      counts.samples.add(new TagReport.Sample(BytesJson.quote(key), BytesJson.quote((has ? next : old).tag.name()), had ? show(old.tag) : null, has ? show(next.tag) : null));
+      counts.samples.add(
+          new TagReport.Sample(
+              BytesJson.quote(key),
+              BytesJson.quote((has ? next : old).tag.name()),
+              had ? show(old.tag) : null,
+              has ? show(next.tag) : null));
     }
   }
 
   private static String show(TagCursor tag) {
-    return BytesJson.quote(tag.value()) + (tag.deadline() == Deadlines.NEVER ? "" : " until " + Instant.ofEpochSecond(tag.deadline()));
+    return BytesJson.quote(tag.value())
+        + (tag.deadline() == Deadlines.NEVER
+            ? ""
+            : " until " + Instant.ofEpochSecond(tag.deadline()));
   }
 
   public TagTally finish() {

@@ -29,7 +29,10 @@ class TagTallyTest {
     var tags = new Tags.Builder();
     for (String tag : text.strip().split(" +", -1)) {
       String[] parts = tag.split("[=@]", -1);
-      tags.put(parts[0].getBytes(UTF_8), parts[1].getBytes(UTF_8), parts.length > 2 ? Long.parseLong(parts[2]) : Deadlines.NEVER);
+      tags.put(
+          parts[0].getBytes(UTF_8),
+          parts[1].getBytes(UTF_8),
+          parts.length > 2 ? Long.parseLong(parts[2]) : Deadlines.NEVER);
     }
     return tags.build().cursor();
   }
@@ -39,7 +42,10 @@ class TagTallyTest {
     TagTally sum = TagTally.NONE;
     for (int i = 0; i < ROWS; i++) {
       var one = new Tallier(NOW, 1, true);
-      one.add(("k" + i).getBytes(UTF_8), row(before.replace("#", "" + i)), row(after == null ? null : after.replace("#", "" + i)));
+      one.add(
+          ("k" + i).getBytes(UTF_8),
+          row(before.replace("#", "" + i)),
+          row(after == null ? null : after.replace("#", "" + i)));
       sum = sum.plus(TagTally.read(FieldReader.of(FieldWriter.toBytes(one.finish()::write))));
     }
     return sum;
@@ -65,18 +71,27 @@ class TagTallyTest {
     "seg:a#=0.# seg:b=1,         seg:b=1,"
   })
   void onlyPlainRuinIsHarm(String before, @Nullable String after, @Nullable String harm) {
-    assertThat(tally(before, after).harms(ROWS / 2).stream().map(each -> each.tag() + " " + each.what()))
+    assertThat(
+            tally(before, after).harms(ROWS / 2).stream()
+                .map(each -> each.tag() + " " + each.what()))
         .isEqualTo(Stream.ofNullable(harm).toList());
   }
 
   @Test
   void fewNamesAreListedApartAndManyByTheirPrefix() {
-    TagReport report = tally("is_a=1 is_b=1 same=1 seg:a#=1 seg:b#=1", "is_a=2 is_c=1 same=1 seg:c#=1").report();
+    TagReport report =
+        tally("is_a=1 is_b=1 same=1 seg:a#=1 seg:b#=1", "is_a=2 is_c=1 same=1 seg:c#=1").report();
 
     assertThat(report.estimated()).isFalse();
-    assertThat(report.tags().stream().map(tag -> "%s +%d -%d ~%d".formatted(tag.name(), tag.gained(), tag.lost(), tag.changed())))
-        .containsExactly("seg:* +200 -200 ~0", "is_a +0 -0 ~200", "is_b +0 -200 ~0", "is_c +200 -0 ~0");
-    assertThat(report.tags().get(1).samples()).containsExactly(new TagReport.Sample("\"k0\"", "\"is_a\"", "\"1\"", "\"2\""));
+    assertThat(
+            report.tags().stream()
+                .map(tag ->
+                    "%s +%d -%d ~%d"
+                        .formatted(tag.name(), tag.gained(), tag.lost(), tag.changed())))
+        .containsExactly(
+            "seg:* +200 -200 ~0", "is_a +0 -0 ~200", "is_b +0 -200 ~0", "is_c +200 -0 ~0");
+    assertThat(report.tags().get(1).samples())
+        .containsExactly(new TagReport.Sample("\"k0\"", "\"is_a\"", "\"1\"", "\"2\""));
   }
 
   @Test

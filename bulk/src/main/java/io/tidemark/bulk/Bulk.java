@@ -1,5 +1,7 @@
 package io.tidemark.bulk;
 
+import io.tidemark.core.Slice;
+
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
@@ -145,6 +147,19 @@ public final class Bulk implements Chunks, AutoCloseable {
     site.store.letGo(manifests);
   }
 
+  /**
+   * Deletes the chunks of those of these that are a table's, once nothing uses them, and keeps their
+   * manifests. In place of those named before.
+   */
+  public void shed(Set<ChunkId> manifests) {
+    site.store.shed(manifests);
+  }
+
+  /** Names the slices of a relay's subscribers. Of a placed table it keeps no other groups. */
+  public void children(Set<Slice> slices) {
+    onLoop(() -> swarms.children(slices));
+  }
+
   /** Reports how much later than usual the stream arrives, so that transfers make room for it. */
   public void streamDelay(Duration delay) {
     if (BulkThrottle.isFelt(delay)) {
@@ -192,7 +207,7 @@ public final class Bulk implements Chunks, AutoCloseable {
     return manifest != null && manifest.table() == null;
   }
 
-  /** Whether the disk is known to have all of a manifest that is in use. */
+  /** Whether the disk is known to have all that this node keeps of a manifest that is in use. */
   public boolean isWhole(ChunkId manifest) {
     return site.whole.contains(manifest);
   }

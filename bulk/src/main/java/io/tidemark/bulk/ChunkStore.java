@@ -52,6 +52,11 @@ final class ChunkStore {
   private final Map<String, Use> inUse = new HashMap<>();
   private Set<String> unwanted = new HashSet<>();
   private volatile Set<String> ended = Set.of();
+  private volatile Set<String> spare = Set.of();
+
+  /** Those of the spare ones that have been seen to. */
+  private final Set<String> bare = new HashSet<>();
+
   private long drafts;
 
   ChunkStore(Disk disk) {
@@ -172,6 +177,25 @@ final class ChunkStore {
     for (String name : mark(retained)) {
       unlinkIfStillUnwanted(name).run();
     }
+    for (String name : spare) {
+      unlinkRows(name).run();
+    }
+  }
+
+  /** See {@link Bulk#shed}. Does not block. */
+  void shed(Set<ChunkId> manifests) {
+    spare = manifests.stream().map(ChunkId::toString).collect(Collectors.toUnmodifiableSet());
+  }
+
+  private synchronized Runnable unlinkRows(String name) throws IOException {
+    bare.retainAll(spare);
+    if (inUse.containsKey(name) || bare.contains(name)) {
+      return () -> {};
+    }
+    byte[] manifest = new ChunkFile(disk, name).manifest();
+    Runnable rest = manifest != null && Manifest.fromBytes(manifest).table() != null ? unlinkChunks(name) : () -> {};
+    bare.add(name);
+    return rest;
   }
 
   /** Has even a sweep that keeps all delete these. Does not block. */
@@ -270,10 +294,14 @@ final class ChunkStore {
   }
 
   private synchronized Runnable unlink(String name) throws IOException {
-    inherited.remove(name);
     disk.delete(name + ChunkFile.REPLACEMENT);
-    disk.delete(name + ChunkFile.DURABLE);
     disk.delete(name + ChunkFile.MANIFEST);
+    return unlinkChunks(name);
+  }
+
+  private Runnable unlinkChunks(String name) throws IOException {
+    inherited.remove(name);
+    disk.delete(name + ChunkFile.DURABLE);
     disk.delete(name + ChunkFile.INDEX);
     return disk.unlink(name + ChunkFile.CHUNKS);
   }

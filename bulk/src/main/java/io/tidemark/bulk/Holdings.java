@@ -1,5 +1,7 @@
 package io.tidemark.bulk;
 
+import java.util.stream.Stream;
+
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Groups;
@@ -50,6 +52,14 @@ final class Holdings {
 
   /** Lost to damage, which an origin makes good unasked. */
   private final BitSet damaged = new BitSet();
+
+  /** All that its children have asked a relay of a placed table for. */
+  private final BitSet forChildren = new BitSet();
+
+  /** The chunks of {@link #keptGroups}. */
+  private final BitSet kept = new BitSet();
+
+  private @Nullable Groups keptGroups;
 
   /** Chunks that the disk would not take, oldest first. */
   private final LinkedHashMap<Integer, byte[]> unstored = new LinkedHashMap<>();
@@ -128,6 +138,41 @@ final class Holdings {
     site.wake();
   }
 
+  void wantForChildren(BitSet chunks) {
+    forChildren.or(chunks);
+    site.wake();
+  }
+
+  void forgetChildren() {
+    forChildren.clear();
+  }
+
+  /** The chunks of {@link SwarmHost#kept}. Not to be changed. */
+  private BitSet kept() {
+    Groups groups = site.kept();
+    if (manifest != null && !groups.equals(keptGroups)) {
+      keptGroups = groups;
+      for (int i = 0; i < size(); i++) {
+        kept.set(i, groups.isAll() || groups.overlaps(chunk(i)));
+      }
+    }
+    return kept;
+  }
+
+  /** An origin has no room for a placed table's rows, so what it reads goes through its memory. */
+  private boolean passesThrough() {
+    return site.self.role() == Role.ORIGIN && site.isPlaced() && manifest != null && manifest.table() != null;
+  }
+
+  private boolean stores() {
+    return site.disk.works() && !passesThrough();
+  }
+
+  /** Chunks that only pass through are of no use to a download that nobody reads. */
+  private Stream<OpenDownload> takers() {
+    return downloads.stream().filter(download -> !passesThrough() || download.isRead());
+  }
+
   Chunks.Fetch urgency() {
     Chunks.Fetch most = wantAll == null ? Chunks.Fetch.BACKGROUND : wantAll;
     for (OpenDownload download : downloads) {
@@ -164,7 +209,7 @@ final class Holdings {
   boolean hasRoomBeside(int chunksUnderWay) {
     return site.now() < oneAtATimeUntil
         ? chunksUnderWay == 0
-        : site.disk.works() || chunksUnderWay < MAX_WITHOUT_DISK;
+        : stores() || chunksUnderWay < MAX_WITHOUT_DISK;
   }
 
   int chunksInMemory() {
@@ -194,9 +239,7 @@ final class Holdings {
     }
     landing.set(index);
     landingBytes += bytes.length;
-    shelf.put(
-        chunk(index),
-        bytes,
+    shelf.put(chunk(index), bytes, stores(),
         outcome -> {
           landing.clear(index);
           landingBytes -= bytes.length;
@@ -261,7 +304,7 @@ final class Holdings {
 
   /** Lets the downloads see what is new. */
   void changed() {
-    if (site.disk.works() && !unstored.isEmpty()) {
+    if (stores() && !unstored.isEmpty()) {
       var waiting = new LinkedHashMap<>(unstored);
       unstored.clear();
       waiting.forEach((index, bytes) -> receive(index, bytes, () -> {}));
@@ -271,16 +314,18 @@ final class Holdings {
         BitSet absent = ChunkSets.copy(stored);
         absent.flip(0, size());
         site.incomplete.put(id, new Lack(absent));
-        site.whole.remove(id);
-      } else {
-        site.whole.add(id);
+        } else {
         site.incomplete.remove(id);
+      }
+      if (manifest != null && ChunkSets.minus(kept(), stored).isEmpty()) {
+        site.whole.add(id);
+      } else {
+        site.whole.remove(id);
       }
       List.copyOf(downloads).forEach(download -> download.advance(manifest));
     }
     trimUnstored();
-    if (!site.disk.works()
-        || site.intake.isShortOfMemory()
+    if (!stores() || site.intake.isShortOfMemory()
         || (landing.isEmpty() && !wantsMore())) {
       site.wake();
     }
@@ -303,13 +348,16 @@ final class Holdings {
 
   private BitSet missing(boolean awaitedOnly) {
     var result = new BitSet();
-    if (site.disk.works()) {
+    if (stores()) {
       result.or(damaged);
-      result.set(0, wantAll == null ? 0 : size());
+      if (wantAll != null) {
+        result.or(kept());
+        result.or(forChildren);
+      }
     }
-    for (OpenDownload download : downloads) {
+    for (OpenDownload download : passesThrough() ? takers().toList() : downloads) {
       if (download.isRemote() && (!awaitedOnly || download.isAwaited())) {
-        result.or(site.disk.works() ? download.wanted() : download.untaken());
+        result.or(stores() ? download.wanted() : download.untaken());
       }
     }
     result.andNot(atHand());
@@ -320,7 +368,7 @@ final class Holdings {
   private void trimUnstored() {
     unstored
         .keySet()
-        .removeIf(index -> downloads.stream().noneMatch(download -> download.untaken().get(index)));
+        .removeIf(index -> takers().noneMatch(download -> download.untaken().get(index)));
     while (unstored.size() > 2 * MAX_WITHOUT_DISK) {
       unstored.pollFirstEntry();
     }

@@ -22,11 +22,15 @@ import java.util.function.Predicate;
  * a region without origins, two relays fetch one copy from afar in the same way, and stand in for
  * the origins there.
  *
- * <p>For a placed table, its servers take the origins' place. Each has only some groups.
+ * <p>For a placed table, its servers take the origins' place. Each has only some groups. There are no
+ * gateways, which would have to keep the whole table, and each slice has its own few relays.
  */
 final class ManifestSources {
   private static final int GATEWAYS = 2;
   private static final int NEAR = 3;
+
+  /** The fewest relays of a zone that keep a slice of a placed table. */
+  private static final int KEEPERS = 2;
 
   /** The handicap from which a source is left as soon as a better kind delivers again. */
   static final int LAST_RESORT = 2;
@@ -83,6 +87,19 @@ final class ManifestSources {
     return List.copyOf(result.sources.values());
   }
 
+  /** Whether a placed table's hosts of this slice, in the relay's zone, go to it first. */
+  static boolean keeps(Node relay, Slice slice, List<Node> tree) {
+    var zone = new ArrayList<>(those(tree, node -> node.role() == Role.RELAY && relay.sameZone(node) && !node.name().equals(relay.name())));
+    zone.add(relay);
+    return keepers(slice, zone).contains(relay);
+  }
+
+  /** As large a share of these relays as the slice is of the table. */
+  private static List<Node> keepers(Slice slice, List<Node> relays) {
+    int share = Math.ceilDiv(relays.size() * slice.groups().size(), Groups.COUNT);
+    return first(Math.max(KEEPERS, share), Rendezvous.rank(slice.toString(), relays));
+  }
+
   /**
    * Of a placed table it wants the manifest, which its peers have, and chunks only to read them.
    */
@@ -95,7 +112,7 @@ final class ManifestSources {
     add(farOrigins, kind, 0);
   }
 
-  /** An origin has the manifest, and any chunks that it wrote itself. Relays have copies of all. */
+  /** An origin has the manifest, and any chunks that it wrote itself. Relays may have copies. */
   private void addForTableServer() {
     List<Node> writers =
         Rendezvous.rank(self.name(), those(tree, node -> node.role() == Role.ORIGIN));
@@ -110,8 +127,7 @@ final class ManifestSources {
   private void addForRelay(ChunkId manifest) {
     var region = new ArrayList<>(relays);
     region.add(self);
-    List<Node> aboveInRegion =
-        Rendezvous.rank(manifest.toString(), region).stream()
+    List<Node> aboveInRegion = !held.isEmpty() ? List.of() : Rendezvous.rank(manifest.toString(), region).stream()
             .takeWhile(node -> !node.name().equals(self.name()))
             .toList();
     List<Node> above = those(aboveInRegion, self::sameZone);
@@ -140,9 +156,10 @@ final class ManifestSources {
   private void addForSubscriber() {
     List<Node> ranked = Rendezvous.rank(self.name(), relays);
     List<Node> near = those(ranked, self::sameZone);
+    List<Node> usual = held.isEmpty() ? near : those(near, keepers(self.slice(), near)::contains);
     // A zone without relays draws its copy from the same few, not one from each.
     add(
-        first(NEAR, near.isEmpty() ? Rendezvous.rank(self.zone(), relays) : near),
+        first(NEAR, near.isEmpty() ? Rendezvous.rank(self.zone(), relays) : usual),
         Neighbour.Kind.PARENT,
         0);
     add(first(2 * NEAR, near), Neighbour.Kind.PARENT, 1);

@@ -32,6 +32,7 @@ final class OpenDownload implements Download {
   private boolean securing;
   private long wantedBytes;
   private long arrivedBytes;
+  private volatile boolean read;
   private volatile double progress;
   private volatile @Nullable Exception end;
 
@@ -48,7 +49,8 @@ final class OpenDownload implements Download {
 
   @Override
   public CompletableFuture<Optional<Piece>> next() {
-    return enqueue(takers);
+    read = true;
+ return enqueue(takers);
   }
 
   @Override
@@ -81,6 +83,11 @@ final class OpenDownload implements Download {
 
   boolean isRemote() {
     return how != Chunks.Fetch.LOCAL;
+  }
+
+  /** Whether a caller has ever asked for a chunk. */
+  boolean isRead() {
+    return read;
   }
 
   /** Whether a caller is waiting for a chunk. */

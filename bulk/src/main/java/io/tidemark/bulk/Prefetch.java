@@ -68,7 +68,7 @@ final class Prefetch {
   }
 
   private boolean wants(Manifest.Chunk chunk) {
-    return site.self.slice().groups().overlaps(chunk);
+    return site.kept().overlaps(chunk);
   }
 
   private void end(Instalments fetched, @Nullable ChunkId heir) {

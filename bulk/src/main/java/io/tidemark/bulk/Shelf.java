@@ -83,9 +83,8 @@ final class Shelf {
         _ -> {});
   }
 
-  /** Checks a chunk's hash, and stores it if the disk works. */
-  void put(Manifest.Chunk chunk, byte[] bytes, Consumer<Outcome> then) {
-    boolean write = site.disk.works();
+  /** Checks a chunk's hash, and stores it if told to. */
+ void put(Manifest.Chunk chunk, byte[] bytes, boolean write, Consumer<Outcome> then) {
     var sound = new AtomicBoolean();
     run(
         files -> {

@@ -53,7 +53,7 @@ final class Swarm implements Holdings.Listener {
     this.children = new SwarmChildren(site, holdings);
   }
 
-  /** Fetches every chunk with this urgency, though no download wants it; null to stop. */
+  /** Fetches every chunk that is kept with this urgency, though no download wants it; null to stop. */
   void prefetch(Chunks.@Nullable Fetch urgency) {
     prefetch = urgency;
     updateDemand();
@@ -164,7 +164,12 @@ final class Swarm implements Holdings.Listener {
           peers.onLack(from, lack.chunk());
         }
       }
-      case Message.Ask ask when child -> children.onAsk(from, ask);
+      case Message.Ask ask when child -> {
+        children.onAsk(from, ask);
+        if (site.self.role() == Role.RELAY && site.isPlaced()) {
+          holdings.wantForChildren(ask.chunks());
+        }
+      }
       case Message.Offer offer when parent -> {
         puller.onHave(from, offer.chunks());
         parents.onOffer(from, offer);
@@ -340,8 +345,8 @@ final class Swarm implements Holdings.Listener {
   private void updateDemand() {
     if (children.isEmpty()) {
       childUrgency = Chunks.Fetch.BACKGROUND;
-    }
-    boolean forChildren = site.self.role() == Role.RELAY && !children.isEmpty();
+ holdings.forgetChildren(); }
+ boolean forChildren = site.self.role() == Role.RELAY && !children.isEmpty();
     Chunks.Fetch forAll = prefetch == null ? childUrgency : childUrgency.atLeast(prefetch);
     holdings.wantAll(forChildren ? forAll : prefetch);
   }

@@ -1,5 +1,9 @@
 package io.tidemark.bulk;
 
+import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
+import io.tidemark.core.Groups;
+
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
@@ -36,7 +40,7 @@ final class SwarmHost {
   /** Those in use that are here. Safe on any thread. */
   final Map<ChunkId, Manifest> manifests = new ConcurrentHashMap<>();
 
-  /** The manifests in use that the disk has all of. Read on any thread. */
+  /** The manifests in use that the disk has all that is {@link #kept} of. Read on any thread. */
   final Set<ChunkId> whole = ConcurrentHashMap.newKeySet();
 
   /** See {@link Bulk#lastResorts}. */
@@ -45,6 +49,9 @@ final class SwarmHost {
   private final Map<String, Long> bannedUntil = new LinkedHashMap<>();
   private final Runnable step;
   private List<Node> tree = List.of();
+  private boolean placed;
+  private Set<Slice> childSlices = Set.of();
+  private Groups kept;
   private long awakeNanos;
   private boolean woken;
   private boolean closed;
@@ -56,6 +63,7 @@ final class SwarmHost {
     this.self = self;
     this.settings = settings;
     this.step = step;
+ this.kept = self.slice().groups();
     this.disk = new DiskHealth(this, onDisk);
     this.intake = new DownloadLimits(env.clock(), settings, backoff);
     this.uploader = new Uploader(this);
@@ -85,6 +93,30 @@ final class SwarmHost {
 
   void tree(List<Node> nodes) {
     tree = nodes;
+    placed = nodes.stream().anyMatch(node -> node.role() == Role.TABLE_SERVER);
+    children(childSlices);
+  }
+
+  /** Whether table servers have the table's chunks, and the origins none. */
+  boolean isPlaced() {
+    return placed;
+  }
+
+  /** Takes the slices of a relay's subscribers. */
+  void children(Set<Slice> slices) {
+    childSlices = slices;
+    kept =
+        placed && self.role() == Role.RELAY
+            ? slices.stream()
+                .filter(slice -> ManifestSources.keeps(self, slice, tree))
+                .map(Slice::groups)
+                .reduce(Groups.NONE, Groups::or)
+            : self.slice().groups();
+  }
+
+  /** The groups whose chunks a relay or a subscriber fetches before anyone asks for them. */
+  Groups kept() {
+    return kept;
   }
 
   /** Has the swarms look for work once the events at hand are dealt with. */

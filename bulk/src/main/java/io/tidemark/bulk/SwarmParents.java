@@ -138,8 +138,7 @@ final class SwarmParents {
 
   /** Makes room for the table servers that have the groups which are still missing. */
   private void leaveSpentServers() {
-    boolean placed = site.tree().stream().anyMatch(node -> node.role() == Role.TABLE_SERVER);
-    wanted = placed ? swarm.holdings.wantedGroups() : Groups.ALL;
+    wanted = site.isPlaced() ? swarm.holdings.wantedGroups() : Groups.ALL;
     for (Candidate candidate : List.copyOf(linked)) {
       if (candidate.link != null && !candidate.source.groups().hasAny(wanted)) {
         candidate.excused = true;

@@ -1,5 +1,8 @@
 package io.tidemark.bulk;
 
+import io.tidemark.core.Slice;
+import io.tidemark.core.Groups;
+
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.MalformedException;
@@ -73,6 +76,15 @@ final class Swarms {
       prefetched = urgencies.keySet();
     }
     site.wake();
+  }
+
+  void children(Set<Slice> slices) {
+    Groups before = site.kept();
+    site.children(slices);
+    if (!site.kept().equals(before)) {
+      swarms.values().forEach(swarm -> swarm.holdings.changed());
+      site.wake();
+    }
   }
 
   void fetch(ChunkId manifest, OpenDownload download, @Nullable Node holder) {

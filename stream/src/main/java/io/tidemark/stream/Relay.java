@@ -1,5 +1,7 @@
 package io.tidemark.stream;
 
+import io.tidemark.core.Role;
+
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
@@ -239,6 +241,9 @@ public final class Relay {
       return;
     }
     rooted = uplink.isRooted();
+    if (!newest.nodes(Role.TABLE_SERVER).isEmpty()) {
+      bulk.children(children.slices());
+    }
     reviewOffer(newest);
     Catalog catalog = Objects.requireNonNull(offered);
     long needed = neededAfter(catalog);

@@ -1,5 +1,9 @@
 package io.tidemark.origin.placed;
 
+import io.tidemark.origin.parts.PartStanding;
+import java.util.HashSet;
+import java.util.Set;
+
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.io.Clock;
@@ -40,8 +44,9 @@ final class StoredParts {
 
   /** Only a majority's word counts, since any majority has one that stored a committed table. */
   void review(Control control) {
-    List<ChunkId> missing =
-        control.finishedManifests().stream()
+    Set<ChunkId> retained = control.retainedManifests();
+    shedSpare(retained);
+    List<ChunkId> missing = retained.stream()
             .filter(id ->
                 control.erasures().list() == null
                     || !id.equals(control.erasures().list().manifest()))
@@ -55,6 +60,18 @@ final class StoredParts {
             .toList();
     missingSinceNanos.keySet().retainAll(missing);
     missing.forEach(id -> missingSinceNanos.putIfAbsent(id, clock.nanos()));
+  }
+
+  /** An origin has the chunks that it wrote, or held before the table was placed. */
+  private void shedSpare(Set<ChunkId> retained) {
+    var spare = new HashSet<>(retained);
+    List<Placement.Part> parts = servers.placement().parts();
+    for (Placement.Part part : parts) {
+      for (String name : part.servers()) {
+        spare.retainAll(servers.standing(name, part.index()).map(PartStanding::stored).orElse(Set.of()));
+      }
+    }
+    bulk.shed(parts.isEmpty() ? Set.of() : spare);
   }
 
   boolean isLost(ChunkId manifest) {

@@ -1,5 +1,8 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Slice;
+import java.util.HashSet;
+
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -138,6 +141,17 @@ public final class Children {
   /** How many children this node is the primary of. Safe on any thread. */
   public int following() {
     return following.get();
+  }
+
+  /** The slices of the subscribers whose primary or standby this node is. */
+  public Set<Slice> slices() {
+    var slices = new HashSet<Slice>();
+    for (Child child : all) {
+      if (child.node != null && child.node.role() == Role.SUBSCRIBER) {
+        slices.add(child.node.slice());
+      }
+    }
+    return slices;
   }
 
   /** How many subscribers wait for this node to have room for them. Safe on any thread. */

@@ -117,8 +117,10 @@ final class ManifestSources {
     List<Node> writers =
         Rendezvous.rank(self.name(), those(tree, node -> node.role() == Role.ORIGIN));
     add(first(1, writers), Neighbour.Kind.PARENT, 0);
-    add(origins, Neighbour.Kind.PEER, 0);
-    add(farOrigins, Neighbour.Kind.PEER, 0);
+    if (!held.isEmpty()) {
+      add(origins, Neighbour.Kind.PEER, 0);
+      add(farOrigins, Neighbour.Kind.PEER, 0);
+    }
     add(writers, Neighbour.Kind.PARENT, 0);
     add(relays, Neighbour.Kind.PARENT, 3);
     add(farRelays, Neighbour.Kind.PARENT, 3);

@@ -259,6 +259,31 @@ class PlacedTableTest extends TableStory {
   }
 
   @Test
+  void aTableIsPlacedWhileAHostServesItAndItsOldVersionsStayOfUse() throws Exception {
+    start("s1", "s2");
+    run("table", "create", "caps");
+    run("publish", rows(ROWS, "a", 0), "--at", 0, "--table", "caps");
+    Path stamp = dir.resolve("stamp.json");
+    try (Subscriber host = ready(holding("caps"))) {
+      run("cut", "--stamp", stamp, "--table", "caps");
+      run("publish", rows(ROWS, "b", 0), "--stamp", stamp, "--table", "caps", "--wait");
+      countEveryRow();
+      assertThat(origin.run("table", "place", "caps").err()).contains("and 2 answer");
+      assertThat(origin.run("table", "place", "default").err()).contains("cannot be placed");
+      start("s3");
+
+      run("table", "place", "caps");
+
+      assertThat(run("table-servers", "list").out()).contains("s3").doesNotContain("idle");
+      assertServes(host, 2, countEveryRow(), 0, "", "b", 2);
+      assertThat(run("backup", "--table", "caps", "--to", dir.resolve("backup")).out()).contains(ROWS + " rows");
+      long head = countEveryRow();
+      run("rollback", "--table", "caps", "--wait");
+      assertServes(host, 3, head, 0, "", "a", 3);
+    }
+  }
+
+  @Test
   void itFollowsAnotherClusterAndIsFollowed() throws Exception {
     start("s1", "s2", "s3");
     run("table", "create", "caps", "--placed", "--no-builds", "--await-restore");

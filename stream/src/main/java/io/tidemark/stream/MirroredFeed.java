@@ -50,6 +50,7 @@ public final class MirroredFeed implements Feed {
   // On the feed's loop.
   private @Nullable Tick sentTick;
   private long sentHead;
+  private Runnable stopCopying = () -> {};
 
   // On the readers' loop.
   private final Live live;
@@ -68,9 +69,14 @@ public final class MirroredFeed implements Feed {
     source
         .loop()
         .execute(() -> {
-          feed.listen(this::copy);
+          stopCopying = feed.listen(this::copy);
           copy();
         });
+  }
+
+  /** Stops following the feed. Safe on any thread. */
+  public void close() {
+    source.loop().execute(() -> stopCopying.run());
   }
 
   private void copy() {

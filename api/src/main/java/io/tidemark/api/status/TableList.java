@@ -22,7 +22,8 @@ public record TableList(List<Table> tables) {
    * One table.
    *
    * @param placed whether table servers hold its rows
-   * @param maxRate its cap in changes a second; 0 if it has none
+   * @param placing whether they are copying them, while the origins still hold them
+ * @param maxRate its cap in changes a second; 0 if it has none
    * @param maxWriterRate the same for each of its writers
    * @param position its head, as far as the origin that answers has applied it
    */
@@ -33,16 +34,21 @@ public record TableList(List<Table> tables) {
       long maxRate,
       long maxWriterRate,
       long position,
-      @Nullable Boolean placed,
+      @Nullable Boolean placed, @Nullable Boolean placing,
       List<Restriction> restrictions) {
     /** An earlier release does not say. */
     public Table {
       placed = Objects.requireNonNullElse(placed, false);
+ placing = Objects.requireNonNullElse(placing, false);
       restrictions = List.copyOf(Objects.requireNonNullElse(restrictions, List.of()));
     }
 
     public boolean onTableServers() {
       return Boolean.TRUE.equals(placed);
+    }
+
+    public boolean movesToTableServers() {
+      return Boolean.TRUE.equals(placing);
     }
   }
 }

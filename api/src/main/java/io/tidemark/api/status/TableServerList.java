@@ -3,8 +3,14 @@ package io.tidemark.api.status;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The answer to {@code GET /v1/table-servers}: one line for each server of each placed table. */
-public record TableServerList(List<Server> servers) {
+/** The answer to {@code GET /v1/table-servers}: one line for each server of each placed table.
+ *
+ * @param idle while no table is placed, the names of those that are running
+ */
+public record TableServerList(List<Server> servers, List<String> idle) {
+  /** The parameter in which a server gives its name when it lists the tables. */
+  public static final String CALLER = "table_server";
+
   public static final String PATH = "/v1/table-servers";
 
   /**

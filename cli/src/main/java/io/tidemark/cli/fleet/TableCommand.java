@@ -29,13 +29,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Changes and shows a cluster's list of tables. */
 @Command(
-    description = "Create, list, cap, freeze or drop tables.",
+    description = "Create, list, cap, freeze, place or drop tables.",
     subcommands = {
       TableCommand.Create.class,
       TableCommand.Listing.class,
       TableCommand.Limit.class,
       FreezeCommand.class,
-      FreezeCommand.Unfreeze.class,
+      FreezeCommand.Unfreeze.class, PlaceCommand.class,
       TableCommand.Drop.class
     },
     footer = {
@@ -52,7 +52,7 @@ public final class TableCommand extends Action {
 
   @Override
   public Integer call() {
-    throw usage("say which: create, list, limit, freeze, unfreeze or drop");
+    throw usage("say which: create, list, limit, freeze, unfreeze, place or drop");
   }
 
   abstract static class OnOne extends Action {
@@ -176,9 +176,7 @@ public final class TableCommand extends Action {
             rate(table.maxWriterRate()),
             maxSize(table),
             table.logId(),
-            table.onTableServers() ? "yes" : "no");
-      }
-      return result(new TableList(tables), columns.toString());
+            table.onTableServers() ? "yes" : table.movesToTableServers() ? "moving" : "no"); } return result(new TableList(tables), columns.toString());
     }
   }
 

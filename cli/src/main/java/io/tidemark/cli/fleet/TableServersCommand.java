@@ -65,7 +65,7 @@ public final class TableServersCommand extends Action {
   }
 
   private TableServerList remove(Origins origins, String server, TableServerList before) {
-    if (before.servers().stream().noneMatch(each -> each.name().equals(server))) {
+    if (!before.idle().contains(server) && before.servers().stream().noneMatch(each -> each.name().equals(server))) {
       throw new Failure(
           "there is no table server %s: `tidemark table-servers list` names them"
               .formatted(server));
@@ -94,8 +94,8 @@ public final class TableServersCommand extends Action {
   }
 
   private static String describe(TableServerList list) {
-    if (list.servers().isEmpty()) {
-      return "No table server serves a placed table. They are listed once there is one: see `tidemark table create --placed`.";
+    if (list.servers().isEmpty() && list.idle().isEmpty()) {
+      return "No table server answers. `tidemark table-server` runs one.";
     }
     var columns = new Columns("SERVER", "TABLE", "ZONE", "STATE", "GROUPS");
     for (TableServerList.Server server : list.servers()) {
@@ -107,6 +107,7 @@ public final class TableServersCommand extends Action {
           Groups.of(server.groups())
               + (server.joining().isEmpty() ? "" : "; copying " + Groups.of(server.joining())));
     }
-    return columns.toString();
+    list.idle().forEach(server -> columns.add(server, "none", "", "idle", "none"));
+ return columns.toString();
   }
 }

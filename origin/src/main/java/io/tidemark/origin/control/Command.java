@@ -30,7 +30,8 @@ public sealed interface Command {
    * Changes which table servers hold a placed table. Needs {@link
    * io.tidemark.core.Features#RELEASE_5}.
    *
-   * @param stored the manifests that each server has whose move this ends
+   * @param stored the manifests that each server has whose move this ends, or that takes over from
+ *     the origins
    */
   record Place(Placement placement, List<ChunkId> stored) implements Command {}
 

@@ -27,13 +27,21 @@ import org.jspecify.annotations.Nullable;
  * @param parts in the order of their groups. There are none until enough servers have been heard
  * @param nodes by name, each server that a part names
  * @param removed the servers that an operator has taken out, which are given no part until they
- *     have been stopped
+  *     have been stopped
  */
 public record Placement(
-    long revision, List<Part> parts, Map<String, Node> nodes, Set<String> removed) {
+    long revision, List<Part> parts, Map<String, Node> nodes, Set<String> removed, Phase phase) {
   public static final int PARTS = 16;
   public static final int COPIES = 3;
-  public static final Placement NONE = new Placement(0, List.of(), Map.of(), Set.of());
+  public static final Placement NONE = new Placement(0, List.of(), Map.of(), Set.of(), Phase.AS_CREATED);
+
+  /** How far a table that the origins held has moved to table servers. Each leads to the next. */
+  public enum Phase {
+    AS_CREATED,
+    /** The origins still answer for the rows, and the catalog names no server. */
+    COPYING,
+    HANDED_OVER
+  }
 
   /** One server is copying a part, to take another's place once it has all of it. */
   public record Move(String from, String to) {}
@@ -102,17 +110,21 @@ public record Placement(
   public Placement then(List<Part> next, Function<String, Node> known) {
     var named = new TreeMap<String, Node>();
     next.stream().flatMap(Part::holders).forEach(name -> named.computeIfAbsent(name, known));
-    return new Placement(revision + 1, List.copyOf(next), named, removed);
+    return new Placement(revision + 1, List.copyOf(next), named, removed, phase);
   }
 
   /** The next revision, in which these servers are to have no part. */
   public Placement without(Collection<String> servers) {
-    return new Placement(revision + 1, parts, nodes, new TreeSet<>(servers));
+    return new Placement(revision + 1, parts, nodes, new TreeSet<>(servers), phase);
+  }
+
+  /** The next revision, in this phase. */
+  public Placement in(Phase next) {
+    return new Placement(revision + 1, parts, nodes, removed, next);
   }
 
   /** For the catalog: each server, once for each part that it has. */
-  Stream<Node> listed() {
-    return parts.stream()
+  Stream<Node> listed() { return parts.stream().filter(_ -> phase != Phase.COPYING)
         .flatMap(part ->
             part.servers().stream()
                 .map(name ->
@@ -129,12 +141,15 @@ public record Placement(
 
   /**
    * A majority that was counted for a manifest must still be one afterwards. So a part's servers
-   * change only by the end of its move, and only if the newcomer has all that is retained.
+   * change only by the end of its move, and only if the newcomer has all that is retained. The
+   * origins hand over on the same terms, and only while none is {@code building} from its own rows.
    */
-  Placement apply(Command.Place command, Set<ChunkId> retained) {
+  Placement apply(Command.Place command, Set<ChunkId> retained, boolean building) {
     Placement next = command.placement();
     if (next.revision() != revision + 1) {
       throw moved("the placement has changed");
+    } else if (next.phase != phase && next.phase == Phase.HANDED_OVER && (building || !command.stored().containsAll(retained))) {
+      throw moved("the servers may lack a table");
     }
     for (Part part : parts) {
       List<String> servers = next.parts().get(part.index()).servers();
@@ -154,13 +169,13 @@ public record Placement(
     out.uint(1, revision)
         .messages(2, parts, Part::write)
         .messages(3, nodes.values(), Node::write)
-        .strings(4, removed);
+        .strings(4, removed).constant(5, phase);
   }
 
   static Placement read(FieldReader in) {
     var nodes = new TreeMap<String, Node>();
     in.messages(3, Node::read).forEach(node -> nodes.put(node.name(), node));
     return new Placement(
-        in.uint(1), in.messages(2, Part::read), nodes, new TreeSet<>(in.strings(4)));
+        in.uint(1), in.messages(2, Part::read), nodes, new TreeSet<>(in.strings(4)), in.constant(5, Phase.values()));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.origin.member;
 
+import io.tidemark.origin.placed.MovableRows;
+
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.bulk.Lack;
@@ -109,7 +111,7 @@ public final class Origin {
   private final Chores chores;
   private final Bulk bulk;
   private final OriginFeed feed;
-  private final TableRows tables;
+  private final MovableRows tables;
   private final Consensus consensus;
   private final TableChores tableChores;
   private final Sweeper sweeper;
@@ -157,7 +159,7 @@ public final class Origin {
     opened.push(bulk);
     feed = new OriginFeed(loops.stream, disk.folder("log"), self, bulk, settings.stream);
     opened.push(() -> feed.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
-    tables = placed ? new PlacedRows(loops.control, self, state, bulk) : ownTables(disk);
+    tables = new MovableRows(loops.control, state, placed, () -> ownTables(disk), new PlacedRows(loops.control, self, state, bulk));
     opened.push(() -> tables.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     consensus =
         group != null
@@ -230,18 +232,17 @@ public final class Origin {
             loops.control);
     var room =
         new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::cutBytes);
-    Snapshots snapshots =
-        tables instanceof PlacedRows rows
-            ? new PlacedSnapshots(rows, bulk, tableChunks()::cursorsFor, loops.control)
-            : new OwnSnapshots(versions, tableChunks(), room, loops.control);
+    var onServers = new PlacedSnapshots(tables.placed(), bulk, tableChunks()::cursorsFor, loops.control);
+    var here = new OwnSnapshots(versions, tableChunks(), room, loops.control);
+    Snapshots snapshots = (version, started, commit) -> (tables.isPlaced() ? onServers : here).cut(version, started, commit);
     cutter =
         new SnapshotCutter(versions, feed, snapshots, room.disk(), loops.control, settings.control);
   }
 
-  private TableRows ownTables(Disk disk) {
+  private MovableRows.Own ownTables(Disk disk) {
     var mirror = new MirroredFeed(feed, loops.stream, loops.tables);
     var lastLive = new LastLive(disk.folder("chunks"), loops.tables.workers());
-    return new OriginTables(loops.tables, mirror, bulk, lastLive, state::control);
+    return new MovableRows.Own(new OriginTables(loops.tables, mirror, bulk, lastLive, state::control), mirror);
   }
 
   private @Nullable String failingChore() {
@@ -296,17 +297,7 @@ public final class Origin {
             feed::positionAt,
             peers::anyHasWhole,
             tables::anomalies);
-    if (tables instanceof PlacedRows rows) {
-      rows.start(consensus);
-      var placement =
-          new PlacementKeeper(
-              rows, state, loops.control.clock(), settings.control.relaySilence().multipliedBy(2));
-      chores.repeat(
-          OFTEN,
-          "place the table's parts",
-          asLeader(() ->
-              placement.decide().<CompletableFuture<?>>map(proposer::propose).orElse(NOTHING)));
-    }
+    tables.whenItHasServers(this::startServers);
     chores.repeat(OFTEN, "join the roster", this::enrol);
     chores.repeat(
         OFTEN,
@@ -333,6 +324,15 @@ public final class Origin {
         Duration.ofMinutes(1),
         "prune reports",
         () -> watch.prune(state.control().roster().nodes().keySet()));
+  }
+
+  private void startServers() {
+    tables.placed().start(consensus);
+    var placement = new PlacementKeeper(tables.placed(), state, loops.control.clock(), settings.control.relaySilence().multipliedBy(2));
+    chores.repeat(
+        OFTEN,
+        "place the table's parts",
+        asLeader(() -> placement.decide().<CompletableFuture<?>>map(proposer::propose).orElse(NOTHING)));
   }
 
   /** See {@link MemberChanges#otherTables} and {@link OriginStanding#unopened}. */
@@ -495,9 +495,9 @@ public final class Origin {
     return feed;
   }
 
-  /** Empty unless the table is placed. */
+  /** Empty unless the table is placed, or is being placed. */
   public Optional<PlacedStanding> tableServers() {
-    return tables instanceof PlacedRows rows ? Optional.of(rows.standing()) : Optional.empty();
+    return tables.hasServers() ? Optional.of(tables.placed().standing()) : Optional.empty();
   }
 
   public TableRows rows() {
@@ -506,7 +506,7 @@ public final class Origin {
 
   /** For warming up, fault injection and tests. Throws for a placed table, which has none here. */
   public OriginTables tables() {
-    return (OriginTables) tables;
+    return tables.own().orElseThrow();
   }
 
   public Consensus consensus() {

@@ -68,7 +68,7 @@ public final class PlacedRows implements TableRows, RemoteRows {
     this.state = state;
     servers = new Servers(env, state);
     finder = new RowFinder(env, self, servers);
-    stored = new StoredParts(servers, bulk, env.clock());
+    stored = new StoredParts(servers, bulk);
   }
 
   /** Starts to take the servers' links. */
@@ -89,7 +89,7 @@ public final class PlacedRows implements TableRows, RemoteRows {
     var report = new Ask.Report(log.head(), log.marks());
     servers.all().forEach(server -> server.poll(report, this::tallySoon));
     tallySoon();
-    stored.review(state.control());
+    stored.shedSpare(state.control());
   }
 
   private void tallySoon() {

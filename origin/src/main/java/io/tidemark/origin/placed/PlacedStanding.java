@@ -15,12 +15,13 @@ import java.util.function.Predicate;
  * How a placed table's servers stand, as one origin hears them.
  *
  * @param placed whether its parts have been given out
+ * @param copying whether the origins have yet to hand its rows over
  * @param unanswered the groups that no server has level with the log
  * @param unagreed those that fewer than a majority have so
  * @param lost whether part of a committed snapshot is on no server that answers
  */
 public record PlacedStanding(
-    boolean placed, List<Server> servers, Groups unanswered, Groups unagreed, boolean lost) {
+    boolean placed, boolean copying, List<Server> servers, Groups unanswered, Groups unagreed, boolean lost) {
   /**
    * One that holds a part, or answers.
    *
@@ -48,8 +49,7 @@ public record PlacedStanding(
                       "it has been silent for %d s".formatted(links.silence(name).toSeconds()))));
     });
     return new PlacedStanding(
-        !placement.parts().isEmpty(),
-        servers,
+        !placement.parts().isEmpty(), placement.phase() == Placement.Phase.COPYING, servers,
         groupsOf(placement, part -> links.standings(part).noneMatch(PartStanding::level)),
         groupsOf(placement, part -> !links.isMajority(part, PartStanding::level)),
         control.committedManifests().stream().anyMatch(stored::isLost));

@@ -59,15 +59,30 @@ public final class PlacementKeeper {
             applied.catalog().logId(),
             heard,
             name -> servers.silence(name).compareTo(lostAfter) > 0,
-            (name, part) ->
-                servers
-                    .standing(name, part)
-                    .filter(standing -> standing.level() && standing.stored().containsAll(retained))
-                    .isPresent());
+            (name, part) -> hasAll(name, part, retained));
     return placer
         .next()
         .<Command>map(next -> new Command.Place(next, List.copyOf(retained)))
-        .or(() -> releaseLost(control));
+        .or(() -> now.phase() == Placement.Phase.COPYING ? handOver(control) : releaseLost(control));
+  }
+
+  /** Once every server could answer for all that the origins do. */
+  private Optional<Command> handOver(Control control) {
+    Placement now = control.roster().placement();
+    Set<ChunkId> retained = control.finishedManifests();
+    boolean able =
+        !now.parts().isEmpty()
+            && now.parts().stream().allMatch(part -> part.servers().stream().allMatch(name -> hasAll(name, part.index(), retained)));
+    return able && !control.isBuilding()
+        ? Optional.of(new Command.Place(now.in(Placement.Phase.HANDED_OVER), List.copyOf(retained)))
+        : Optional.empty();
+  }
+
+  private boolean hasAll(String server, int part, Set<ChunkId> retained) {
+    return servers
+        .standing(server, part)
+        .filter(standing -> standing.level() && standing.stored().containsAll(retained))
+        .isPresent();
   }
 
   /** Chunks that died with their writer would keep every newcomer from having all. */

@@ -17,18 +17,16 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Where the chunks of a placed table are, going by the servers' reports. Safe on any thread. */
 final class StoredParts {
-  /** Longer than a server takes to read back what it has just written. */
-  private static final long STEADY_NANOS = Duration.ofSeconds(30).toNanos();
+  
 
   private final Servers servers;
   private final Bulk bulk;
-  private final Clock clock;
-  private final Map<ChunkId, Long> missingSinceNanos = new ConcurrentHashMap<>();
+  
 
-  StoredParts(Servers servers, Bulk bulk, Clock clock) {
+  StoredParts(Servers servers, Bulk bulk) {
     this.servers = servers;
     this.bulk = bulk;
-    this.clock = clock;
+    
   }
 
   /** The list of erased keys has no rows, and the origins' own copies are the ones that count. */
@@ -42,30 +40,11 @@ final class StoredParts {
                     servers.isMajority(part, standing -> standing.stored().containsAll(tables))));
   }
 
-  /** Only a majority's word counts, since any majority has one that stored a committed table. */
-  void review(Control control) {
-    Set<ChunkId> retained = control.retainedManifests();
-    shedSpare(retained);
-    List<ChunkId> missing = retained.stream()
-            .filter(id ->
-                control.erasures().list() == null
-                    || !id.equals(control.erasures().list().manifest()))
-            .filter(id ->
-                servers.placement().parts().stream()
-                    .anyMatch(part ->
-                        servers.isMajority(part, _ -> true)
-                            && servers
-                                .standings(part)
-                                .noneMatch(standing -> standing.stored().contains(id))))
-            .toList();
-    missingSinceNanos.keySet().retainAll(missing);
-    missing.forEach(id -> missingSinceNanos.putIfAbsent(id, clock.nanos()));
-  }
-
-  /** An origin has the chunks that it wrote, or held before the table was placed. */
-  private void shedSpare(Set<ChunkId> retained) {
-    var spare = new HashSet<>(retained);
-    List<Placement.Part> parts = servers.placement().parts();
+  /** Lets go of the chunks that this origin wrote, or held before, once every server has its own. */
+  void shedSpare(Control control) {
+    var spare = new HashSet<>(control.finishedManifests());
+    Placement placement = control.roster().placement();
+    List<Placement.Part> parts = placement.phase() == Placement.Phase.COPYING ? List.of() : placement.parts();
     for (Placement.Part part : parts) {
       for (String name : part.servers()) {
         spare.retainAll(servers.standing(name, part.index()).map(PartStanding::stored).orElse(Set.of()));
@@ -74,8 +53,12 @@ final class StoredParts {
     bulk.shed(parts.isEmpty() ? Set.of() : spare);
   }
 
+  /** Only a majority's word counts, since any majority has one that stored a committed table. */
   boolean isLost(ChunkId manifest) {
-    Long since = missingSinceNanos.get(manifest);
-    return since != null && clock.nanos() - since > STEADY_NANOS;
+    return !bulk.isKnownToLackRows(manifest)
+        && servers.placement().parts().stream()
+            .anyMatch(part ->
+                servers.isMajority(part, _ -> true)
+                    && servers.standings(part).allMatch(standing -> standing.stalled().contains(manifest)));
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.origin.tables;
 
+import java.util.HashSet;
+
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
@@ -32,17 +34,23 @@ public final class ChunkKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkKeeper.class);
   private static final Duration RETRY = Duration.ofSeconds(2);
 
+  /** Longer than a source takes to be found, or to read back what it has just written. */
+  private static final long STALLED_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private record Headway(double progress, long sinceNanos) {}
+
   private record Described(long version, Transfer transfer) {}
 
   private final Env env;
   private final Bulk chunks;
-  private final Groups held;
+  private volatile Groups held;
   private final String owner;
   private final Runnable onProgress;
   private final SnapshotPrefetch prefetch;
   private final Map<ChunkId, Download> fetching = new HashMap<>();
   private final Set<ChunkId> stored = ConcurrentHashMap.newKeySet();
   private final Map<ChunkId, Described> described = new HashMap<>();
+  private final Map<ChunkId, Headway> headway = new HashMap<>();
   private @Nullable Set<ChunkId> wanted;
 
   /** {@code onProgress} runs on the loop when a manifest has come, or all its chunks are stored. */
@@ -89,6 +97,33 @@ public final class ChunkKeeper {
       }
     }
     manifests.forEach(this::fetch);
+  }
+
+  /** Keeps these groups from the next {@link #keep} on. On the loop. */
+  public void hold(Groups groups) {
+    if (!groups.equals(held)) {
+      if (!held.hasAll(groups)) {
+        stored.clear();
+      }
+      held = groups;
+      wanted = null;
+      fetching.values().forEach(Download::close);
+      fetching.clear();
+    }
+  }
+
+  /** The manifests of which it has long sought chunks, and been given none. On the loop. */
+  public Set<ChunkId> stalled() {
+    long now = env.clock().nanos();
+    headway.keySet().removeIf(id -> wanted == null || !wanted.contains(id) || stored.contains(id));
+    fetching.forEach((id, download) ->
+        headway.merge(
+            id,
+            new Headway(download.progress(), now),
+            (before, next) -> next.progress > before.progress || next.progress == 1 ? next : before));
+    var stalled = new HashSet<>(headway.keySet());
+    stalled.removeIf(id -> now - Objects.requireNonNull(headway.get(id)).sinceNanos < STALLED_NANOS);
+    return stalled;
   }
 
   /** Stops, and retains nothing more. On the loop. */

@@ -48,6 +48,20 @@ public final class LastLive {
     }
   }
 
+  /** Leaves a restart nothing to load. */
+  void forget() {
+    noted = null;
+    saved = saved.thenRunAsync(this::delete, workers);
+  }
+
+  private void delete() {
+    try {
+      disk.delete(FILE);
+    } catch (IOException e) {
+      LOG.debug("Could not delete the note of the live version", e);
+    }
+  }
+
   private void save(Version live) {
     try {
       disk.save(FILE, FieldWriter.toBytes(live::write));

@@ -545,6 +545,11 @@ public final class OriginTables implements TableRows {
         () -> checked(control.get()).orElseThrow().table().flipByte(key), env.loop());
   }
 
+  /** Closes for good: a restart does not begin to load the rows either. */
+  public CompletableFuture<Void> retire() {
+    return close().thenRunAsync(() -> Optional.ofNullable(lastLive).ifPresent(LastLive::forget), env.loop());
+  }
+
   @Override
   public CompletableFuture<Void> close() {
     return CompletableFuture.runAsync(

@@ -24,7 +24,17 @@ class PlacementTest {
 
   private Placement apply(Placement next, ChunkId... stored) {
     var sent = new Command.Place(next, List.of(stored));
-    return now.apply((Command.Place) Command.fromBytes(sent.toBytes()), Set.of(SNAPSHOT));
+    return now.apply((Command.Place) Command.fromBytes(sent.toBytes()), Set.of(SNAPSHOT), false);
+  }
+
+  @Test
+  void theOriginsHandOverOnlyWhatTheServersHaveAndNotDuringABuild() {
+    Placement handedOver = now.in(Placement.Phase.HANDED_OVER);
+    var complete = new Command.Place(handedOver, List.of(SNAPSHOT));
+
+    assertThatThrownBy(() -> apply(handedOver)).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> now.apply(complete, Set.of(SNAPSHOT), true)).isInstanceOf(RefusedException.class);
+    assertThat(apply(handedOver, SNAPSHOT)).isEqualTo(handedOver);
   }
 
   @Test

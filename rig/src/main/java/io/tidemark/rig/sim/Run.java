@@ -92,6 +92,12 @@ final class Run {
     return this;
   }
 
+  /** As {@link #placed}, but the origins hold each table for its first seconds. */
+  Run placing() {
+    tables.placesAfter = Duration.ofMillis(random.nextLong(1000, 15_000));
+    return placed();
+  }
+
   /** Places the named tables, of {@link Mix#TABLES}, on three to five table servers. */
   Run placed() {
     fleet.haveTableServers(random.nextInt(3, 6), random.nextInt(1, 4));

@@ -39,6 +39,9 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--placed", description = "With --tables: place them on table servers.")
   private boolean placed;
 
+  @Option(names = "--placing", description = "The same, but only once they are in use.")
+  private boolean placing;
+
   @Option(
       names = "--chains",
       description = "With any of those: store versions as chains. Alone, it also publishes often.")
@@ -88,7 +91,7 @@ public final class SimCommand implements Callable<Integer> {
     Run.Mix mix = mix();
     try {
       var run = new Run(seed, mix, seeds == 1 ? System.out::println : _ -> {});
-      run = placed ? run.placed() : run;
+      run = placing ? run.placing() : placed ? run.placed() : run;
       run = chains ? run.chained() : run;
       run = expiry ? run.expiring() : run;
       run = erasure ? run.erasing() : run;
@@ -102,7 +105,7 @@ public final class SimCommand implements Callable<Integer> {
           Failures.describe(e),
           seed,
           (slices ? " --slices" : "")
-              + (placed ? " --placed" : "")
+              + (placed ? " --placed" : "") + (placing ? " --placing" : "")
               + (attached ? " --attached" : "")
               + (erasure ? " --erasure" : "")
               + (expiry && mix != Run.Mix.EXPIRY ? " --expiry" : "")

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The production relay on a simulated host. */
 final class SimRelay extends Member {
+ private @Nullable Bulk bulk;
   private @Nullable Relay relay;
 
   SimRelay(Fleet fleet, int number, String zone) {
@@ -23,11 +24,14 @@ final class SimRelay extends Member {
     super(fleet, original);
   }
 
+  Bulk bulk() {
+    return Objects.requireNonNull(bulk);
+  }
+
   @Override
   void boot() {
     TableScope scope = openScope();
-    var bulk =
-        new Bulk(scope.env(host.env()), disk().folder("chunks"), node, BulkSettings.defaults());
+    bulk = new Bulk(scope.env(host.env()), disk().folder("chunks"), node, BulkSettings.defaults());
     Env env = scope.env(host.env());
     relay =
         new Relay(

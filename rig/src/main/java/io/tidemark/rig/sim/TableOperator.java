@@ -1,5 +1,9 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.origin.control.Placement;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.origin.control.Command;
+
 import io.tidemark.core.TableName;
 import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableCommand;
@@ -34,6 +38,9 @@ final class TableOperator {
   private final Map<UUID, Fleet> byLog = new LinkedHashMap<>();
   private final Set<TableName> changing = new HashSet<>();
   private final List<Fleet> ever = new ArrayList<>();
+
+  /** If set, tables start on the origins, and move to table servers after about this long. */
+  @Nullable Duration placesAfter;
 
   TableOperator(Fleet cluster, Consumer<String> story) {
     this.cluster = cluster;
@@ -76,8 +83,19 @@ final class TableOperator {
   private void define(Fleet fleet, UUID request) {
     var command =
         new TableCommand.Create(
-            request, fleet.table(), true, false, RateLimits.NONE, !fleet.servers().isEmpty());
+            request, fleet.table(), true, false, RateLimits.NONE, !fleet.servers().isEmpty() && placesAfter == null);
     begin("create", fleet, command, () -> {});
+    if (placesAfter != null) {
+      cluster.sim().schedule(placesAfter, () -> place(fleet));
+    }
+  }
+
+  /** Again and again, as the origins may be away, or go back. */
+  private void place(Fleet fleet) {
+    if (fleet.equals(byName.get(fleet.table()))) {
+      fleet.command(new Command.Place(Placement.NONE.in(Placement.Phase.COPYING), List.of()));
+      cluster.sim().schedule(Duration.ofSeconds(1), () -> place(fleet));
+    }
   }
 
   void drop(Fleet fleet) {

@@ -1,5 +1,13 @@
 package io.tidemark.rig.sim;
 
+import java.util.function.ToLongFunction;
+import io.tidemark.bulk.Bulk;
+import io.tidemark.core.ChunkId;
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.Slice;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -306,6 +314,76 @@ class PlacedStoriesTest {
     serversOf("user-1").getLast().host.kill();
     sim.runFor(ofSeconds(1));
     awaitVerified();
+  }
+
+  @Test
+  void aTableMovesFromTheOriginsWithNoSlowWriteAndNoReload() {
+    ads.writing(false);
+    operator.placesAfter = ofSeconds(10);
+    ads = operator.create(new TableName("ids"));
+    awaitVerified();
+    cutSnapshotAndDropLog();
+    assertThat(origin().tableServers()).isEmpty();
+    long downloaded = sum(ads.relays(), relay -> relay.bulk().bytesSent(Role.SUBSCRIBER));
+
+    assertThat(slowestWrite(ofSeconds(20))).isLessThan(ofMillis(250));
+
+    assertThat(placement().phase()).isEqualTo(Placement.Phase.HANDED_OVER);
+    assertThat(origin().rows().figures()).singleElement().matches(table -> table.rows() > 0 && table.memoryBytes() == 0);
+    awaitVerified();
+    assertThat(sum(ads.relays(), relay -> relay.bulk().bytesSent(Role.SUBSCRIBER))).isEqualTo(downloaded);
+    sim.runUntil(() -> sum(ads.origins(), PlacedStoriesTest::chunkBytes) == 0, ofSeconds(90));
+  }
+
+  @Test
+  void aRelayKeepsTheChunksOfItsHostsGroupsAndFetchesOthersWhenAsked() {
+    holdOnly(new Slice(0, 4));
+    cutSnapshotAndDropLog();
+    sim.runFor(ofSeconds(5));
+    ChunkId snapshot = ads.control().history().live().orElseThrow().snapshot().manifest();
+    Bulk relay = ads.relays().getFirst().bulk();
+
+    assertThat(relay.isIncomplete(snapshot, new Slice(0, 4).groups())).isFalse();
+    assertThat(relay.isIncomplete(snapshot, new Slice(3, 4).groups())).isTrue();
+
+    holdOnly(new Slice(3, 4));
+
+    assertThat(relay.isIncomplete(snapshot, new Slice(3, 4).groups())).isFalse();
+    assertThat(relay.isIncomplete(snapshot, new Slice(1, 4).groups())).isTrue();
+  }
+
+  private void holdOnly(Slice slice) {
+    for (SimSubscriber host : cluster.subscribers()) {
+      host.host.kill();
+      host.wipe();
+    }
+    ads.subscribers().forEach(host -> host.slice = slice);
+    cluster.subscribers().forEach(Member::start);
+    awaitVerified();
+  }
+
+  private static <T> long sum(List<T> nodes, ToLongFunction<T> figure) {
+    return nodes.stream().mapToLong(figure).sum();
+  }
+
+  private static long chunkBytes(OriginHost origin) {
+    try {
+      Disk tables = origin.host.disk().folder(TableName.FOLDER);
+      long bytes = 0;
+      for (String table : tables.folders()) {
+        Disk chunks = tables.folder(table).folder("chunks");
+        for (String file : chunks.list()) {
+          if (file.endsWith(".chunks")) {
+            try (Disk.File open = chunks.open(file)) {
+              bytes += open.size();
+            }
+          }
+        }
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

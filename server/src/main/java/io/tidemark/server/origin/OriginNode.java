@@ -1,5 +1,7 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.server.routes.TableServerCalls;
+
 import io.tidemark.api.write.OriginUrls;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.consensus.journal.OtherMembersException;
@@ -164,8 +166,9 @@ public final class OriginNode implements RunningNode {
         }));
     Dashboard.register(http.wholeNode());
     new OriginRoutes(origin.memberChanges(), origin.proposer()).register(http.wholeNode());
-    new TableRoutes(origin, named).register(http);
-    new TableServerRoutes(origin, named).register(http);
+    var servers = new TableServerCalls();
+ new TableRoutes(origin, named, servers).register(http);
+    new TableServerRoutes(origin, named, servers).register(http);
     show(TableName.DEFAULT, first);
     first.status().registerRaft(host.http().metrics());
     host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));

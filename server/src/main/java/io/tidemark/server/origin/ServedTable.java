@@ -131,9 +131,8 @@ final class ServedTable {
             versions,
             origin.feed(),
             origin.tableChunks(),
-            origin.rows().held().isAll()
-                ? new ViewedRows(origin.rows()::liveView)
-                : new FetchedRows(origin.rows(), versions),
+            (keys, wanted, atLeast, job) ->
+ (origin.rows().held().isAll() ? new ViewedRows(origin.rows()::liveView) : new FetchedRows(origin.rows(), versions)).read(keys, wanted, atLeast, job),
             new ConsensusSources(origin, awaitsRestore, new FeedProgress(consensus, state)),
             new ControlErasures(state, proposer),
             consensus::lastChanges,

@@ -1,5 +1,8 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.origin.control.Placement;
+import io.tidemark.origin.control.Command;
+
 import io.tidemark.api.status.Drops;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.HttpDirectory;
@@ -30,8 +33,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** Creates, lists, caps and drops tables. */
-public record TableRoutes(Origin defaultTable, NamedTables named) {
+/** Creates, lists, caps, places and drops tables. */
+public record TableRoutes(Origin defaultTable, NamedTables named, TableServerCalls servers) {
   private static final Duration STEP = Duration.ofMillis(20);
 
   private static final Duration OPEN_WAIT = Duration.ofSeconds(2);
@@ -48,6 +51,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     http.post(TableList.PATH + "/{name}", Permission.ADMIN, this::create);
     http.delete(TableList.PATH + "/{name}", Permission.ADMIN, this::drop);
     http.post(TableList.PATH + "/{name}/limits", Permission.ADMIN, this::limit);
+ http.post(TableList.PATH + "/{name}/place", Permission.ADMIN, this::place);
     http.get(
         HttpDirectory.DROPPED_PATH + "{log}",
         Permission.OBSERVE,
@@ -115,6 +119,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
   }
 
   private Response list(Request request) {
+    servers.note(request);
     if (request.queryFlag("stale")) {
       // Every relay asks every second, which must cost no entry.
       WriteRoutes.requireCaughtUp(consensus());
@@ -147,14 +152,14 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     TableDefinition table = find(in, name);
     RateLimits limits = in.limitsOf(table.number());
     long head = named.get(name).map(origin -> origin.consensus().head()).orElse(0L);
+    Placement.Phase phase = named.get(name).map(origin -> origin.state().control().roster().placement().phase()).orElse(Placement.Phase.AS_CREATED);
     return new TableList.Table(
         name.value(),
         table.logId(),
         table.builds(),
         limits.table(),
         limits.writer(),
-        head,
-        table.placed(),
+        head, table.placed() || phase == Placement.Phase.HANDED_OVER, phase == Placement.Phase.COPYING,
         named.get(name).map(origin -> origin.state().restrictions()).orElse(List.of()));
   }
 
@@ -210,8 +215,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
                 request.queryLong("max_rate", 0), request.queryLong("max_writer_rate", 0)),
             request.queryFlag("placed"));
     if (create.placed()) {
-      requirePlaceable();
-    }
+      requirePlaceable(defaultTable); }
     change(request, create);
     // So that a caller's next request is seldom told to wait.
     boolean startsLive = !create.builds() && !create.awaitsRestore();
@@ -227,11 +231,33 @@ public record TableRoutes(Origin defaultTable, NamedTables named) {
     return Response.json(describe(directory(), name));
   }
 
-  private void requirePlaceable() {
-    try {
+  /** Answers at once. The caller asks again until the table is placed. */
+  private Response place(Request request) {
+    TableName name = nameIn(request);
+    if (name.isDefault()) {
+      throw new ApiException(409, "default_table", "the table default cannot be placed, as the origins need no other node to serve it");
+    }
+    awaitIfKnown(name);
+    Origin table = named.get(name).orElseThrow(() -> ApiException.noSuchTable(name));
+    if (table.tableServers().isEmpty()) {
+      requirePlaceable(table);
+      await(PLACE_WAIT, () -> servers.heard().size() >= Placement.COPIES);
+      if (servers.heard().size() < Placement.COPIES) {
+        throw new ApiException(
+            409,
+            "too_few_servers",
+            "a placed table needs %d table servers, and %d answer: start them first".formatted(Placement.COPIES, servers.heard().size()));
+      }
+      Placement copying = Placement.NONE.in(Placement.Phase.COPYING);
+      ControlAnswers.await(table.proposer().propose(new Command.Place(copying, List.of())));
+    }
+    return Response.json(describe(directory(), name));
+  }
 
+  private void requirePlaceable(Origin table) {
+    try {
       catchUp();
-      defaultTable.features().require(Features.RELEASE_5);
+      table.features().require(Features.RELEASE_5);
     } catch (RefusedException e) {
       throw ControlAnswers.refused(e);
     }

@@ -1,5 +1,7 @@
 package io.tidemark.server.routes;
 
+import java.util.ArrayList;
+
 import io.tidemark.api.status.TableServerList;
 import io.tidemark.core.Node;
 import io.tidemark.core.TableName;
@@ -18,8 +20,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Lists and removes table servers, and keeps from a placed table a restore. */
-public record TableServerRoutes(Origin defaultTable, NamedTables named) {
+/** Lists and removes table servers. */
+public record TableServerRoutes(Origin defaultTable, NamedTables named, TableServerCalls calls) {
   private record Placed(TableName name, Origin origin, PlacedStanding standing) {}
 
   public void register(HttpServer server) {
@@ -32,31 +34,25 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named) {
     WriteRoutes.requireCaughtUp(defaultTable.consensus());
     ControlAnswers.await(defaultTable.consensus().group().nextTick());
     return defaultTable.consensus().group().directory().tables().stream()
-        .filter(TableDefinition::placed)
-        .map(table ->
-            named
-                .get(table.name())
-                .flatMap(origin ->
-                    origin
-                        .tableServers()
-                        .map(standing -> new Placed(table.name(), origin, standing)))
-                .orElseThrow(() ->
-                    ApiException.unavailable(
-                        "this origin has yet to open the table %s; try another"
-                            .formatted(table.name()))))
+        .flatMap(table -> {
+          Origin origin =
+              named.get(table.name())
+                  .orElseThrow(() -> ApiException.unavailable("this origin has yet to open the table %s; try another".formatted(table.name())));
+          return origin.tableServers().map(standing -> new Placed(table.name(), origin, standing)).stream();
+        })
         .toList();
   }
 
   private TableServerList list(Request request) {
-    return new TableServerList(
-        placed().stream()
+    List<Placed> tables = placed();
+    List<String> idle = tables.isEmpty() ? calls.heard() : List.of();
+    return new TableServerList(tables.stream()
             .filter(table -> request.mayUse(table.name))
             .flatMap(table ->
                 table.standing.servers().stream().map(server -> describe(table.name, server)))
             .sorted(
                 Comparator.comparing(TableServerList.Server::name)
-                    .thenComparing(TableServerList.Server::table))
-            .toList());
+                    .thenComparing(TableServerList.Server::table)).toList(), idle);
   }
 
   private static TableServerList.Server describe(TableName table, PlacedStanding.Server server) {

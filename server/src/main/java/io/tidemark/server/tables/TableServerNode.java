@@ -1,5 +1,8 @@
 package io.tidemark.server.tables;
 
+import io.tidemark.api.status.TableServerList;
+import io.tidemark.client.http.Call;
+
 import io.tidemark.api.status.TableList;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
@@ -117,10 +120,10 @@ public final class TableServerNode implements RunningNode {
   private void look() throws IOException {
     List<TableList.Table> placed =
         Json.mapper()
-            .readValue(cluster.get(TableList.PATH + "?stale").join(), TableList.class)
+            .readValue(cluster.get(Call.get(TableList.PATH).query("stale", true).query(TableServerList.CALLER, node().name()).target()).join(), TableList.class)
             .tables()
             .stream()
-            .filter(table -> table.onTableServers() && !dropped.contains(table.logId()))
+            .filter(table -> table.onTableServers() || table.movesToTableServers()).filter(table -> !dropped.contains(table.logId()))
             .toList();
     placed.forEach(table -> take(new TableName(table.name()), table.logId()));
     placedLogs = placed.stream().map(TableList.Table::logId).toList();

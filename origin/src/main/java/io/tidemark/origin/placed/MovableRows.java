@@ -1,0 +1,240 @@
+package io.tidemark.origin.placed;
+
+import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Catalog.Version;
+import io.tidemark.origin.control.Versions.Staged;
+import io.tidemark.origin.tables.TableRows;
+import java.util.Objects;
+import java.util.OptionalLong;
+import io.tidemark.origin.control.Placement;
+import io.tidemark.core.Groups;
+import io.tidemark.origin.tables.SweepStep;
+import java.util.Set;
+import io.tidemark.origin.writes.RemoteRows;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.core.io.Env;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.store.TableView;
+import io.tidemark.origin.tables.TableFigures;
+import java.util.Optional;
+import io.tidemark.stream.MirroredFeed;
+import io.tidemark.origin.tables.ReadState;
+import java.util.function.Supplier;
+import io.tidemark.core.StateDigest;
+import java.util.List;
+import io.tidemark.replica.ExactState;
+import io.tidemark.origin.tables.OriginTables;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.origin.control.ControlState;
+import io.tidemark.core.ChunkId;
+import java.util.Collection;
+
+/**
+ * A table's rows, wherever its control state has them: in this origin, until it hands them over to
+ * table servers. Safe on any thread.
+ */
+public final class MovableRows implements TableRows {
+  /** A write that came before the hand-over has asked no server for its rows, and needs these. */
+  private static final Duration LINGER = Duration.ofSeconds(5);
+
+  /** The origin's own rows, and the feed that is theirs alone. */
+  public record Own(OriginTables tables, MirroredFeed feed) {}
+
+  private final Env env;
+  private final ControlState state;
+  private final boolean createdPlaced;
+  private final Supplier<Own> opener;
+  private final PlacedRows placed;
+  private volatile @Nullable Own own;
+
+  // On the loop.
+  private boolean retiring;
+  private @Nullable Runnable onServers;
+
+  /** {@code env} is the control loop's. Unless it was created placed, this blocks. */
+  public MovableRows(Env env, ControlState state, boolean createdPlaced, Supplier<Own> opener, PlacedRows placed) {
+    this.env = env;
+    this.state = state;
+    this.createdPlaced = createdPlaced;
+    this.opener = opener;
+    this.placed = placed;
+    own = createdPlaced ? null : opener.get();
+  }
+
+  private Placement.Phase phase() {
+    return state.control().roster().placement().phase();
+  }
+
+  /** Whether table servers answer for the rows. */
+  public boolean isPlaced() {
+    return createdPlaced || phase() == Placement.Phase.HANDED_OVER;
+  }
+
+  /** Whether they do, or are copying them. */
+  public boolean hasServers() {
+    return createdPlaced || phase() != Placement.Phase.AS_CREATED;
+  }
+
+  /** Runs this once, on the loop, when it first {@link #hasServers}. */
+  public void whenItHasServers(Runnable start) {
+    env.loop().execute(() -> {
+      onServers = start;
+      startIfDue();
+    });
+  }
+
+  private void startIfDue() {
+    Runnable start = onServers;
+    if (start != null && hasServers()) {
+      onServers = null;
+      start.run();
+    }
+  }
+
+  public PlacedRows placed() {
+    return placed;
+  }
+
+  /** Empty once they have been handed over and freed. */
+  public Optional<OriginTables> own() {
+    return Optional.ofNullable(own).map(Own::tables);
+  }
+
+  private TableRows now() {
+    Own here = own;
+    return here == null || isPlaced() ? placed : here.tables();
+  }
+
+  private TableRows viewed() {
+    Own here = own;
+    return here == null ? placed : here.tables();
+  }
+
+  /** On the loop. */
+  @Override
+  public void reconcile(List<Version> arriving) {
+    startIfDue();
+    if (hasServers()) {
+      placed.reconcile(arriving);
+    }
+    if (!isPlaced()) {
+      // It has none if the origins have gone back to before the hand-over.
+      Own here = Objects.requireNonNullElseGet(own, opener);
+      own = here;
+      here.tables().reconcile(arriving);
+    } else if (own != null && !retiring) {
+      retiring = true;
+      env.loop().schedule(LINGER, this::retire);
+    }
+  }
+
+  private void retire() {
+    retiring = false;
+    Own here = own;
+    if (here != null && isPlaced()) {
+      own = null;
+      here.tables().retire().thenRun(here.feed()::close);
+    }
+  }
+
+  @Override
+  public @Nullable TableView liveView() {
+    return viewed().liveView();
+  }
+
+  @Override
+  public @Nullable TableView viewForWrites() {
+    return viewed().viewForWrites();
+  }
+
+  @Override
+  public Groups held() {
+    return now().held();
+  }
+
+  @Override
+  public void letGo(Set<ChunkId> manifests) {
+    now().letGo(manifests);
+  }
+
+  @Override
+  public boolean isLevel(long head) {
+    return now().isLevel(head);
+  }
+
+  @Override
+  public @Nullable String problem() {
+    return now().problem();
+  }
+
+  @Override
+  public boolean hasLoaded(long version) {
+    return now().hasLoaded(version);
+  }
+
+  @Override
+  public OptionalLong anomalies(long version) {
+    return now().anomalies(version);
+  }
+
+  @Override
+  public List<TableFigures> figures() {
+    return now().figures();
+  }
+
+  @Override
+  public List<StateDigest> allDigestsAt(long position) {
+    return now().allDigestsAt(position);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ShardDigests>> shardDigests(long version) {
+    return now().shardDigests(version);
+  }
+
+  @Override
+  public CompletableFuture<Optional<SweepStep>> nextSweep(int firstShard, long horizonSeconds) {
+    return now().nextSweep(firstShard, horizonSeconds);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ReadState>> read(List<byte[]> keys, long atLeast) {
+    return now().read(keys, atLeast);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ExactState>> scan(long version) {
+    return now().scan(version);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Staged>> staged(long number, Transfer delta) {
+    return now().staged(number, delta);
+  }
+
+  @Override
+  public boolean isDurableElsewhere(Collection<ChunkId> manifests) {
+    return now().isDurableElsewhere(manifests);
+  }
+
+  @Override
+  public boolean isLostElsewhere(ChunkId manifest) {
+    return now().isLostElsewhere(manifest);
+  }
+
+  @Override
+  public List<StateDigest> digestsAt(long position) {
+    return now().digestsAt(position);
+  }
+
+  @Override
+  public @Nullable RemoteRows remote() {
+    return now().remote();
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    return CompletableFuture.allOf(placed.close(), own().map(OriginTables::close).orElse(CompletableFuture.completedFuture(null)));
+  }
+}

@@ -38,6 +38,9 @@ RUNS |= {name: WATCHED.get(name, Watched) for name in SCENARIOS if name.startswi
 UPGRADES = [*(name for name in SCENARIOS if SCENARIOS[name].upgrade), IN_PLACE, *move.NAMES]
 
 
+UNPLACED = [*UPGRADES, *WITH_KAFKA, rerun.NAME]
+
+
 def absolute(text: str) -> Path:
     return Path(text).resolve()
 
@@ -66,6 +69,7 @@ def play(options: argparse.Namespace, name: str, seed: int, first: Path) -> tupl
     folder.mkdir(parents=True)
     namespaces = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
     inside = ["--inside", name, str(seed), str(folder), str(options.checkout), str(first)]
+    inside += ["--placed"] * options.placed
     subprocess.run([*namespaces, sys.executable, "-m", "audit", *inside], cwd=HOME)
     passed, counts = check(folder)
     if passed and not options.keep:
@@ -81,6 +85,7 @@ def main() -> int:
     parser.add_argument(
         "--seed", type=int, default=random.randrange(10**6), help="of the first run; the rest count on"
     )
+    parser.add_argument("--placed", action="store_true", help="on table servers, which fail too")
     parser.add_argument("--repeat", type=int, default=1, help="runs of each scenario")
     parser.add_argument("--parallel", type=int, default=1, help="runs at once, each with about 6 cores and 6 GB")
     parser.add_argument("--out", type=absolute, default=HOME / "out/audit", help="for each run's record and logs")
@@ -94,6 +99,7 @@ def main() -> int:
         if name in WITH_KAFKA:
             run = WITH_KAFKA[name](name, *map(Path, paths))
         else:
+            SCENARIOS[name] = SCENARIOS[name].placed() if options.placed else SCENARIOS[name]
             run = RUNS.get(name, Run)(name, int(seed), *map(Path, paths))
         run.guarded(run.play)
         with run.record.lock:
@@ -103,9 +109,12 @@ def main() -> int:
     for name in options.scenarios:
         if name not in NAMES or (name in UPGRADES and not options.old):
             parser.error(f"{name} is not a scenario, or needs --old")
+        if options.placed and name in UNPLACED:
+            parser.error(f"{name} cannot run with --placed")
     for checkout in [options.checkout, *options.old]:
         subprocess.run([checkout / "bin/tidemark", "--version"], check=True, stdout=subprocess.DEVNULL)  # Builds it.
     names = (options.scenarios or [name for name in NAMES if options.old or name not in UPGRADES]) * options.repeat
+    names = [name for name in names if not (options.placed and name in UNPLACED)]
     if set(WITH_KAFKA) & set(names):  # Builds the benchmarks, which bring a Kafka broker.
         subprocess.run([options.checkout / "bin/rig", "peers", "--help"], check=True, stdout=subprocess.DEVNULL)
     if IN_PLACE in names:  # Builds the rig, which writes its table.

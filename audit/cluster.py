@@ -21,6 +21,7 @@ from .wire import HTTP_PORT, REDIS_PORT, request
 ROLES = {"origin": 3, "relay": 2, "sidecar": 3, "embedded": 1, "writer": 1}
 APPLICATIONS = {"embedded": "-Xmx256m", "writer": "-Xmx256m", "crowd": "-Xmx2g"}
 DISK_SIZE = "2g"
+TABLE_SERVER = "table-server"
 
 
 def sh(script: str) -> str:
@@ -70,6 +71,7 @@ class Traits:
     relays: int = ROLES["relay"]
     sidecars: int = ROLES["sidecar"]
     spares: int = 0  # Machines for origins that are added later.
+    table_servers: int = 0  # With any, every table is placed.
     crowds: int = 0  # Processes with 40 subscribers each.
     names_relays: bool = False  # Nodes are given `--relay`.
     regions: tuple[str, ...] = ()  # Each role is spread over them. Applications and the recorder are in the first.
@@ -93,7 +95,7 @@ class Cluster:
         self.erased: list[str] = []
         sh("mount -t tmpfs tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
         counts = {"origin": traits.origins + traits.spares, "relay": traits.relays, "crowd": traits.crowds}
-        for role, count in (ROLES | counts | {"sidecar": traits.sidecars}).items():
+        for role, count in (ROLES | counts | {"sidecar": traits.sidecars, TABLE_SERVER: traits.table_servers}).items():
             for number in range(1, count + 1):
                 name = f"{role}-{number}"
                 host = add_namespace(name, len(self.nodes))
@@ -122,7 +124,7 @@ class Cluster:
 
     @property
     def servers(self) -> list[Node]:
-        return self.of("origin", "relay", "sidecar", "embedded")
+        return self.of("origin", "relay", "sidecar", "embedded", TABLE_SERVER)
 
     @property
     def urls(self) -> str:
@@ -154,6 +156,7 @@ class Cluster:
         by_role = {
             "origin": f"origin {others} --wave-interval 500ms",
             "relay": f"relay {sources}",
+            TABLE_SERVER: f"table-server --origin {urls}",
             "sidecar": f"subscriber {sources} --resp {node.host}:{REDIS_PORT}",
         }
         by_role["spare"] = by_role["origin"]
@@ -163,6 +166,11 @@ class Cluster:
             by_role["origin"] += " --preferred-leader" if node.region == self.traits.regions[0] else ""
         flags = f"{by_role[node.role]} {common} --dir {node.dir} --insecure".split()
         return [f"{node.checkout}/bin/tidemark", *flags, *extra]
+
+    def place(self, table: str, *flags: str) -> None:
+        if self.traits.table_servers:
+            line = [f"{self.tested}/bin/tidemark", "table", "place", table, f"--origin={self.urls}", *flags]
+            subprocess.run(line, check=True, capture_output=True, timeout=120)
 
     def start(self, node: Node, urls: str | None = None) -> None:
         """It is told of the present origins, or else of `urls`."""

@@ -10,7 +10,7 @@ from typing import Callable
 
 from . import backups, feed
 from .check_time import FRESH_S
-from .cluster import Cluster, Node, Traits
+from .cluster import TABLE_SERVER, Cluster, Node, Traits
 from .faults import CUTS, DISK, LOSE_A_DISK, NETWORK, OF_MANY, POWER, PROCESS, SICKNESS, Fault, Faults
 from .model import TOTAL
 from .pipeline import Pipeline
@@ -40,6 +40,11 @@ class Scenario:
     upgrade: signal.Signals | None = None
     one_by_one: bool = False
     traits: Traits = Traits()
+
+    def placed(self) -> "Scenario":
+        """The same on four table servers, which get as many faults as the origins."""
+        more = [TABLE_SERVER for victim in self.victims if victim in ("leader", "origin")]
+        return replace(self, victims=(*self.victims, *more), traits=replace(self.traits, table_servers=4))
 
 
 SCENARIOS = {
@@ -196,7 +201,7 @@ class Run:
     def level(self) -> None:
         """Waits until every server is ready, and every subscriber is counted and has the live version and the head."""
         t0 = now()
-        self.wait(lambda: self.unready("origin", "relay"))
+        self.wait(lambda: self.unready("origin", "relay", TABLE_SERVER))
         head = self.pipeline.ask("POST /v1/read", {"keys": [TOTAL]})
 
         def lagging() -> list[str]:
@@ -335,6 +340,7 @@ class Run:
         writers = [self.spawn(job, Writer(cluster, name, self.seed, self.stop_writers)) for name, job in jobs.items()]
         self.level()
         publisher = self.spawn(self.keep_publishing)
+        cluster.place("default")
         for node in cluster.servers:
             self.faults.copy_disk(node)
         if self.scenario.upgrade:

@@ -8,7 +8,7 @@ import uuid
 from pathlib import Path
 
 from ..check_time import ALONE_S
-from ..cluster import Node, sh
+from ..cluster import TABLE_SERVER, Node, sh
 from ..model import MARK
 from ..record import Event, now
 from ..regions import set_apart, start_delaying
@@ -19,6 +19,7 @@ from .readers import Reader, overreach
 from .writers import Client, Pipeline, Writer
 
 LASTING = [*BUILT, "spend"]
+KEEPERS = ("origin", "relay", "sidecar", TABLE_SERVER)
 WATCHED = ["default", "ids", "default", "ids", "temp", "default"]  # At each host in turn.
 
 
@@ -57,7 +58,8 @@ class Tables(Run):
         return self.callers + self.attached + self.embedded
 
     def create(self, client: Client) -> str:
-        builds = str(client.table in BUILT).lower()
+        placed = self.cluster.traits.table_servers and client.table not in BUILT  # The others are placed in use.
+        builds = str(client.table in BUILT).lower() + "&placed=true" * bool(placed)
         (answer,) = client.ask(f"POST /v1/tables/{client.table}?builds={builds}&id={uuid.uuid4()}")
         client.note("created")
         return str(answer["log_id"])
@@ -80,7 +82,7 @@ class Tables(Run):
     def drop_for_good(self) -> None:
         """The table must leave every disk and reader, also of the nodes that are down at the time."""
         fleet, client = self.cluster, Client(self.cluster, "temp", "drop", self.seed)
-        with self.faults.down(*(node for role in ("origin", "relay", "sidecar") for node in fleet.of(role)[1:2])):
+        with self.faults.down(*(node for role in KEEPERS for node in fleet.of(role)[1:2])):
             client.order("DELETE /v1/tables/temp", final=(200, 404))
         places = [f"{node.dir}/tables/temp*" for node in fleet.servers] + ["/run/shared/*/temp.table"]
         self.wait(lambda: sh(f"find {' '.join(places)} -type f -size +0 2>/dev/null || true"))
@@ -92,6 +94,7 @@ class Tables(Run):
     def level(self, tables: list[str] = LASTING) -> None:
         """Waits until every reader has the live version and the head of each table, and says that it is fresh."""
         t0 = now()
+        self.wait(lambda: [node.name for node in self.cluster.of(TABLE_SERVER) if call(node, "GET /readyz")[0] != 200])
         heads = {table: Client(self.cluster, table, "level", self.seed).head() for table in tables}
         pairs = [(each, table) for each in self.viewers for table in each.tables if table in tables]
         self.wait(lambda: [(r.node.name, r.via, t) for r, t in pairs if lags(r.latest.get(t), heads[t], "t0", t0)])
@@ -135,6 +138,8 @@ class Tables(Run):
         try:
             self.level()
             publishers = [self.spawn(self.keep_refreshing, self.pipelines[table]) for table in BUILT]
+            for table in BUILT:
+                fleet.place(table, "--credentials=/run/pki/admin")
             for node in fleet.servers if self.scenario.faults else []:
                 self.faults.copy_disk(node)
             self.rounds()

@@ -269,7 +269,7 @@ class PlacedTableTest extends TableStory {
       run("publish", rows(ROWS, "b", 0), "--stamp", stamp, "--table", "caps", "--wait");
       countEveryRow();
       assertThat(origin.run("table", "place", "caps").err()).contains("and 2 answer");
-      assertThat(origin.run("table", "place", "default").err()).contains("cannot be placed");
+      
       start("s3");
 
       run("table", "place", "caps");
@@ -281,6 +281,20 @@ class PlacedTableTest extends TableStory {
       run("rollback", "--table", "caps", "--wait");
       assertServes(host, 3, head, 0, "", "a", 3);
     }
+  }
+
+  @Test
+  void theDefaultTableStaysPlacedWhenTheOriginRestarts() throws Exception {
+    start("s1", "s2", "s3");
+    run("publish", build("1"), "--at", 0);
+    run("table", "place", "default");
+
+    origin.close();
+ origin = origin.replacedBy(dir);
+
+    write("default", List.of(Change.increment("k", "v", 1)));
+    assertThat(value(origin, "default")).isEqualTo("2");
+    assertThat(run("table", "list", "--json").json().at("/tables/0/placed").asBoolean()).isTrue();
   }
 
   @Test

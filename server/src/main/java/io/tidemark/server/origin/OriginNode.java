@@ -275,7 +275,7 @@ public final class OriginNode implements RunningNode {
 
   private void startChores(NamedTables named) {
     Chores chores = origin.chores();
-    var warmUp = new WarmUp(loops.consensus().checks(), origin.tables());
+    var warmUp = new WarmUp(loops.consensus().checks(), origin.rows());
     chores.every(
         SELDOM,
         "rehearse leading",
@@ -284,7 +284,7 @@ public final class OriginNode implements RunningNode {
             warmUp,
             origin.consensus(),
             () -> origin.member().whyNotReady() == null,
-            () -> origin.tables().liveTable().isPresent()));
+            () -> origin.tableServers().isEmpty() && origin.tables().liveTable().isPresent()));
     chores.every(
         SELDOM,
         "size the heap",

@@ -234,9 +234,6 @@ public record TableRoutes(Origin defaultTable, NamedTables named, TableServerCal
   /** Answers at once. The caller asks again until the table is placed. */
   private Response place(Request request) {
     TableName name = nameIn(request);
-    if (name.isDefault()) {
-      throw new ApiException(409, "default_table", "the table default cannot be placed, as the origins need no other node to serve it");
-    }
     awaitIfKnown(name);
     Origin table = named.get(name).orElseThrow(() -> ApiException.noSuchTable(name));
     if (table.tableServers().isEmpty()) {

@@ -33,12 +33,13 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, TableSer
   private List<Placed> placed() {
     WriteRoutes.requireCaughtUp(defaultTable.consensus());
     ControlAnswers.await(defaultTable.consensus().group().nextTick());
-    return defaultTable.consensus().group().directory().tables().stream()
-        .flatMap(table -> {
+    Stream<TableName> others = defaultTable.consensus().group().directory().tables().stream().map(TableDefinition::name);
+    return Stream.concat(Stream.of(TableName.DEFAULT), others)
+        .flatMap(name -> {
           Origin origin =
-              named.get(table.name())
-                  .orElseThrow(() -> ApiException.unavailable("this origin has yet to open the table %s; try another".formatted(table.name())));
-          return origin.tableServers().map(standing -> new Placed(table.name(), origin, standing)).stream();
+              named.get(name)
+                  .orElseThrow(() -> ApiException.unavailable("this origin has yet to open the table %s; try another".formatted(name)));
+          return origin.tableServers().map(standing -> new Placed(name, origin, standing)).stream();
         })
         .toList();
   }

@@ -51,6 +51,10 @@ final class HeldTable {
     this.logId = logId;
     Transport transport = host.transport();
     scope = transport.tables().open(name);
+    if (name.isDefault()) {
+      // Only so can its scope end before the node does, as it must if the log is replaced.
+      scope.failAlone(NodeHost::exit);
+    }
     bulkEnv = scope.env(transport.bulkEnv());
     var loops =
         new TableServer.Loops(

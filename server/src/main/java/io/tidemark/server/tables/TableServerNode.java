@@ -118,11 +118,14 @@ public final class TableServerNode implements RunningNode {
 
   /** Origins that have lost their disks do not list a table either, so only a drop deletes one. */
   private void look() throws IOException {
-    List<TableList.Table> placed =
-        Json.mapper()
-            .readValue(cluster.get(Call.get(TableList.PATH).query("stale", true).query(TableServerList.CALLER, node().name()).target()).join(), TableList.class)
-            .tables()
-            .stream()
+    Call call = Call.get(TableList.PATH).query("stale", true).query(TableServerList.CALLER, node().name());
+    List<TableList.Table> all = Json.mapper().readValue(cluster.get(call.target()).join(), TableList.class).tables();
+    for (TableList.Table table : all) {
+      Optional.ofNullable(tables.get(new TableName(table.name())))
+          .filter(held -> !held.logId.equals(table.logId()))
+          .ifPresent(this::stop);
+    }
+    List<TableList.Table> placed = all.stream()
             .filter(table -> table.onTableServers() || table.movesToTableServers()).filter(table -> !dropped.contains(table.logId()))
             .toList();
     placed.forEach(table -> take(new TableName(table.name()), table.logId()));
@@ -146,11 +149,9 @@ public final class TableServerNode implements RunningNode {
   }
 
   private synchronized void take(TableName name, UUID logId) {
-    HeldTable held = tables.get(name);
-    if (closed.getCount() == 0 || (held != null && held.logId.equals(logId))) {
+    if (closed.getCount() == 0 || tables.containsKey(name)) {
       return;
     }
-    Optional.ofNullable(held).ifPresent(this::stop);
     HeldTable taken = opener.apply(name, logId);
     taken.addMetrics(host.http().metrics().table(name));
     tables.put(name, taken);

@@ -250,8 +250,8 @@ def main() -> int:
     os.environ["PYTHONUNBUFFERED"] = "1"
     network.isolate()
     with tempfile.TemporaryDirectory() as scratch:
-        fleet = Fleet(options.work or Path(scratch), options.rows, "segments", reference=True)
-        fleet.work.mkdir(exist_ok=True)
+        (work := options.work or Path(scratch)).mkdir(exist_ok=True)
+        fleet = Fleet(work, options.rows, "segments", reference=True)
         try:
             return 0 if play(fleet, options) else 1
         finally:

@@ -170,3 +170,19 @@ tests:
           - {labels: '{alertname="TidemarkHostsShortOfMemory", table="users"}', value: 1}
           - {labels: '{alertname="TidemarkTableFillsHosts", table="caps"}', value: 1}
           - {labels: '{alertname="TidemarkTableNearLimit", table="caps"}', value: 1}
+  - name: groups are away only if no origin that is in touch hears their servers
+    interval: 30s
+    input_series:
+      - {series: 'tidemark_origin_in_touch{cluster="c", instance="a"}', values: 1x40}
+      - {series: 'tidemark_origin_in_touch{cluster="c", instance="b"}', values: 0x40}
+      - {series: 'tidemark_placed_groups{cluster="c", instance="a", state="unanswered", table="ids"}', values: 4x40}
+      - {series: 'tidemark_placed_groups{cluster="c", instance="a", state="unanswered", table="caps"}', values: 0x40}
+      - {series: 'tidemark_placed_groups{cluster="c", instance="b", state="unanswered", table="caps"}', values: 64x40}
+      - {series: 'tidemark_placed_servers{cluster="c", instance="a", state="silent", table="ids"}', values: 3x40}
+      - {series: 'tidemark_placed_servers{cluster="c", instance="a", state="healthy", table="caps"}', values: 3x40}
+    promql_expr_test:
+      - expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="TidemarkGroupsAway", table="ids"}', value: 1}
+          - {labels: '{alertname="TidemarkTableServerProblem", table="ids"}', value: 1}

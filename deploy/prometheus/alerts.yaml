@@ -29,6 +29,26 @@ groups:
         annotations:
           summary: Origin {{ $labels.instance }} reports a problem with its disk or its table.
           runbook: docs/runbook.md#tidemarkoriginproblem
+  - name: tidemark-table-servers
+    rules:
+      - alert: TidemarkGroupsAway
+        expr: >-
+          min by (cluster, table) (tidemark_placed_groups{state="unanswered"}
+          and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No table server answers for {{ $value }} groups, so their increments wait.
+          runbook: docs/runbook.md#tidemarkgroupsaway
+      - alert: TidemarkTableServerProblem
+        expr: >-
+          min by (cluster, table, state) (tidemark_placed_servers{state!="healthy"}
+          and on (cluster, instance) tidemark_origin_in_touch == 1) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} table servers are {{ $labels.state }}."
+          runbook: docs/runbook.md#tidemarktableserverproblem
   - name: tidemark-fleet
     rules:
       - alert: TidemarkFleetStale

@@ -1,5 +1,7 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.server.status.PlacementMetrics;
+
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Catalog;
@@ -373,6 +375,7 @@ final class ServedTable {
     status.register(metrics);
     writes.register(metrics);
     new FleetMetrics(observer).register(metrics);
+ new PlacementMetrics(origin::tableServers).register(metrics);
   }
 
   private static boolean followsDroppedTable(Consensus consensus) {

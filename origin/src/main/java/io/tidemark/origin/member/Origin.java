@@ -1,6 +1,6 @@
 package io.tidemark.origin.member;
 
-import io.tidemark.origin.placed.MovableRows;
+import io.tidemark.origin.tables.MovableRows;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
@@ -111,7 +111,8 @@ public final class Origin {
   private final Chores chores;
   private final Bulk bulk;
   private final OriginFeed feed;
-  private final MovableRows tables;
+  private final PlacedRows placedRows;
+ private final MovableRows tables;
   private final Consensus consensus;
   private final TableChores tableChores;
   private final Sweeper sweeper;
@@ -159,7 +160,8 @@ public final class Origin {
     opened.push(bulk);
     feed = new OriginFeed(loops.stream, disk.folder("log"), self, bulk, settings.stream);
     opened.push(() -> feed.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
-    tables = new MovableRows(loops.control, state, placed, () -> ownTables(disk), new PlacedRows(loops.control, self, state, bulk));
+    placedRows = new PlacedRows(loops.control, self, state, bulk);
+ tables = new MovableRows(loops.control, state, placed, () -> ownTables(disk), placedRows);
     opened.push(() -> tables.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     consensus =
         group != null
@@ -232,7 +234,7 @@ public final class Origin {
             loops.control);
     var room =
         new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::cutBytes);
-    var onServers = new PlacedSnapshots(tables.placed(), bulk, tableChunks()::cursorsFor, loops.control);
+    var onServers = new PlacedSnapshots(placedRows, bulk, tableChunks()::cursorsFor, loops.control);
     var here = new OwnSnapshots(versions, tableChunks(), room, loops.control);
     Snapshots snapshots = (version, started, commit) -> (tables.isPlaced() ? onServers : here).cut(version, started, commit);
     cutter =
@@ -327,8 +329,8 @@ public final class Origin {
   }
 
   private void startServers() {
-    tables.placed().start(consensus);
-    var placement = new PlacementKeeper(tables.placed(), state, loops.control.clock(), settings.control.relaySilence().multipliedBy(2));
+    placedRows.start(consensus);
+    var placement = new PlacementKeeper(placedRows, state, loops.control.clock(), settings.control.relaySilence().multipliedBy(2));
     chores.repeat(
         OFTEN,
         "place the table's parts",
@@ -497,7 +499,7 @@ public final class Origin {
 
   /** Empty unless the table is placed, or is being placed. */
   public Optional<PlacedStanding> tableServers() {
-    return tables.hasServers() ? Optional.of(tables.placed().standing()) : Optional.empty();
+    return tables.hasServers() ? Optional.of(placedRows.standing()) : Optional.empty();
   }
 
   public TableRows rows() {

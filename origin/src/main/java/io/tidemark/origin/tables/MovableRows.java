@@ -1,29 +1,24 @@
-package io.tidemark.origin.placed;
+package io.tidemark.origin.tables;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.origin.control.Versions.Staged;
-import io.tidemark.origin.tables.TableRows;
 import java.util.Objects;
 import java.util.OptionalLong;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.core.Groups;
-import io.tidemark.origin.tables.SweepStep;
 import java.util.Set;
 import io.tidemark.origin.writes.RemoteRows;
 import org.jspecify.annotations.Nullable;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.ShardDigests;
 import io.tidemark.store.TableView;
-import io.tidemark.origin.tables.TableFigures;
 import java.util.Optional;
 import io.tidemark.stream.MirroredFeed;
-import io.tidemark.origin.tables.ReadState;
 import java.util.function.Supplier;
 import io.tidemark.core.StateDigest;
 import java.util.List;
 import io.tidemark.replica.ExactState;
-import io.tidemark.origin.tables.OriginTables;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import io.tidemark.origin.control.ControlState;
@@ -45,7 +40,7 @@ public final class MovableRows implements TableRows {
   private final ControlState state;
   private final boolean createdPlaced;
   private final Supplier<Own> opener;
-  private final PlacedRows placed;
+  private final TableRows placed;
   private volatile @Nullable Own own;
 
   // On the loop.
@@ -53,7 +48,7 @@ public final class MovableRows implements TableRows {
   private @Nullable Runnable onServers;
 
   /** {@code env} is the control loop's. Unless it was created placed, this blocks. */
-  public MovableRows(Env env, ControlState state, boolean createdPlaced, Supplier<Own> opener, PlacedRows placed) {
+  public MovableRows(Env env, ControlState state, boolean createdPlaced, Supplier<Own> opener, TableRows placed) {
     this.env = env;
     this.state = state;
     this.createdPlaced = createdPlaced;
@@ -92,7 +87,7 @@ public final class MovableRows implements TableRows {
     }
   }
 
-  public PlacedRows placed() {
+  public TableRows placed() {
     return placed;
   }
 

@@ -191,7 +191,9 @@ def measure(name: str, step: Callable[[], None], steps: Steps) -> None:
     while any(waits(work, writer)[-1][0] < end for writer in range(WRITERS)):
         time.sleep(0.2)
     ms = sorted(1000 * wait for writer in range(WRITERS) for due, wait in waits(work, writer) if start <= due <= end)
-    print(f"{name} {end - start:.0f} s: p50 {ms[len(ms) // 2]:.0f}, p99 {ms[len(ms) * 99 // 100]:.0f}, worst {ms[-1]:.0f} ms")
+    print(
+        f"{name} {end - start:.0f} s: p50 {ms[len(ms) // 2]:.0f}, p99 {ms[len(ms) * 99 // 100]:.0f}, worst {ms[-1]:.0f} ms"
+    )
 
 
 def megabytes(fleet: Fleet, name: str) -> str:

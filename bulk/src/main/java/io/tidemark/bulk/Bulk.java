@@ -1,13 +1,12 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Slice;
-
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import java.io.IOException;
@@ -148,8 +147,8 @@ public final class Bulk implements Chunks, AutoCloseable {
   }
 
   /**
-   * Deletes the chunks of those of these that are a table's, once nothing uses them, and keeps their
-   * manifests. In place of those named before.
+   * Deletes the chunks of those of these that are a table's, once nothing uses them, and keeps
+   * their manifests. In place of those named before.
    */
   public void shed(Set<ChunkId> manifests) {
     site.store.shed(manifests);

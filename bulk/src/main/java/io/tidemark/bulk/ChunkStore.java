@@ -193,7 +193,10 @@ final class ChunkStore {
       return () -> {};
     }
     byte[] manifest = new ChunkFile(disk, name).manifest();
-    Runnable rest = manifest != null && Manifest.fromBytes(manifest).table() != null ? unlinkChunks(name) : () -> {};
+    Runnable rest =
+        manifest != null && Manifest.fromBytes(manifest).table() != null
+            ? unlinkChunks(name)
+            : () -> {};
     bare.add(name);
     return rest;
   }

@@ -1,7 +1,5 @@
 package io.tidemark.bulk;
 
-import java.util.stream.Stream;
-
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Groups;
@@ -14,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -161,7 +160,10 @@ final class Holdings {
 
   /** An origin has no room for a placed table's rows, so what it reads goes through its memory. */
   private boolean passesThrough() {
-    return site.self.role() == Role.ORIGIN && site.isPlaced() && manifest != null && manifest.table() != null;
+    return site.self.role() == Role.ORIGIN
+        && site.isPlaced()
+        && manifest != null
+        && manifest.table() != null;
   }
 
   private boolean stores() {
@@ -239,7 +241,10 @@ final class Holdings {
     }
     landing.set(index);
     landingBytes += bytes.length;
-    shelf.put(chunk(index), bytes, stores(),
+    shelf.put(
+        chunk(index),
+        bytes,
+        stores(),
         outcome -> {
           landing.clear(index);
           landingBytes -= bytes.length;
@@ -314,7 +319,7 @@ final class Holdings {
         BitSet absent = ChunkSets.copy(stored);
         absent.flip(0, size());
         site.incomplete.put(id, new Lack(absent));
-        } else {
+      } else {
         site.incomplete.remove(id);
       }
       if (manifest != null && ChunkSets.minus(kept(), stored).isEmpty()) {
@@ -325,8 +330,7 @@ final class Holdings {
       List.copyOf(downloads).forEach(download -> download.advance(manifest));
     }
     trimUnstored();
-    if (!stores() || site.intake.isShortOfMemory()
-        || (landing.isEmpty() && !wantsMore())) {
+    if (!stores() || site.intake.isShortOfMemory() || (landing.isEmpty() && !wantsMore())) {
       site.wake();
     }
   }

@@ -22,8 +22,8 @@ import java.util.function.Predicate;
  * a region without origins, two relays fetch one copy from afar in the same way, and stand in for
  * the origins there.
  *
- * <p>For a placed table, its servers take the origins' place. Each has only some groups. There are no
- * gateways, which would have to keep the whole table, and each slice has its own few relays.
+ * <p>For a placed table, its servers take the origins' place. Each has only some groups. There are
+ * no gateways, which would have to keep the whole table, and each slice has its own few relays.
  */
 final class ManifestSources {
   private static final int GATEWAYS = 2;
@@ -89,7 +89,14 @@ final class ManifestSources {
 
   /** Whether a placed table's hosts of this slice, in the relay's zone, go to it first. */
   static boolean keeps(Node relay, Slice slice, List<Node> tree) {
-    var zone = new ArrayList<>(those(tree, node -> node.role() == Role.RELAY && relay.sameZone(node) && !node.name().equals(relay.name())));
+    var zone =
+        new ArrayList<>(
+            those(
+                tree,
+                node ->
+                    node.role() == Role.RELAY
+                        && relay.sameZone(node)
+                        && !node.name().equals(relay.name())));
     zone.add(relay);
     return keepers(slice, zone).contains(relay);
   }
@@ -129,9 +136,12 @@ final class ManifestSources {
   private void addForRelay(ChunkId manifest) {
     var region = new ArrayList<>(relays);
     region.add(self);
-    List<Node> aboveInRegion = !held.isEmpty() ? List.of() : Rendezvous.rank(manifest.toString(), region).stream()
-            .takeWhile(node -> !node.name().equals(self.name()))
-            .toList();
+    List<Node> aboveInRegion =
+        !held.isEmpty()
+            ? List.of()
+            : Rendezvous.rank(manifest.toString(), region).stream()
+                .takeWhile(node -> !node.name().equals(self.name()))
+                .toList();
     List<Node> above = those(aboveInRegion, self::sameZone);
     boolean gateway = above.size() < GATEWAYS;
     if (!gateway) {

@@ -50,7 +50,7 @@ final class OpenDownload implements Download {
   @Override
   public CompletableFuture<Optional<Piece>> next() {
     read = true;
- return enqueue(takers);
+    return enqueue(takers);
   }
 
   @Override

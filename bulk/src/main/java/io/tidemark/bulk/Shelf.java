@@ -84,7 +84,7 @@ final class Shelf {
   }
 
   /** Checks a chunk's hash, and stores it if told to. */
- void put(Manifest.Chunk chunk, byte[] bytes, boolean write, Consumer<Outcome> then) {
+  void put(Manifest.Chunk chunk, byte[] bytes, boolean write, Consumer<Outcome> then) {
     var sound = new AtomicBoolean();
     run(
         files -> {

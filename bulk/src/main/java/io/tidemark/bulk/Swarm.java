@@ -53,7 +53,9 @@ final class Swarm implements Holdings.Listener {
     this.children = new SwarmChildren(site, holdings);
   }
 
-  /** Fetches every chunk that is kept with this urgency, though no download wants it; null to stop. */
+  /**
+   * Fetches every chunk that is kept with this urgency, though no download wants it; null to stop.
+   */
   void prefetch(Chunks.@Nullable Fetch urgency) {
     prefetch = urgency;
     updateDemand();
@@ -345,8 +347,9 @@ final class Swarm implements Holdings.Listener {
   private void updateDemand() {
     if (children.isEmpty()) {
       childUrgency = Chunks.Fetch.BACKGROUND;
- holdings.forgetChildren(); }
- boolean forChildren = site.self.role() == Role.RELAY && !children.isEmpty();
+      holdings.forgetChildren();
+    }
+    boolean forChildren = site.self.role() == Role.RELAY && !children.isEmpty();
     Chunks.Fetch forAll = prefetch == null ? childUrgency : childUrgency.atLeast(prefetch);
     holdings.wantAll(forChildren ? forAll : prefetch);
   }

@@ -1,12 +1,11 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Role;
-import io.tidemark.core.Slice;
-import io.tidemark.core.Groups;
-
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
+import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.core.io.Env;
 import java.io.IOException;
 import java.time.Duration;
@@ -63,7 +62,7 @@ final class SwarmHost {
     this.self = self;
     this.settings = settings;
     this.step = step;
- this.kept = self.slice().groups();
+    this.kept = self.slice().groups();
     this.disk = new DiskHealth(this, onDisk);
     this.intake = new DownloadLimits(env.clock(), settings, backoff);
     this.uploader = new Uploader(this);

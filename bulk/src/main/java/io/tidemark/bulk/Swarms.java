@@ -1,13 +1,12 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Slice;
-import io.tidemark.core.Groups;
-
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Groups;
 import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;

@@ -269,14 +269,15 @@ class PlacedTableTest extends TableStory {
       run("publish", rows(ROWS, "b", 0), "--stamp", stamp, "--table", "caps", "--wait");
       countEveryRow();
       assertThat(origin.run("table", "place", "caps").err()).contains("and 2 answer");
-      
+
       start("s3");
 
       run("table", "place", "caps");
 
       assertThat(run("table-servers", "list").out()).contains("s3").doesNotContain("idle");
       assertServes(host, 2, countEveryRow(), 0, "", "b", 2);
-      assertThat(run("backup", "--table", "caps", "--to", dir.resolve("backup")).out()).contains(ROWS + " rows");
+      assertThat(run("backup", "--table", "caps", "--to", dir.resolve("backup")).out())
+          .contains(ROWS + " rows");
       long head = countEveryRow();
       run("rollback", "--table", "caps", "--wait");
       assertServes(host, 3, head, 0, "", "a", 3);
@@ -290,7 +291,7 @@ class PlacedTableTest extends TableStory {
     run("table", "place", "default");
 
     origin.close();
- origin = origin.replacedBy(dir);
+    origin = origin.replacedBy(dir);
 
     write("default", List.of(Change.increment("k", "v", 1)));
     assertThat(value(origin, "default")).isEqualTo("2");

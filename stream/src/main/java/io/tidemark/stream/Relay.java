@@ -1,12 +1,11 @@
 package io.tidemark.stream;
 
-import io.tidemark.core.Role;
-
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Problem;
+import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;

@@ -23,7 +23,7 @@ public record TableList(List<Table> tables) {
    *
    * @param placed whether table servers hold its rows
    * @param placing whether they are copying them, while the origins still hold them
- * @param maxRate its cap in changes a second; 0 if it has none
+   * @param maxRate its cap in changes a second; 0 if it has none
    * @param maxWriterRate the same for each of its writers
    * @param position its head, as far as the origin that answers has applied it
    */
@@ -34,12 +34,13 @@ public record TableList(List<Table> tables) {
       long maxRate,
       long maxWriterRate,
       long position,
-      @Nullable Boolean placed, @Nullable Boolean placing,
+      @Nullable Boolean placed,
+      @Nullable Boolean placing,
       List<Restriction> restrictions) {
     /** An earlier release does not say. */
     public Table {
       placed = Objects.requireNonNullElse(placed, false);
- placing = Objects.requireNonNullElse(placing, false);
+      placing = Objects.requireNonNullElse(placing, false);
       restrictions = List.copyOf(Objects.requireNonNullElse(restrictions, List.of()));
     }
 

@@ -3,7 +3,8 @@ package io.tidemark.api.status;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The answer to {@code GET /v1/table-servers}: one line for each server of each placed table.
+/**
+ * The answer to {@code GET /v1/table-servers}: one line for each server of each placed table.
  *
  * @param idle while no table is placed, the names of those that are running
  */

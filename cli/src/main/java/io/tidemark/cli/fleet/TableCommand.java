@@ -35,7 +35,8 @@ import tools.jackson.databind.JsonNode;
       TableCommand.Listing.class,
       TableCommand.Limit.class,
       FreezeCommand.class,
-      FreezeCommand.Unfreeze.class, PlaceCommand.class,
+      FreezeCommand.Unfreeze.class,
+      PlaceCommand.class,
       TableCommand.Drop.class
     },
     footer = {
@@ -176,7 +177,9 @@ public final class TableCommand extends Action {
             rate(table.maxWriterRate()),
             maxSize(table),
             table.logId(),
-            table.onTableServers() ? "yes" : table.movesToTableServers() ? "moving" : "no"); } return result(new TableList(tables), columns.toString());
+            table.onTableServers() ? "yes" : table.movesToTableServers() ? "moving" : "no");
+      }
+      return result(new TableList(tables), columns.toString());
     }
   }
 

@@ -65,7 +65,8 @@ public final class TableServersCommand extends Action {
   }
 
   private TableServerList remove(Origins origins, String server, TableServerList before) {
-    if (!before.idle().contains(server) && before.servers().stream().noneMatch(each -> each.name().equals(server))) {
+    if (!before.idle().contains(server)
+        && before.servers().stream().noneMatch(each -> each.name().equals(server))) {
       throw new Failure(
           "there is no table server %s: `tidemark table-servers list` names them"
               .formatted(server));
@@ -108,6 +109,6 @@ public final class TableServersCommand extends Action {
               + (server.joining().isEmpty() ? "" : "; copying " + Groups.of(server.joining())));
     }
     list.idle().forEach(server -> columns.add(server, "none", "", "idle", "none"));
- return columns.toString();
+    return columns.toString();
   }
 }

@@ -31,7 +31,7 @@ public sealed interface Command {
    * io.tidemark.core.Features#RELEASE_5}.
    *
    * @param stored the manifests that each server has whose move this ends, or that takes over from
- *     the origins
+   *     the origins
    */
   record Place(Placement placement, List<ChunkId> stored) implements Command {}
 

@@ -72,7 +72,8 @@ public record Control(
           this;
       case Command.Ticketed c -> apply(c.command(), context);
       case Command.Enrol c -> with(roster.apply(c));
-      case Command.Place c -> with(roster.with(roster.placement().apply(c, finishedManifests(), isBuilding())));
+      case Command.Place c ->
+          with(roster.with(roster.placement().apply(c, finishedManifests(), isBuilding())));
       case Command.SetPermits c -> with(roster.apply(c));
       case Command.TakeHold c -> with(holds.take(c, history(), logAfter, context));
       case Command.Release c -> with(holds.without(hold -> hold.name().equals(c.name())));
@@ -178,7 +179,8 @@ public record Control(
 
   /** Whether a build, a rollback, an export or a fresh snapshot is under way. */
   public boolean isBuilding() {
-    return holds.all().stream().anyMatch(hold -> hold.kind() == Hold.Kind.PUBLISH || hold.kind() == Hold.Kind.REPLICATION);
+    return holds.all().stream()
+        .anyMatch(hold -> hold.kind() == Hold.Kind.PUBLISH || hold.kind() == Hold.Kind.REPLICATION);
   }
 
   /** All that a table server needs, which is all but the fleet. */

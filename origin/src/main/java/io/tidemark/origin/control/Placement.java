@@ -27,13 +27,14 @@ import org.jspecify.annotations.Nullable;
  * @param parts in the order of their groups. There are none until enough servers have been heard
  * @param nodes by name, each server that a part names
  * @param removed the servers that an operator has taken out, which are given no part until they
-  *     have been stopped
+ *     have been stopped
  */
 public record Placement(
     long revision, List<Part> parts, Map<String, Node> nodes, Set<String> removed, Phase phase) {
   public static final int PARTS = 16;
   public static final int COPIES = 3;
-  public static final Placement NONE = new Placement(0, List.of(), Map.of(), Set.of(), Phase.AS_CREATED);
+  public static final Placement NONE =
+      new Placement(0, List.of(), Map.of(), Set.of(), Phase.AS_CREATED);
 
   /** How far a table that the origins held has moved to table servers. Each leads to the next. */
   public enum Phase {
@@ -124,7 +125,9 @@ public record Placement(
   }
 
   /** For the catalog: each server, once for each part that it has. */
-  Stream<Node> listed() { return parts.stream().filter(_ -> phase != Phase.COPYING)
+  Stream<Node> listed() {
+    return parts.stream()
+        .filter(_ -> phase != Phase.COPYING)
         .flatMap(part ->
             part.servers().stream()
                 .map(name ->
@@ -148,7 +151,9 @@ public record Placement(
     Placement next = command.placement();
     if (next.revision() != revision + 1) {
       throw moved("the placement has changed");
-    } else if (next.phase != phase && next.phase == Phase.HANDED_OVER && (building || !command.stored().containsAll(retained))) {
+    } else if (next.phase != phase
+        && next.phase == Phase.HANDED_OVER
+        && (building || !command.stored().containsAll(retained))) {
       throw moved("the servers may lack a table");
     }
     for (Part part : parts) {
@@ -169,13 +174,18 @@ public record Placement(
     out.uint(1, revision)
         .messages(2, parts, Part::write)
         .messages(3, nodes.values(), Node::write)
-        .strings(4, removed).constant(5, phase);
+        .strings(4, removed)
+        .constant(5, phase);
   }
 
   static Placement read(FieldReader in) {
     var nodes = new TreeMap<String, Node>();
     in.messages(3, Node::read).forEach(node -> nodes.put(node.name(), node));
     return new Placement(
-        in.uint(1), in.messages(2, Part::read), nodes, new TreeSet<>(in.strings(4)), in.constant(5, Phase.values()));
+        in.uint(1),
+        in.messages(2, Part::read),
+        nodes,
+        new TreeSet<>(in.strings(4)),
+        in.constant(5, Phase.values()));
   }
 }

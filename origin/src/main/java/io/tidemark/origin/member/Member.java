@@ -120,8 +120,8 @@ public final class Member implements Peers.Local {
       return;
     }
     Control control = state.control();
- keeper.hold(tables.held());
- keeper.keep(control);
+    keeper.hold(tables.held());
+    keeper.keep(control);
     copies.tendList();
     tables.reconcile(keeper.arriving(control.holds()));
     // Once only, or each publish would take the slowest origin out of service.

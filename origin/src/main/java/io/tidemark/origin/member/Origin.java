@@ -1,7 +1,5 @@
 package io.tidemark.origin.member;
 
-import io.tidemark.origin.tables.MovableRows;
-
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.bulk.Lack;
@@ -40,6 +38,7 @@ import io.tidemark.origin.tables.ChunkScrubber;
 import io.tidemark.origin.tables.ChunksWithCursors;
 import io.tidemark.origin.tables.CutRoom;
 import io.tidemark.origin.tables.LastLive;
+import io.tidemark.origin.tables.MovableRows;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.tables.OriginVersions;
 import io.tidemark.origin.tables.OwnSnapshots;
@@ -112,7 +111,7 @@ public final class Origin {
   private final Bulk bulk;
   private final OriginFeed feed;
   private final PlacedRows placedRows;
- private final MovableRows tables;
+  private final MovableRows tables;
   private final Consensus consensus;
   private final TableChores tableChores;
   private final Sweeper sweeper;
@@ -161,7 +160,7 @@ public final class Origin {
     feed = new OriginFeed(loops.stream, disk.folder("log"), self, bulk, settings.stream);
     opened.push(() -> feed.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     placedRows = new PlacedRows(loops.control, self, state, bulk);
- tables = new MovableRows(loops.control, state, placed, () -> ownTables(disk), placedRows);
+    tables = new MovableRows(loops.control, state, placed, () -> ownTables(disk), placedRows);
     opened.push(() -> tables.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     consensus =
         group != null
@@ -236,7 +235,9 @@ public final class Origin {
         new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::cutBytes);
     var onServers = new PlacedSnapshots(placedRows, bulk, tableChunks()::cursorsFor, loops.control);
     var here = new OwnSnapshots(versions, tableChunks(), room, loops.control);
-    Snapshots snapshots = (version, started, commit) -> (tables.isPlaced() ? onServers : here).cut(version, started, commit);
+    Snapshots snapshots =
+        (version, started, commit) ->
+            (tables.isPlaced() ? onServers : here).cut(version, started, commit);
     cutter =
         new SnapshotCutter(versions, feed, snapshots, room.disk(), loops.control, settings.control);
   }
@@ -244,7 +245,8 @@ public final class Origin {
   private MovableRows.Own ownTables(Disk disk) {
     var mirror = new MirroredFeed(feed, loops.stream, loops.tables);
     var lastLive = new LastLive(disk.folder("chunks"), loops.tables.workers());
-    return new MovableRows.Own(new OriginTables(loops.tables, mirror, bulk, lastLive, state::control), mirror);
+    return new MovableRows.Own(
+        new OriginTables(loops.tables, mirror, bulk, lastLive, state::control), mirror);
   }
 
   private @Nullable String failingChore() {
@@ -330,11 +332,17 @@ public final class Origin {
 
   private void startServers() {
     placedRows.start(consensus);
-    var placement = new PlacementKeeper(placedRows, state, loops.control.clock(), settings.control.relaySilence().multipliedBy(2));
+    var placement =
+        new PlacementKeeper(
+            placedRows,
+            state,
+            loops.control.clock(),
+            settings.control.relaySilence().multipliedBy(2));
     chores.repeat(
         OFTEN,
         "place the table's parts",
-        asLeader(() -> placement.decide().<CompletableFuture<?>>map(proposer::propose).orElse(NOTHING)));
+        asLeader(
+            () -> placement.decide().<CompletableFuture<?>>map(proposer::propose).orElse(NOTHING)));
   }
 
   /** See {@link MemberChanges#otherTables} and {@link OriginStanding#unopened}. */

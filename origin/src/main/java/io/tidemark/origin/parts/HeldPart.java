@@ -116,7 +116,8 @@ final class HeldPart {
   /** Says nothing of its rows unless they are {@code vouched} for. */
   PartStanding standing(boolean vouched, long head, List<Long> marks) {
     if (!vouched) {
-      return new PartStanding(index, false, 0, stored(), keeper.stalled(), List.of(), Map.of(), List.of(), null);
+      return new PartStanding(
+          index, false, 0, stored(), keeper.stalled(), List.of(), Map.of(), List.of(), null);
     }
     var anomalies = new TreeMap<Long, Long>();
     for (Published version : control.get().history().inService()) {
@@ -129,7 +130,10 @@ final class HeldPart {
     return new PartStanding(
         index,
         tables.isLevel(head),
-        position, stored(), keeper.stalled(), tables.figures(),
+        position,
+        stored(),
+        keeper.stalled(),
+        tables.figures(),
         anomalies,
         marks.stream()
             .flatMap(mark -> tables.digestsAt(mark, GroupDigests.ZERO.ends()).stream())

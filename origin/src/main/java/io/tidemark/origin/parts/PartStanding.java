@@ -28,7 +28,9 @@ public record PartStanding(
     int part,
     boolean level,
     long position,
-    Set<ChunkId> stored, Set<ChunkId> stalled, List<TableFigures> figures,
+    Set<ChunkId> stored,
+    Set<ChunkId> stalled,
+    List<TableFigures> figures,
     Map<Long, Long> anomalies,
     List<Vote> votes,
     @Nullable ChunkId staged) {
@@ -50,7 +52,8 @@ public record PartStanding(
     out.uint(1, part).bool(2, level).uint(3, position).values(4, stored, ChunkId::encode);
     out.messages(5, figures, TableFigures::write)
         .messages(6, votes, Vote::write)
-        .value(8, staged, ChunkId::encode).values(9, stalled, ChunkId::encode);
+        .value(8, staged, ChunkId::encode)
+        .values(9, stalled, ChunkId::encode);
     out.messages(
         7, anomalies.entrySet(), (each, to) -> to.uint(1, each.getKey()).uint(2, each.getValue()));
   }
@@ -62,7 +65,8 @@ public record PartStanding(
         in.upTo(1, Placement.PARTS - 1),
         in.bool(2),
         in.uint(3),
-        Set.copyOf(in.values(4, ChunkId::decode)), Set.copyOf(in.values(9, ChunkId::decode)),
+        Set.copyOf(in.values(4, ChunkId::decode)),
+        Set.copyOf(in.values(9, ChunkId::decode)),
         in.messages(5, TableFigures::read),
         anomalies,
         in.messages(6, Vote::read),

@@ -21,7 +21,12 @@ import java.util.function.Predicate;
  * @param lost whether part of a committed snapshot is on no server that answers
  */
 public record PlacedStanding(
-    boolean placed, boolean copying, List<Server> servers, Groups unanswered, Groups unagreed, boolean lost) {
+    boolean placed,
+    boolean copying,
+    List<Server> servers,
+    Groups unanswered,
+    Groups unagreed,
+    boolean lost) {
   /**
    * One that holds a part, or answers.
    *
@@ -49,7 +54,9 @@ public record PlacedStanding(
                       "it has been silent for %d s".formatted(links.silence(name).toSeconds()))));
     });
     return new PlacedStanding(
-        !placement.parts().isEmpty(), placement.phase() == Placement.Phase.COPYING, servers,
+        !placement.parts().isEmpty(),
+        placement.phase() == Placement.Phase.COPYING,
+        servers,
         groupsOf(placement, part -> links.standings(part).noneMatch(PartStanding::level)),
         groupsOf(placement, part -> !links.isMajority(part, PartStanding::level)),
         control.committedManifests().stream().anyMatch(stored::isLost));

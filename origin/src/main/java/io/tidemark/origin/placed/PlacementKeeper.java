@@ -63,7 +63,8 @@ public final class PlacementKeeper {
     return placer
         .next()
         .<Command>map(next -> new Command.Place(next, List.copyOf(retained)))
-        .or(() -> now.phase() == Placement.Phase.COPYING ? handOver(control) : releaseLost(control));
+        .or(() ->
+            now.phase() == Placement.Phase.COPYING ? handOver(control) : releaseLost(control));
   }
 
   /** Once every server could answer for all that the origins do. */
@@ -72,7 +73,9 @@ public final class PlacementKeeper {
     Set<ChunkId> retained = control.finishedManifests();
     boolean able =
         !now.parts().isEmpty()
-            && now.parts().stream().allMatch(part -> part.servers().stream().allMatch(name -> hasAll(name, part.index(), retained)));
+            && now.parts().stream()
+                .allMatch(part ->
+                    part.servers().stream().allMatch(name -> hasAll(name, part.index(), retained)));
     return able && !control.isBuilding()
         ? Optional.of(new Command.Place(now.in(Placement.Phase.HANDED_OVER), List.copyOf(retained)))
         : Optional.empty();

@@ -1,32 +1,24 @@
 package io.tidemark.origin.placed;
 
-import io.tidemark.origin.parts.PartStanding;
-import java.util.HashSet;
-import java.util.Set;
-
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.ChunkId;
-import io.tidemark.core.io.Clock;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Placement;
-import java.time.Duration;
+import io.tidemark.origin.parts.PartStanding;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 
 /** Where the chunks of a placed table are, going by the servers' reports. Safe on any thread. */
 final class StoredParts {
-  
 
   private final Servers servers;
   private final Bulk bulk;
-  
 
   StoredParts(Servers servers, Bulk bulk) {
     this.servers = servers;
     this.bulk = bulk;
-    
   }
 
   /** The list of erased keys has no rows, and the origins' own copies are the ones that count. */
@@ -40,14 +32,18 @@ final class StoredParts {
                     servers.isMajority(part, standing -> standing.stored().containsAll(tables))));
   }
 
-  /** Lets go of the chunks that this origin wrote, or held before, once every server has its own. */
+  /**
+   * Lets go of the chunks that this origin wrote, or held before, once every server has its own.
+   */
   void shedSpare(Control control) {
     var spare = new HashSet<>(control.finishedManifests());
     Placement placement = control.roster().placement();
-    List<Placement.Part> parts = placement.phase() == Placement.Phase.COPYING ? List.of() : placement.parts();
+    List<Placement.Part> parts =
+        placement.phase() == Placement.Phase.COPYING ? List.of() : placement.parts();
     for (Placement.Part part : parts) {
       for (String name : part.servers()) {
-        spare.retainAll(servers.standing(name, part.index()).map(PartStanding::stored).orElse(Set.of()));
+        spare.retainAll(
+            servers.standing(name, part.index()).map(PartStanding::stored).orElse(Set.of()));
       }
     }
     bulk.shed(parts.isEmpty() ? Set.of() : spare);
@@ -59,6 +55,8 @@ final class StoredParts {
         && servers.placement().parts().stream()
             .anyMatch(part ->
                 servers.isMajority(part, _ -> true)
-                    && servers.standings(part).allMatch(standing -> standing.stalled().contains(manifest)));
+                    && servers
+                        .standings(part)
+                        .allMatch(standing -> standing.stalled().contains(manifest)));
   }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.origin.tables;
 
-import java.util.HashSet;
-
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
@@ -18,6 +16,7 @@ import io.tidemark.origin.control.Shipment;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -120,9 +119,11 @@ public final class ChunkKeeper {
         headway.merge(
             id,
             new Headway(download.progress(), now),
-            (before, next) -> next.progress > before.progress || next.progress == 1 ? next : before));
+            (before, next) ->
+                next.progress > before.progress || next.progress == 1 ? next : before));
     var stalled = new HashSet<>(headway.keySet());
-    stalled.removeIf(id -> now - Objects.requireNonNull(headway.get(id)).sinceNanos < STALLED_NANOS);
+    stalled.removeIf(
+        id -> now - Objects.requireNonNull(headway.get(id)).sinceNanos < STALLED_NANOS);
     return stalled;
   }
 

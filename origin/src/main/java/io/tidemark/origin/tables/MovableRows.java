@@ -2,28 +2,30 @@ package io.tidemark.origin.tables;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
-import io.tidemark.origin.control.Versions.Staged;
-import java.util.Objects;
-import java.util.OptionalLong;
-import io.tidemark.origin.control.Placement;
-import io.tidemark.core.Groups;
-import java.util.Set;
-import io.tidemark.origin.writes.RemoteRows;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.core.io.Env;
-import io.tidemark.core.ShardDigests;
-import io.tidemark.store.TableView;
-import java.util.Optional;
-import io.tidemark.stream.MirroredFeed;
-import java.util.function.Supplier;
-import io.tidemark.core.StateDigest;
-import java.util.List;
-import io.tidemark.replica.ExactState;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.origin.control.ControlState;
 import io.tidemark.core.ChunkId;
+import io.tidemark.core.Groups;
+import io.tidemark.core.ShardDigests;
+import io.tidemark.core.StateDigest;
+import io.tidemark.core.io.Env;
+import io.tidemark.origin.control.Builder;
+import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.Pinned;
+import io.tidemark.origin.control.Placement;
+import io.tidemark.origin.control.Versions.Staged;
+import io.tidemark.origin.writes.RemoteRows;
+import io.tidemark.replica.ExactState;
+import io.tidemark.store.TableView;
+import io.tidemark.stream.MirroredFeed;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's rows, wherever its control state has them: in this origin, until it hands them over to
@@ -48,7 +50,8 @@ public final class MovableRows implements TableRows {
   private @Nullable Runnable onServers;
 
   /** {@code env} is the control loop's. Unless it was created placed, this blocks. */
-  public MovableRows(Env env, ControlState state, boolean createdPlaced, Supplier<Own> opener, TableRows placed) {
+  public MovableRows(
+      Env env, ControlState state, boolean createdPlaced, Supplier<Own> opener, TableRows placed) {
     this.env = env;
     this.state = state;
     this.createdPlaced = createdPlaced;
@@ -73,10 +76,11 @@ public final class MovableRows implements TableRows {
 
   /** Runs this once, on the loop, when it first {@link #hasServers}. */
   public void whenItHasServers(Runnable start) {
-    env.loop().execute(() -> {
-      onServers = start;
-      startIfDue();
-    });
+    env.loop()
+        .execute(() -> {
+          onServers = start;
+          startIfDue();
+        });
   }
 
   private void startIfDue() {
@@ -85,10 +89,6 @@ public final class MovableRows implements TableRows {
       onServers = null;
       start.run();
     }
-  }
-
-  public TableRows placed() {
-    return placed;
   }
 
   /** Empty once they have been handed over and freed. */
@@ -229,7 +229,19 @@ public final class MovableRows implements TableRows {
   }
 
   @Override
+  public List<Builder> builders(Set<String> without) {
+    return now().builders(without);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Pinned>> pin(long version, List<Builder> readers) {
+    return now().pin(version, readers);
+  }
+
+  @Override
   public CompletableFuture<Void> close() {
-    return CompletableFuture.allOf(placed.close(), own().map(OriginTables::close).orElse(CompletableFuture.completedFuture(null)));
+    return CompletableFuture.allOf(
+        placed.close(),
+        own().map(OriginTables::close).orElse(CompletableFuture.completedFuture(null)));
   }
 }

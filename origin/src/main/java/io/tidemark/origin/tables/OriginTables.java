@@ -547,7 +547,8 @@ public final class OriginTables implements TableRows {
 
   /** Closes for good: a restart does not begin to load the rows either. */
   public CompletableFuture<Void> retire() {
-    return close().thenRunAsync(() -> Optional.ofNullable(lastLive).ifPresent(LastLive::forget), env.loop());
+    return close()
+        .thenRunAsync(() -> Optional.ofNullable(lastLive).ifPresent(LastLive::forget), env.loop());
   }
 
   @Override

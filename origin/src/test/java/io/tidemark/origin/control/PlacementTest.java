@@ -33,7 +33,8 @@ class PlacementTest {
     var complete = new Command.Place(handedOver, List.of(SNAPSHOT));
 
     assertThatThrownBy(() -> apply(handedOver)).isInstanceOf(RefusedException.class);
-    assertThatThrownBy(() -> now.apply(complete, Set.of(SNAPSHOT), true)).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> now.apply(complete, Set.of(SNAPSHOT), true))
+        .isInstanceOf(RefusedException.class);
     assertThat(apply(handedOver, SNAPSHOT)).isEqualTo(handedOver);
   }
 

@@ -105,7 +105,8 @@ public final class SimCommand implements Callable<Integer> {
           Failures.describe(e),
           seed,
           (slices ? " --slices" : "")
-              + (placed ? " --placed" : "") + (placing ? " --placing" : "")
+              + (placed ? " --placed" : "")
+              + (placing ? " --placing" : "")
               + (attached ? " --attached" : "")
               + (erasure ? " --erasure" : "")
               + (expiry && mix != Run.Mix.EXPIRY ? " --expiry" : "")

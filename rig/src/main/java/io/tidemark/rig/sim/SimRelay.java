@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The production relay on a simulated host. */
 final class SimRelay extends Member {
- private @Nullable Bulk bulk;
+  private @Nullable Bulk bulk;
   private @Nullable Relay relay;
 
   SimRelay(Fleet fleet, int number, String zone) {

@@ -1,10 +1,8 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.origin.control.Placement;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.origin.control.Command;
-
 import io.tidemark.core.TableName;
+import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableCommand;
 import io.tidemark.origin.directory.TableDefinition;
@@ -24,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and drops tables, under two names that it uses again and again. It repeats a command at
@@ -83,7 +82,12 @@ final class TableOperator {
   private void define(Fleet fleet, UUID request) {
     var command =
         new TableCommand.Create(
-            request, fleet.table(), true, false, RateLimits.NONE, !fleet.servers().isEmpty() && placesAfter == null);
+            request,
+            fleet.table(),
+            true,
+            false,
+            RateLimits.NONE,
+            !fleet.servers().isEmpty() && placesAfter == null);
     begin("create", fleet, command, () -> {});
     if (placesAfter != null) {
       cluster.sim().schedule(placesAfter, () -> place(fleet));

@@ -1,23 +1,19 @@
 package io.tidemark.rig.sim;
 
-import java.util.function.ToLongFunction;
-import io.tidemark.bulk.Bulk;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.io.Disk;
-import io.tidemark.core.Slice;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Change;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.core.Write;
+import io.tidemark.core.io.Disk;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.ledger.IdempotencyKey;
@@ -26,11 +22,14 @@ import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.origin.tables.ReadState;
 import io.tidemark.simkit.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -329,9 +328,12 @@ class PlacedStoriesTest {
     assertThat(slowestWrite(ofSeconds(20))).isLessThan(ofMillis(250));
 
     assertThat(placement().phase()).isEqualTo(Placement.Phase.HANDED_OVER);
-    assertThat(origin().rows().figures()).singleElement().matches(table -> table.rows() > 0 && table.memoryBytes() == 0);
+    assertThat(origin().rows().figures())
+        .singleElement()
+        .matches(table -> table.rows() > 0 && table.memoryBytes() == 0);
     awaitVerified();
-    assertThat(sum(ads.relays(), relay -> relay.bulk().bytesSent(Role.SUBSCRIBER))).isEqualTo(downloaded);
+    assertThat(sum(ads.relays(), relay -> relay.bulk().bytesSent(Role.SUBSCRIBER)))
+        .isEqualTo(downloaded);
     sim.runUntil(() -> sum(ads.origins(), PlacedStoriesTest::chunkBytes) == 0, ofSeconds(90));
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.server.routes.TableServerCalls;
-
 import io.tidemark.api.write.OriginUrls;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.consensus.journal.OtherMembersException;
@@ -37,6 +35,7 @@ import io.tidemark.origin.writes.WarmUp;
 import io.tidemark.publish.build.HeapTarget;
 import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.server.routes.OriginRoutes;
+import io.tidemark.server.routes.RunningServers;
 import io.tidemark.server.routes.TableRoutes;
 import io.tidemark.server.routes.TableServerRoutes;
 import io.tidemark.server.status.Dashboard;
@@ -166,8 +165,8 @@ public final class OriginNode implements RunningNode {
         }));
     Dashboard.register(http.wholeNode());
     new OriginRoutes(origin.memberChanges(), origin.proposer()).register(http.wholeNode());
-    var servers = new TableServerCalls();
- new TableRoutes(origin, named, servers).register(http);
+    var servers = new RunningServers();
+    new TableRoutes(origin, named, servers).register(http);
     new TableServerRoutes(origin, named, servers).register(http);
     show(TableName.DEFAULT, first);
     first.status().registerRaft(host.http().metrics());

@@ -1,7 +1,5 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.server.status.PlacementMetrics;
-
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Catalog;
@@ -60,6 +58,7 @@ import io.tidemark.server.routes.TicketRoutes;
 import io.tidemark.server.routes.WriteRoutes;
 import io.tidemark.server.status.FleetMetrics;
 import io.tidemark.server.status.FreshnessHistory;
+import io.tidemark.server.status.PlacementMetrics;
 import io.tidemark.server.status.StatusAssembler;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -134,7 +133,10 @@ final class ServedTable {
             origin.feed(),
             origin.tableChunks(),
             (keys, wanted, atLeast, job) ->
- (origin.rows().held().isAll() ? new ViewedRows(origin.rows()::liveView) : new FetchedRows(origin.rows(), versions)).read(keys, wanted, atLeast, job),
+                (origin.rows().held().isAll()
+                        ? new ViewedRows(origin.rows()::liveView)
+                        : new FetchedRows(origin.rows(), versions))
+                    .read(keys, wanted, atLeast, job),
             new ConsensusSources(origin, awaitsRestore, new FeedProgress(consensus, state)),
             new ControlErasures(state, proposer),
             consensus::lastChanges,
@@ -375,7 +377,7 @@ final class ServedTable {
     status.register(metrics);
     writes.register(metrics);
     new FleetMetrics(observer).register(metrics);
- new PlacementMetrics(origin::tableServers).register(metrics);
+    new PlacementMetrics(origin::tableServers).register(metrics);
   }
 
   private static boolean followsDroppedTable(Consensus consensus) {

@@ -1,8 +1,5 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.origin.control.Placement;
-import io.tidemark.origin.control.Command;
-
 import io.tidemark.api.status.Drops;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.HttpDirectory;
@@ -15,6 +12,8 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
+import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableCommand;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** Creates, lists, caps, places and drops tables. */
-public record TableRoutes(Origin defaultTable, NamedTables named, TableServerCalls servers) {
+public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers servers) {
   private static final Duration STEP = Duration.ofMillis(20);
 
   private static final Duration OPEN_WAIT = Duration.ofSeconds(2);
@@ -51,7 +50,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named, TableServerCal
     http.post(TableList.PATH + "/{name}", Permission.ADMIN, this::create);
     http.delete(TableList.PATH + "/{name}", Permission.ADMIN, this::drop);
     http.post(TableList.PATH + "/{name}/limits", Permission.ADMIN, this::limit);
- http.post(TableList.PATH + "/{name}/place", Permission.ADMIN, this::place);
+    http.post(TableList.PATH + "/{name}/place", Permission.ADMIN, this::place);
     http.get(
         HttpDirectory.DROPPED_PATH + "{log}",
         Permission.OBSERVE,
@@ -152,14 +151,20 @@ public record TableRoutes(Origin defaultTable, NamedTables named, TableServerCal
     TableDefinition table = find(in, name);
     RateLimits limits = in.limitsOf(table.number());
     long head = named.get(name).map(origin -> origin.consensus().head()).orElse(0L);
-    Placement.Phase phase = named.get(name).map(origin -> origin.state().control().roster().placement().phase()).orElse(Placement.Phase.AS_CREATED);
+    Placement.Phase phase =
+        named
+            .get(name)
+            .map(origin -> origin.state().control().roster().placement().phase())
+            .orElse(Placement.Phase.AS_CREATED);
     return new TableList.Table(
         name.value(),
         table.logId(),
         table.builds(),
         limits.table(),
         limits.writer(),
-        head, table.placed() || phase == Placement.Phase.HANDED_OVER, phase == Placement.Phase.COPYING,
+        head,
+        table.placed() || phase == Placement.Phase.HANDED_OVER,
+        phase == Placement.Phase.COPYING,
         named.get(name).map(origin -> origin.state().restrictions()).orElse(List.of()));
   }
 
@@ -215,7 +220,8 @@ public record TableRoutes(Origin defaultTable, NamedTables named, TableServerCal
                 request.queryLong("max_rate", 0), request.queryLong("max_writer_rate", 0)),
             request.queryFlag("placed"));
     if (create.placed()) {
-      requirePlaceable(defaultTable); }
+      requirePlaceable(defaultTable);
+    }
     change(request, create);
     // So that a caller's next request is seldom told to wait.
     boolean startsLive = !create.builds() && !create.awaitsRestore();
@@ -243,7 +249,8 @@ public record TableRoutes(Origin defaultTable, NamedTables named, TableServerCal
         throw new ApiException(
             409,
             "too_few_servers",
-            "a placed table needs %d table servers, and %d answer: start them first".formatted(Placement.COPIES, servers.heard().size()));
+            "a placed table needs %d table servers, and %d answer: start them first"
+                .formatted(Placement.COPIES, servers.heard().size()));
       }
       Placement copying = Placement.NONE.in(Placement.Phase.COPYING);
       ControlAnswers.await(table.proposer().propose(new Command.Place(copying, List.of())));

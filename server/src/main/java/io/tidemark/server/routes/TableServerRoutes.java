@@ -1,7 +1,5 @@
 package io.tidemark.server.routes;
 
-import java.util.ArrayList;
-
 import io.tidemark.api.status.TableServerList;
 import io.tidemark.core.Node;
 import io.tidemark.core.TableName;
@@ -21,7 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Lists and removes table servers. */
-public record TableServerRoutes(Origin defaultTable, NamedTables named, TableServerCalls calls) {
+public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningServers calls) {
   private record Placed(TableName name, Origin origin, PlacedStanding standing) {}
 
   public void register(HttpServer server) {
@@ -33,12 +31,16 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, TableSer
   private List<Placed> placed() {
     WriteRoutes.requireCaughtUp(defaultTable.consensus());
     ControlAnswers.await(defaultTable.consensus().group().nextTick());
-    Stream<TableName> others = defaultTable.consensus().group().directory().tables().stream().map(TableDefinition::name);
+    Stream<TableName> others =
+        defaultTable.consensus().group().directory().tables().stream().map(TableDefinition::name);
     return Stream.concat(Stream.of(TableName.DEFAULT), others)
         .flatMap(name -> {
           Origin origin =
-              named.get(name)
-                  .orElseThrow(() -> ApiException.unavailable("this origin has yet to open the table %s; try another".formatted(name)));
+              named
+                  .get(name)
+                  .orElseThrow(() ->
+                      ApiException.unavailable(
+                          "this origin has yet to open the table %s; try another".formatted(name)));
           return origin.tableServers().map(standing -> new Placed(name, origin, standing)).stream();
         })
         .toList();
@@ -47,13 +49,16 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, TableSer
   private TableServerList list(Request request) {
     List<Placed> tables = placed();
     List<String> idle = tables.isEmpty() ? calls.heard() : List.of();
-    return new TableServerList(tables.stream()
+    return new TableServerList(
+        tables.stream()
             .filter(table -> request.mayUse(table.name))
             .flatMap(table ->
                 table.standing.servers().stream().map(server -> describe(table.name, server)))
             .sorted(
                 Comparator.comparing(TableServerList.Server::name)
-                    .thenComparing(TableServerList.Server::table)).toList(), idle);
+                    .thenComparing(TableServerList.Server::table))
+            .toList(),
+        idle);
   }
 
   private static TableServerList.Server describe(TableName table, PlacedStanding.Server server) {

@@ -64,14 +64,19 @@ final class Findings {
 
   void tableServers(PlacedStanding table) {
     if (table.copying()) {
-      add(Level.WARNING, "the table is being placed, and the origins hold it until three table servers have each group and no build is under way");
+      add(
+          Level.WARNING,
+          "the table is being placed, and the origins hold it until three table servers have each group and no build is under way");
     } else {
       groups(table);
     }
     table.servers().stream()
         .filter(server -> !server.problem().isEmpty())
         .limit(NAMED)
-        .forEach(server -> add(Level.WARNING, "the table server %s: %s".formatted(server.node().name(), server.problem())));
+        .forEach(server ->
+            add(
+                Level.WARNING,
+                "the table server %s: %s".formatted(server.node().name(), server.problem())));
   }
 
   private void groups(PlacedStanding table) {
@@ -95,7 +100,8 @@ final class Findings {
     if (table.lost()) {
       add(
           Level.CRITICAL,
-          "part of the snapshot is on no table server that answers: restart none, and keep the disks of those that are silent"); }
+          "part of the snapshot is on no table server that answers: restart none, and keep the disks of those that are silent");
+    }
   }
 
   void closed(@Nullable String awaited) {

@@ -1,39 +1,63 @@
 package io.tidemark.server.status;
 
-import java.util.function.Supplier;
+import io.tidemark.core.Groups;
 import io.tidemark.node.Metrics;
-import java.util.Optional;
 import io.tidemark.origin.placed.PlacedStanding;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Optional;
 import java.util.TreeMap;
-import io.tidemark.core.Groups;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** How a table's servers stand, as metrics. A table that the origins hold has no series. */
 public record PlacementMetrics(Supplier<Optional<PlacedStanding>> standing) {
   public void register(Metrics metrics) {
-    labelled(metrics, "placed_servers", "The table's servers that are healthy, troubled and silent.", PlacementMetrics::servers);
-    labelled(metrics, "placed_groups", "The groups that no server answers for, that no majority does, and that are being copied.", PlacementMetrics::groups);
+    labelled(
+        metrics,
+        "placed_servers",
+        "The table's servers that are healthy, troubled and silent.",
+        PlacementMetrics::servers);
+    labelled(
+        metrics,
+        "placed_groups",
+        "The groups that no server answers for, that no majority does, and that are being copied.",
+        PlacementMetrics::groups);
   }
 
-  private void labelled(Metrics metrics, String name, String help, Function<PlacedStanding, Map<String, Integer>> values) {
+  private void labelled(
+      Metrics metrics,
+      String name,
+      String help,
+      Function<PlacedStanding, Map<String, Integer>> values) {
     metrics.gauge(name, help, "state", () -> standing.get().map(values).orElse(Map.of()));
   }
 
   private static Map<String, Integer> servers(PlacedStanding table) {
     var counts = new TreeMap<>(Map.of("healthy", 0, "troubled", 0, "silent", 0));
     for (PlacedStanding.Server server : table.servers()) {
-      counts.merge(!server.heard() ? "silent" : server.problem().isEmpty() ? "healthy" : "troubled", 1, Integer::sum);
+      counts.merge(
+          !server.heard() ? "silent" : server.problem().isEmpty() ? "healthy" : "troubled",
+          1,
+          Integer::sum);
     }
     return counts;
   }
 
   /** Until the origins have handed the table over, they answer for all of it. */
   private static Map<String, Integer> groups(PlacedStanding table) {
-    Groups joining = table.servers().stream().map(PlacedStanding.Server::joining).reduce(Groups.NONE, Groups::or);
+    Groups joining =
+        table.servers().stream()
+            .map(PlacedStanding.Server::joining)
+            .reduce(Groups.NONE, Groups::or);
     return new TreeMap<>(
         table.copying()
             ? Map.of("unanswered", 0, "unagreed", 0, "copying", table.unagreed().or(joining).size())
-            : Map.of("unanswered", table.unanswered().size(), "unagreed", table.unagreed().size(), "copying", joining.size()));
+            : Map.of(
+                "unanswered",
+                table.unanswered().size(),
+                "unagreed",
+                table.unagreed().size(),
+                "copying",
+                joining.size()));
   }
 }

@@ -1,11 +1,10 @@
 package io.tidemark.server.tables;
 
-import io.tidemark.api.status.TableServerList;
-import io.tidemark.client.http.Call;
-
 import io.tidemark.api.status.TableList;
+import io.tidemark.api.status.TableServerList;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
+import io.tidemark.client.http.Call;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.client.http.KnownOrigins;
 import io.tidemark.core.Failures;
@@ -118,15 +117,19 @@ public final class TableServerNode implements RunningNode {
 
   /** Origins that have lost their disks do not list a table either, so only a drop deletes one. */
   private void look() throws IOException {
-    Call call = Call.get(TableList.PATH).query("stale", true).query(TableServerList.CALLER, node().name());
-    List<TableList.Table> all = Json.mapper().readValue(cluster.get(call.target()).join(), TableList.class).tables();
+    Call call =
+        Call.get(TableList.PATH).query("stale", true).query(TableServerList.CALLER, node().name());
+    List<TableList.Table> all =
+        Json.mapper().readValue(cluster.get(call.target()).join(), TableList.class).tables();
     for (TableList.Table table : all) {
       Optional.ofNullable(tables.get(new TableName(table.name())))
           .filter(held -> !held.logId.equals(table.logId()))
           .ifPresent(this::stop);
     }
-    List<TableList.Table> placed = all.stream()
-            .filter(table -> table.onTableServers() || table.movesToTableServers()).filter(table -> !dropped.contains(table.logId()))
+    List<TableList.Table> placed =
+        all.stream()
+            .filter(table -> table.onTableServers() || table.movesToTableServers())
+            .filter(table -> !dropped.contains(table.logId()))
             .toList();
     placed.forEach(table -> take(new TableName(table.name()), table.logId()));
     placedLogs = placed.stream().map(TableList.Table::logId).toList();

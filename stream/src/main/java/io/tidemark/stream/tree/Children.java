@@ -1,11 +1,9 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.Slice;
-import java.util.HashSet;
-
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Slice;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Plane;
 import io.tidemark.stream.Report;
@@ -15,6 +13,7 @@ import io.tidemark.stream.log.Excerpts;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package io.tidemark.server.routes;
 
 import io.tidemark.api.status.TableServerList;
-import java.util.LinkedHashMap;
-import java.time.Duration;
 import io.tidemark.node.http.Request;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 
@@ -11,7 +11,7 @@ import java.util.SequencedMap;
  * The table servers that have lately asked this origin for the list of tables. Until a table is
  * placed, that is all that an origin hears of them. Safe on any thread.
  */
-public final class TableServerCalls {
+public final class RunningServers {
   /** A server asks one of the origins every second. */
   private static final long REMEMBERED_NANOS = Duration.ofSeconds(20).toNanos();
 

@@ -38,17 +38,6 @@
     <module>cli</module>
     <module>rig</module>
     <module>suite</module>
-    <module>experiments/stream</module>
-    <module>experiments/ratis</module>
-    <module>benchmarks</module>
-    <module>experiments/mapped-store</module>
-    <module>experiments/assigned-paths</module>
-    <module>experiments/group-per-table</module>
-    <module>experiments/whole-row-delta</module>
-    <module>experiments/fixed-width-rows</module>
-    <module>experiments/short-header-rows</module>
-    <module>experiments/replica-designs</module>
-    <module>experiments/whole-upload</module>
   </modules>
 
   <properties>
@@ -363,6 +352,23 @@
       <id>library</id>
       <modules>
         <module>library</module>
+      </modules>
+    </profile>
+    <profile>
+      <!-- The designs that lost, and the benchmarks that compare with them and with other systems. -->
+      <id>experiments</id>
+      <modules>
+        <module>experiments/stream</module>
+        <module>experiments/ratis</module>
+        <module>benchmarks</module>
+        <module>experiments/mapped-store</module>
+        <module>experiments/assigned-paths</module>
+        <module>experiments/group-per-table</module>
+        <module>experiments/whole-row-delta</module>
+        <module>experiments/fixed-width-rows</module>
+        <module>experiments/short-header-rows</module>
+        <module>experiments/replica-designs</module>
+        <module>experiments/whole-upload</module>
       </modules>
     </profile>
     <profile>

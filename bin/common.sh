@@ -74,7 +74,7 @@ build() {
   chmod 755 "$folder"
   touch "$folder/stamp"
   rm -rf "${home:?}/$1"/target/{lib,tidemark-*.jar}
-  if ! maven --quiet -T1C -Dmaven.test.skip --projects "$1" --also-make package >"$folder/log" 2>&1; then
+  if ! maven --quiet -T1C -Dmaven.test.skip -Pexperiments --projects "$1" --also-make package >"$folder/log" 2>&1; then
     cat "$folder/log"
     rm -rf "$folder"
     fail "the build failed"

@@ -124,7 +124,8 @@
                 <exclude>META-INF/io.netty.versions.properties</exclude>
                 <exclude>META-INF/maven/**</exclude>
                 <exclude>META-INF/native-image/**</exclude>
-                <exclude>%regex[META-INF/services/(?!io\.tidemark\.).+]</exclude>
+                <exclude>META-INF/services/reactor.*</exclude>
+                <exclude>META-INF/services/tools.*</exclude>
                 <exclude>META-INF/versions/**</exclude>
               </excludes>
             </filter>

@@ -13,7 +13,8 @@ import java.io.InputStreamReader;
 
 /**
  * Bids on each user id of standard input. Arguments: ORIGINS DIRECTORY [CREDENTIALS]. With {@code
- * -Dattach=true}, it reads the tables that an agent shares in DIRECTORY, and keeps no copy.
+ * -Dattach=true}, it reads the tables that an agent shares in DIRECTORY, and keeps no copy. With
+ * {@code -Dhttp=HOST:PORT}, it answers operators and Prometheus there.
  */
 public final class Main {
   private Main() {}
@@ -23,7 +24,7 @@ public final class Main {
     List<String> origins = List.of(args[0].split(","));
     boolean attach = Boolean.getBoolean("attach");
     var reading = Subscriber.builder().origins(origins).directory(Path.of(args[1]));
-    reading.tables(Bidder.USERS, Bidder.SPEND);
+    reading.tables(Bidder.USERS, Bidder.SPEND).http(System.getProperty("http"));
     var writing = Writer.builder().origins(origins).table(Bidder.SPEND);
     if (args.length > 2) {
       reading.credentials(Path.of(args[2]));

@@ -36,7 +36,12 @@ public final class View implements AutoCloseable {
   private long misses;
 
   View(TableView view, Clock clock) {
-    this(view, TableView::open, clock, new Reads());
+    this(view, TableView::open, clock);
+  }
+
+  /** One whose lookups count for no table. The benchmarks call it by reflection. */
+  View(TableView view, UnaryOperator<TableView> reopening, Clock clock) {
+    this(view, reopening, clock, new Reads());
   }
 
   /**

@@ -154,7 +154,7 @@ def measure(site: Site, options: argparse.Namespace) -> None:
     load = f"bin/rig writes --table t --rate {options.rate} --duration 1h --origin {site.urls['origin']}"
     for version, (name, folder) in enumerate(zip(("first", "rewrite"), tables, strict=True), 1):
         files, count = sorted(map(str, folder.glob("*.jsonl"))), options.uploaders
-        common = f"--table t --at 0 --id {name} --one-wave --force=older,size"
+        common = f"--table t --at 0 --id {name} --one-wave --expect-rows {options.rows} --force=older,size,content"
         parts = [f"publish {' '.join(files[i::count])} --part {i + 1}/{count} {common}" for i in range(count)]
         site.timed(name, version, parts)
         if options.rate and version == 1:

@@ -220,6 +220,8 @@ class PlacedTableTest extends TableStory {
                       "caps",
                       "--id",
                       id,
+                      "--expect-rows",
+                      ROWS,
                       "--part",
                       part + "/" + of,
                       "--timeout",
@@ -252,10 +254,13 @@ class PlacedTableTest extends TableStory {
     try (Subscriber host = ready(holding("caps"))) {
       assertServes(host, 1, head, 0, "", "a", 1);
     }
-    publishParts("whole", "a", 2, 1, 2)
-        .forEach(each -> assertThat(done(each.join()).out()).contains("already published"));
-    publishParts("whole", "b", 2, 1, 2)
-        .forEach(each -> assertThat(each.join().err()).contains("which has other rows"));
+    assertThat(done(publishParts("whole", "a", 3, 2).getFirst().join()).out())
+        .contains("already published");
+    assertThat(publishParts("whole", "b", 3, 2).getFirst().join().err())
+        .contains("other rows in this part");
+    assertThat(
+            origin.run("publish", rows(1, "a", 0), "--at", 0, "--id", "x", "--part", "1/2").err())
+        .contains("--expect-rows");
   }
 
   @Test

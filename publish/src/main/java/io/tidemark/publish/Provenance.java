@@ -2,6 +2,7 @@ package io.tidemark.publish;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.core.Digest;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Point;
 import io.tidemark.origin.control.Basis;
@@ -152,6 +153,18 @@ public final class Provenance {
       throw used(earlier, "which differs in --changed-only");
     } else if (basis != null && files != null && !basis.files().equals(files)) {
       throw used(earlier, "which has other rows");
+    }
+  }
+
+  /** The same for one of the commands that upload a build together, given its own rows' digest. */
+  public static void checkRetryOfPart(
+      Published earlier, PublishRequest request, int uploader, int parts, @Nullable Digest own) {
+    checkRetry(earlier, request, null);
+    Basis basis = earlier.terms().basis();
+    if (basis == null || basis.uploads().size() != parts) {
+      throw used(earlier, "which had another number of parts");
+    } else if (own != null && basis.uploads().get(uploader) != own.low()) {
+      throw used(earlier, "which has other rows in this part");
     }
   }
 

@@ -32,6 +32,7 @@ import io.tidemark.publish.build.SentRows;
 import io.tidemark.publish.build.SiftedLog;
 import io.tidemark.publish.build.Stamp;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,41 +46,29 @@ public final class Publication implements AutoCloseable {
    */
   static final int ATTEMPTS = 3;
 
-  /** These very rows have been published under this id, which only all parts together show. */
-  public static final class PublishedException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    private final long version;
-
-    private PublishedException(long version) {
-      this.version = version;
-    }
-
-    public long version() {
-      return version;
-    }
-  }
-
   private final BuildSite site;
   private final PublishRequest request;
-  private final int uploaders;
+
+  /** One for each name among the uploaders. The first commits. */
+  private final List<Application> applications;
+
   private final Job job;
   private final LogLease lease;
   private final Crew crew;
   private final Seam.Known known;
-  private final Application application;
 
   /**
    * Refuses a stamp that cannot be used before any rows are sent.
    *
    * @param request lists each uploader's files in turn
+   * @param senders each uploader's name, as {@link Job#sender} has it
    */
   public Publication(
-      BuildSite site, PublishRequest request, int uploaders, Job job, Intake.Head start)
+      BuildSite site, PublishRequest request, List<String> senders, Job job, Intake.Head start)
       throws IOException {
     this.site = site;
     this.request = request;
-    this.uploaders = uploaders;
+
     this.job = job;
     lease = new LogLease(site, job);
     long head;
@@ -94,16 +83,20 @@ public final class Publication implements AutoCloseable {
       known = new Seam.Known(head, site.lastChanges().get());
       Map<String, Long> standing = site.sources().offsets();
       Seam.check(Stamp.of(request), lease.after(), head, standing);
-      application = new Application(site, request, standing, job.sender());
-      application.trial(head, null, job);
-      application.checkBase(site.versions().history());
+      applications =
+          senders.stream()
+              .distinct()
+              .map(sender -> new Application(site, request, standing, sender))
+              .toList();
+      applications.forEach(each -> each.trial(head, null, job));
+      applications.getFirst().checkBase(site.versions().history());
       crew = new Crew(site, start, job);
     } catch (IOException | RuntimeException e) {
       lease.close();
       throw e;
     }
     try {
-      crew.open(uploaders, request.changedOnly(), head, own -> locate(head, own).first());
+      crew.open(senders.size(), request.changedOnly(), head, own -> locate(head, own).first());
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -121,7 +114,8 @@ public final class Publication implements AutoCloseable {
   }
 
   /** Checks the build, and unless this is a dry run, publishes it. */
-  public PublishResult finish(SentRows.Sums sent) throws IOException {
+  public PublishResult finish(List<SentRows.Sums> uploads) throws IOException {
+    SentRows.Sums sent = uploads.stream().reduce(SentRows.Sums::plus).orElseThrow();
     long sentRows = sent.rows();
     Long expected = request.expectRows();
     if (expected != null && expected != sentRows) {
@@ -132,11 +126,7 @@ public final class Publication implements AutoCloseable {
     }
     var rows = new SentRows(crew, request.files(), sent, request.changedOnly(), job);
     String files = rows.digest().toString();
-    Published earlier = site.versions().history().withId(request.id()).orElse(null);
-    if (earlier != null && uploaders > 1 && !request.dryRun()) {
-      Provenance.checkRetry(earlier, request, files);
-      throw new PublishedException(earlier.number());
-    }
+
     long head = job.await(site.versions().sync());
     Seam seam = locate(head, job);
     var basis =
@@ -149,7 +139,10 @@ public final class Publication implements AutoCloseable {
             request.expectRows() != null,
             0,
             0,
-            null);
+            null,
+            uploads.size() == 1
+                ? List.of()
+                : uploads.stream().map(each -> each.digest().low()).toList());
     VersionHistory history = site.versions().history();
 
     Lineage lineage = lineage(seam, history);
@@ -244,6 +237,7 @@ public final class Publication implements AutoCloseable {
     job.await(site.versions().sync());
     VersionHistory history = site.versions().history();
     long base = history.latest().map(Published::number).orElse(0L);
+    Application application = applications.getFirst();
     application.checkBase(history);
     var lineage = lineage(seam, history);
     var descent =
@@ -306,9 +300,9 @@ public final class Publication implements AutoCloseable {
             draft.measures(), rows.count(), request.changedOnly(), lease.after(), site, job);
       }
 
-      if (request.dryRun()) {
-        application.trial(draft.measures().position(), basis.files(), job);
-      }
+      applications.stream()
+          .skip(request.dryRun() ? 0 : 1)
+          .forEach(each -> each.trial(draft.measures().position(), basis.files(), job));
       String notice = DirectWrites.notice(request, lease.after(), site);
       long oldestKept = lineage.oldestKept();
       Long version =

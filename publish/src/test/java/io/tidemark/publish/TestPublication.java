@@ -14,6 +14,7 @@ import io.tidemark.publish.build.SentRows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 
@@ -38,7 +39,7 @@ final class TestPublication implements AutoCloseable {
         new Publication(
             site,
             request,
-            1,
+            List.of(job.sender()),
             job,
             new Intake.Head(earlier, () -> preparation.share(request.cut())));
     Crew crew = publication.crew();
@@ -87,8 +88,9 @@ final class TestPublication implements AutoCloseable {
 
   PublishResult finish(long rows, String digest, String excess) throws IOException {
     return publication.finish(
-        new SentRows.Sums(
-            rows, Digest.parse(digest), excess == null ? null : Digest.parse(excess)));
+        List.of(
+            new SentRows.Sums(
+                rows, Digest.parse(digest), excess == null ? null : Digest.parse(excess))));
   }
 
   @Override

@@ -51,7 +51,7 @@ import tools.jackson.databind.JsonNode;
       "  cp input/_stamp.json build/ && tidemark publish build/ --id nightly-2027-01-05",
       "  tidemark publish changed.jsonl --changed-only --stamp input/",
       "  tidemark cut --stamp scores/ && score-users scores/ && tidemark publish scores/ --merge",
-      "  tidemark publish third/ --part 3/8 --id nightly-2027-01-05 --stamp input/",
+      "  tidemark publish third/ --part 3/8 --id nightly-2027-01-05 --stamp input/ --expect-rows 90000000",
       "  tidemark publish build/ --at-offsets offsets.json --tags-column tags --dry-run"
     })
 public final class PublishCommand extends Action {
@@ -244,7 +244,11 @@ public final class PublishCommand extends Action {
               && Replies.hasRelease5(Replies.tree(origins.call(Call.get("/v1/sources"))));
       Set<String> told = tells ? timestamps : null;
       PublishRequest request = request(stamp, files, expectedRows(stamp), told);
-      if (request.checksParts() && part.isWhole()) {
+      if (request.checksParts() && !part.isWhole()) {
+        throw usage(
+            "no part sees all files, so only a count shows a lost one: give the rows of all parts together in the stamp or with --expect-rows, or add "
+                + Guess.PARTS.flag());
+      } else if (request.checksParts()) {
         LostParts.check(paths, files.stream().map(TableFile::path).toList());
       }
       if (merging != null) {
@@ -282,6 +286,8 @@ public final class PublishCommand extends Action {
   private Part part() {
     if (partText != null && !isGiven("--id")) {
       throw usage("--part needs an --id, the same for all parts");
+    } else if (partText != null && merge) {
+      throw usage("--merge reads the whole cut, so it takes no --part");
     }
     try {
       return partText == null ? Part.WHOLE : Part.parse(partText);

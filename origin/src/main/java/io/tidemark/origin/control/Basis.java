@@ -6,6 +6,7 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Shards;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param kept the newest later version whose changes were merged into it; 0 if none
  * @param keptFrom the oldest of those
  * @param edits which rows and tags a build of changed rows changed; null once that is let go
+ * @param uploads half of the digest of each command's rows, if several uploaded it
  */
 public record Basis(
     long at,
@@ -34,7 +36,8 @@ public record Basis(
     boolean counted,
     long kept,
     long keptFrom,
-    @Nullable Transfer edits) {
+    @Nullable Transfer edits,
+    List<Long> uploads) {
   /** As {@link #first}, where release 0.4.0 keeps it and takes no harm from it. */
   public static final long CHANGED_ONLY = -1;
 
@@ -45,12 +48,25 @@ public record Basis(
     this(at, offsets, first, files, 0, false, 0, 0, null);
   }
 
+  public Basis(
+      long at,
+      @Nullable Map<String, Long> offsets,
+      long first,
+      String files,
+      int parts,
+      boolean counted,
+      long kept,
+      long keptFrom,
+      @Nullable Transfer edits) {
+    this(at, offsets, first, files, parts, counted, kept, keptFrom, edits, List.of());
+  }
+
   public Basis keeping(long oldest, long newest) {
-    return new Basis(at, offsets, first, files, parts, counted, newest, oldest, edits);
+    return new Basis(at, offsets, first, files, parts, counted, newest, oldest, edits, uploads);
   }
 
   Basis withEdits(@Nullable Transfer other) {
-    return new Basis(at, offsets, first, files, parts, counted, kept, keptFrom, other);
+    return new Basis(at, offsets, first, files, parts, counted, kept, keptFrom, other, uploads);
   }
 
   /** Whether it is known to be a job's whole table. Neither a copy nor release 0.4.0 tells. */
@@ -83,7 +99,7 @@ public record Basis(
     var rest = new TreeMap<>(offsets);
     rest.entrySet().removeIf(own -> own.getValue() <= later.getOrDefault(own.getKey(), -1L));
     rest.put(HASH, offsets.containsKey(HASH) ? offsets.get(HASH) : hash(offsets));
-    return new Basis(at, rest, first, files, parts, counted, kept, keptFrom, edits);
+    return new Basis(at, rest, first, files, parts, counted, kept, keptFrom, edits, uploads);
   }
 
   private static long hash(Map<String, Long> offsets) {
@@ -100,6 +116,7 @@ public record Basis(
             (all, to) -> to.map(1, new TreeMap<>(all), (offset, into) -> into.uint(2, offset)));
     out.uint(3, first).string(4, files).uint(5, parts).uint(6, kept);
     out.message(7, edits, Transfer::write).bool(8, counted).uint(9, keptFrom);
+    out.values(10, uploads, (half, to) -> to.i64(half));
   }
 
   static Basis read(FieldReader in) {
@@ -112,7 +129,8 @@ public record Basis(
         in.bool(8),
         in.uint(6),
         in.uint(9),
-        in.optionalMessage(7, Transfer::read));
+        in.optionalMessage(7, Transfer::read),
+        in.values(10, Decoder::i64));
   }
 
   private static void encode(Map<String, Long> offsets, Encoder out) {

@@ -32,7 +32,7 @@ final class Party {
   final CompletableFuture<Map<String, @Nullable Object>> opened = new CompletableFuture<>();
 
   /** Completes once all have come. */
-  final CompletableFuture<SentRows.Sums> sent = new CompletableFuture<>();
+  final CompletableFuture<List<SentRows.Sums>> sent = new CompletableFuture<>();
 
   /** The last event of every member. */
   final CompletableFuture<Object> last = new CompletableFuture<>();
@@ -126,6 +126,10 @@ final class Party {
     return PublishRequest.ofParts(members.values().stream().map(Member::asked).toList());
   }
 
+  synchronized List<String> senders() {
+    return members.values().stream().map(Member::sender).toList();
+  }
+
   /** Where a member's files start among those. */
   synchronized int firstFileOf(int uploader) {
     return members.headMap(uploader).values().stream()
@@ -139,7 +143,7 @@ final class Party {
       throw IntakeRoutes.noSuchUpload();
     }
     if (sums.size() == size) {
-      sent.complete(sums.values().stream().reduce(SentRows.Sums::plus).orElseThrow());
+      sent.complete(List.copyOf(new TreeMap<>(sums).values()));
     }
   }
 

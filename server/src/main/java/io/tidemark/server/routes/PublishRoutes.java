@@ -10,7 +10,6 @@ import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
-import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
@@ -31,6 +30,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -178,14 +178,8 @@ public final class PublishRoutes {
     }
     ControlAnswers.await(site.versions().sync());
     Optional<Published> earlier = site.versions().history().withId(asked.id());
-    if (earlier.isPresent() && request.queryFlag("rejoins") && !asked.dryRun()) {
-      // Its id was free when this part first came, so the version is of the build that it joined.
-      return retry(
-          earlier.get(),
-          asked,
-          Optional.ofNullable(earlier.get().terms().basis()).map(Basis::files).orElse(null));
-    } else if (earlier.isPresent() && parts == 1 && !asked.dryRun()) {
-      return retry(earlier.get(), asked, request.query("digest"));
+    if (earlier.isPresent() && !asked.dryRun()) {
+      return retry(earlier.get(), asked, (int) uploader, (int) parts, request.query("digest"));
     }
     Outcome.Refused takenOver = asked.followed() == null ? null : standby.get().refusalToCopy();
     if (takenOver != null) {
@@ -193,6 +187,11 @@ public final class PublishRoutes {
     } else if (takesNoBuilds.getAsBoolean()) {
       throw new ApiException(
           409, "no_builds", "this table was created with --no-builds, and changes only by writes");
+    } else if (parts > 1 && !site.catalog().features().contains(Features.RELEASE_5)) {
+      throw new ApiException(
+          409,
+          "parts_too_early",
+          "--part works once every node runs this release: see `tidemark status`");
     } else if (!request.queryFlag("confirms")) {
       throw ApiException.badRequest(
           "this `publish` is too old to confirm its commit: upgrade the command");
@@ -206,7 +205,7 @@ public final class PublishRoutes {
         out -> {
           Party party = join((int) uploader, (int) parts, member);
           try {
-            serve(party, (int) uploader, earlier.isEmpty(), leads, request, out);
+            serve(party, (int) uploader, leads, request, out);
           } finally {
             party.leave((int) uploader, member);
             if (party.isOver()) {
@@ -234,13 +233,23 @@ public final class PublishRoutes {
   }
 
   /** Names the version that has the id, or first asks for the digest that shows a true retry. */
-  private static Response retry(Published earlier, PublishRequest asked, @Nullable String digest) {
+  private static Response retry(
+      Published earlier, PublishRequest asked, int uploader, int parts, @Nullable String digest) {
     try {
-      Provenance.checkRetry(earlier, asked, digest);
+      if (parts == 1) {
+        Provenance.checkRetry(earlier, asked, digest);
+      } else {
+        Provenance.checkRetryOfPart(
+            earlier,
+            asked,
+            uploader,
+            parts,
+            digest != null && digest.matches(DIGEST) ? Digest.parse(digest) : null);
+      }
     } catch (RefusedException e) {
       throw Errors.explain(e);
     }
-    boolean settled = digest != null || earlier.terms().basis() == null;
+    boolean settled = (digest != null && digest.matches(DIGEST)) || earlier.terms().basis() == null;
     return Response.of(
         Response.JSON_LINES,
         Json.bytes(
@@ -271,12 +280,7 @@ public final class PublishRoutes {
 
   /** Streams one member's events. */
   private void serve(
-      Party party,
-      int uploader,
-      boolean idIsFree,
-      BooleanSupplier leads,
-      Request request,
-      OutputStream out)
+      Party party, int uploader, BooleanSupplier leads, Request request, OutputStream out)
       throws IOException {
     while (!awaitAny(party.whole)) {
       if (!request.isConnected() || !leads.getAsBoolean()) {
@@ -310,12 +314,7 @@ public final class PublishRoutes {
       var event = new LinkedHashMap<>(party.opened.join());
       event.putAll(
           Json.object(
-              "first_file",
-              party.firstFileOf(uploader),
-              "id_is_free",
-              idIsFree,
-              "last_silence_ms",
-              LastSilence.MILLIS));
+              "first_file", party.firstFileOf(uploader), "last_silence_ms", LastSilence.MILLIS));
       send(out, event);
     }
     Consent consent = party.job.consent();
@@ -371,8 +370,10 @@ public final class PublishRoutes {
       PublishRequest asked = party.request();
       var start =
           new Intake.Head(
-              () -> interrupted.take(asked.files()), () -> preparation.share(asked.cut()));
-      try (var publication = new Publication(site, asked, party.size(), party.job, start)) {
+              () -> interrupted.take(asked.files()),
+              // A part's digest must be that of its rows, and not of their lines.
+              () -> party.size() == 1 ? preparation.share(asked.cut()) : null);
+      try (var publication = new Publication(site, asked, party.senders(), party.job, start)) {
         uploads.put(name, new Upload(party, publication));
         party.job.report("uploading", 0);
         party.opened.complete(opening(name, publication.crew(), asked));
@@ -439,7 +440,7 @@ public final class PublishRoutes {
   private void publish(Party party, Publication publication, PublishRequest asked)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     try {
-      SentRows.Sums sent = awaitRows(party, publication.crew());
+      List<SentRows.Sums> sent = awaitRows(party, publication.crew());
       // Deleting a large spill takes seconds, which the publisher need not wait for.
       party.last.complete(build(party.job, publication, sent));
     } catch (CancellationException e) {
@@ -452,7 +453,7 @@ public final class PublishRoutes {
     }
   }
 
-  private Object build(Job job, Publication publication, SentRows.Sums sent)
+  private Object build(Job job, Publication publication, List<SentRows.Sums> sent)
       throws IOException, InterruptedException {
     while (!turn.tryAcquire(EVENT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
       job.report("waiting for another publish", 0);
@@ -461,14 +462,12 @@ public final class PublishRoutes {
       PublishResult result = publication.finish(sent);
       LOG.info("publish done: {}; {}", result, job.times());
       return Json.object("result", result);
-    } catch (Publication.PublishedException e) {
-      return Json.object("earlier", e.version());
     } finally {
       turn.release();
     }
   }
 
-  private static SentRows.Sums awaitRows(Party party, Crew crew)
+  private static List<SentRows.Sums> awaitRows(Party party, Crew crew)
       throws InterruptedException, ExecutionException, TimeoutException {
     long bytes = 0;
     for (long heardNanos = System.nanoTime(); ; ) {

@@ -17,6 +17,7 @@ import io.tidemark.core.Failures;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.table.RowSink;
 import io.tidemark.formats.table.TableReader;
+import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -78,9 +79,6 @@ public final class Attempt {
   private boolean turnedAway;
   private final Silences silences = new Silences(EVENT_PATIENCE, System::nanoTime);
 
-  /** Whether this or an earlier attempt was a part of an upload under an id that was free. */
-  private boolean joined;
-
   /**
    * @param series the same for all of a command's attempts, so that an origin ends the one before
    * @param checkParts gets the rows of each file once all are read, and throws to refuse them
@@ -132,7 +130,7 @@ public final class Attempt {
    */
   public JsonNode run(Duration left, @Nullable Attempt before, boolean usePrints, Watcher watcher)
       throws IOException {
-    joined = before != null && before.joined;
+
     try (Reply reply = start(left, before)) {
       server = reply.server();
       var events = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
@@ -150,7 +148,10 @@ public final class Attempt {
       }
       silences.begin(Duration.ofMillis(event.path("last_silence_ms").asLong(0)));
       String path = "/v1/publish/" + event.path("upload").asString();
-      joined = !part.isWhole() && event.path("id_is_free").asBoolean(false);
+      if (!part.isWhole() && !event.has("first_file")) {
+        throw new Failure(
+            server + " is of a release that would take this part for the whole table: upgrade it");
+      }
       int firstFile = event.path("first_file").asInt(0);
       try (var receivers = new Receivers(origins, reply.server(), event, part);
           var confirmation = new Confirmation(origins, reply.server(), path)) {
@@ -213,7 +214,6 @@ public final class Attempt {
         .query("writer", writer)
         .query("confirms", true)
         .query("divides", true)
-        .query("rejoins", joined ? true : null)
         .json(Json.bytes(fields.removeNulls()))
         .patience(EVENT_PATIENCE);
   }

@@ -70,9 +70,7 @@ public final class Upload {
       PublishRequest request, Part part, List<TableFile> files, TableOptions options)
       throws IOException {
     List<Path> parts =
-        request.checksParts() && part.isWhole()
-            ? files.stream().map(TableFile::path).toList()
-            : List.of();
+        request.checksParts() ? files.stream().map(TableFile::path).toList() : List.of();
     UUID series = UUID.randomUUID();
     Attempt before = null;
     int stayedDown = 0;

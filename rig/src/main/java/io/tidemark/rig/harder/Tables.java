@@ -67,6 +67,9 @@ final class Tables {
   @Option(names = "--slices", description = "A host holds one of so many of each large table.")
   private int slices = 2;
 
+  @Option(names = "--slice-caps", description = "It holds that slice of the expiring table too.")
+  private boolean sliceCaps;
+
   /** The large one first, and the quiet one last. */
   List<Table> all() {
     if (count < LEAST || rate < 10 || rows < 1 || slices < 1) {
@@ -83,7 +86,7 @@ final class Tables {
             new Workload(seed + 1, Objects.requireNonNullElse(smallRows, rows), Shape.SMALL),
             rate / 10));
     var expiring = new Workload(seed + 2, Math.min(rows, MOST_EXPIRING_ROWS), Shape.SEGMENTS, true);
-    all.add(new Table(new TableName("caps"), expiring, rate / 10, 1, false));
+    all.add(new Table(new TableName("caps"), expiring, rate / 10, sliceCaps ? slices : 1, false));
     for (int i = 1; i <= count - LEAST; i++) {
       var name = new TableName("idle-" + i);
       all.add(

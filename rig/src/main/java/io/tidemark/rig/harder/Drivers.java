@@ -123,7 +123,9 @@ final class Drivers implements AutoCloseable {
         .retryFor(plan.patience);
   }
 
-  /** A table's traffic begins only once it is built, as each host must replay all of that. */
+  /**
+   * Traffic begins once all is loaded, or hosts that share cores would take minutes to catch up.
+   */
   private void load() throws IOException {
     phase("load");
     awaitLeaderAtHome();
@@ -136,17 +138,16 @@ final class Drivers implements AutoCloseable {
         plan.tables.all().stream(),
         table -> {
           Driver driver = of(table.name());
-          if (table.placed()) {
-            driver.awaitLevel();
-            driver.pipeline().awaitLive();
-            driver.start();
-          } else {
+          driver.awaitJoined();
+          if (!table.placed()) {
+            driver.pipeline().cutEmptyLog();
             driver.pipeline().build(0, false);
-            driver.start();
             driver.pipeline().publish(false);
           }
+          driver.pipeline().awaitLive();
         });
     level();
+    Together.each(byTable.values().stream(), Driver::startTraffic);
     phase("warm-up");
     Waits.sleep(plan.steady);
     awaitLeaderAtHome();

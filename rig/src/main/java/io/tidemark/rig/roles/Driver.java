@@ -107,7 +107,16 @@ public final class Driver implements AutoCloseable {
 
   /** Waits until the origins know of every subscriber, then starts the traffic. */
   public void start() {
+    awaitJoined();
+    startTraffic();
+  }
+
+  public void awaitJoined() {
     awaitFleet("join", subscriber -> !state(subscriber).equals("silent"));
+  }
+
+  /** The log must still be empty, and is held from its start. */
+  public void startTraffic() {
     pipeline.cutEmptyLog();
     load.start();
     if (settings.workload().expiring()) {

@@ -78,9 +78,8 @@ record Uploads(Plan plan, Timetable timetable) {
     timetable.set(id + "-written-" + part, Instant.now());
     if (timetable.await(id, limit)) {
       var arguments = new ArrayList<>(List.of("publish", "--at", "0", "--id", id));
-      if (parts > 1) {
-        arguments.add("--part=" + (part + 1) + "/" + parts);
-      }
+      arguments.add("--part=" + (part + 1) + "/" + parts);
+      arguments.add("--expect-rows=" + workload.rows());
       files.forEach(file -> arguments.add(file.toString()));
       System.err.println(id + ": " + cluster.of(table.name()).command(arguments));
       timetable.set(id + "-sent-" + part, Instant.now());

@@ -371,9 +371,9 @@ public final class PublishCommand extends Action {
         null,
         stamp.cut(),
         stamp.point(),
-        changedOnly || merge ? true : null,
+        (changedOnly || merge) ? true : null,
         // A merge drops no tag for having expired, so each removal is meant.
-        merge ? Long.valueOf(0) : stamp.expiredBy() != null ? stamp.expiredBy() : expiredBy,
+        merge ? Long.valueOf(0) : (stamp.expiredBy() != null ? stamp.expiredBy() : expiredBy),
         timestamps == null ? null : stamp.readAt(),
         timestamps,
         keepLiveCounters ? true : null);

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,17 +42,14 @@ class ListColumnsTest {
     return text.toString().getBytes(UTF_8);
   }
 
-  private static ByteBuffer floats(int count) {
-    return ByteBuffer.allocate(Float.BYTES * count).order(LITTLE_ENDIAN);
-  }
-
   @ParameterizedTest(name = "nulls are removals: {0}")
   @ValueSource(booleans = {false, true})
   void listsAndMapsStandBesidePlainColumns(boolean merges) throws IOException {
     Map<String, Tags> rows = read("lists", Map.of("ids", "seg:"), merges);
     assertThat(rows).hasSize(40);
     for (int n = 0; n < 40; n++) {
-      ByteBuffer vector = floats(n % 11 > 0 ? n % 3 * 200 : 0);
+      var vector = ByteBuffer.allocate(Float.BYTES * (n % 11 > 0 ? n % 3 * 200 : 0));
+      vector.order(LITTLE_ENDIAN);
       for (int i = 0; vector.hasRemaining(); i++) {
         vector.putFloat(n + i / 8f);
       }
@@ -61,7 +59,7 @@ class ListColumnsTest {
               "scores:a", bytes(n),
               "scores:b", bytes(""),
               "vector", vector.array(),
-              "doubles", floats(2).putFloat(0.1f).putFloat(0).array())
+              "doubles", HexFormat.of().parseHex("cdcccc3d00000000"))
           .forEach((name, value) -> {
             if (value.length > 0 || merges) {
               expected.put(

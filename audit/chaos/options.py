@@ -53,6 +53,7 @@ class Options:
     builds: str = "changed,changed,changed,small,whole,offsets,offsets,rollback,rollback"
     veto: float = 0.15  # The share of builds that the embedded host vetoes.
     hold: float = 0.12  # The share that stop after the canaries.
+    uploaders: int = 1  # The commands that upload each build.
     rivals: int = 1  # Pipelines for each table.
     pipe_gap: float = 2  # The most seconds between two jobs.
     between: int = 1  # Whether hourly builds go out while a nightly job runs.

@@ -121,7 +121,8 @@ class Pipeline:
         lines = [] if changed_only else [line for key, line in job.lines.items() if key not in edits]
         lines += [line_of(key, row) for key, row in edits.items() if row is not None or changed_only]
         folder.mkdir()
-        (folder / "rows.jsonl").write_text("".join(line + "\n" for line in lines))
+        for i in range(uploaders := self.options.uploaders):
+            (folder / f"rows{i}.jsonl").write_text("".join(line + "\n" for line in lines[i::uploaders]))
         (folder / "_stamp.json").write_text(
             json.dumps(job.stamp | ({"expired_by": 0} if self.options.expired_by else {}))
         )
@@ -139,14 +140,25 @@ class Pipeline:
         run, table, t0, stop = self.run, self.table, now(), None
         former = any(origin.former.value for origin in self.fleet.origins()) and self.dice.random() < 0.5
         force = "size" if self.options.rivals == 1 else "size,seam,cut,older,reused,window"
-        words = [run.tidemark(former), "publish", run.folder / job.name, "--table", table, "--json", "--id", job.name]
+        words = [run.tidemark(former), "publish", "--table", table, "--json", "--id", job.name]
         words += ["--origin", self.fleet.urls(), f"--force={force}", *flags]
-        command = run.spawn(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, start_new_session=True)
+        folder, count = run.folder / job.name, self.options.uploaders
+        parts = [[folder / f"rows{i}.jsonl", "--stamp", folder, "--part", f"{i + 1}/{count}"] for i in range(count)]
+        command, *others = [
+            run.spawn([*words, *own], stdout=subprocess.PIPE, stderr=subprocess.PIPE, start_new_session=True)
+            for own in (parts if count > 1 else [[folder]])
+        ]
         try:
             out = command.communicate(timeout=seconds)[0]
         except subprocess.TimeoutExpired:
-            command.send_signal(stop := self.dice.choice([signal.SIGKILL, signal.SIGTERM]))
+            stop = self.dice.choice([signal.SIGKILL, signal.SIGTERM])
+            for each in command, *others:
+                each.send_signal(stop)
             out = command.communicate()[0]
+        for other in others:
+            until(lambda: other.poll() is not None, 5)
+            other.terminate()
+            other.communicate()
         code = command.returncode
         run.add("published", table=table, id=job.name, t0=t0, exit=code, signal=stop, out=parsed(out), flags=flags)
         run.note("publish", job.name, job.kind, *flags, code, parsed(out).get("version") or out[:300])

@@ -4,7 +4,8 @@
 Each seed has its own table on one origin, one sidecar and one reviewing bidder. Every state that the sidecar dumps, and every
 export, must equal the model's for that version and position. The seed fixes the choices, but not the timing.
 Usage, from a checkout's root: [SEED | FIRST-LAST]... [--control] [--plain-days]. With --control, jobs only copy what they read.
-With --plain-days, the counters that jobs reset have no deadline.
+With --plain-days, the counters that jobs reset have no deadline. With --placed, four table servers hold the tables.
+With --parts, two commands upload each build.
 """
 import http.client, json, os, random, re, shutil, signal, subprocess, sys, tempfile, time, traceback
 from collections import Counter, namedtuple
@@ -14,7 +15,7 @@ from pathlib import Path
 TM, BASE, CONTROL = str(Path.cwd() / "bin/tidemark"), int(os.environ.get("PORT_BASE", 12000)), "--control" in sys.argv
 RANGES = [word.split("-") for word in sys.argv[1:] if word[0].isdigit()] or [[1, 9]]
 SEEDS = [seed for ends in RANGES for seed in range(int(ends[0]), int(ends[-1]) + 1)]
-PLAIN_DAYS = "--plain-days" in sys.argv
+PLAIN_DAYS, PLACED, PARTS = "--plain-days" in sys.argv, "--placed" in sys.argv, 1 + ("--parts" in sys.argv)
 STORIES, LANES = int(os.environ.get("STORIES", 6)), 3
 ORIGIN, SIDECAR = BASE + 1, BASE + 3
 URL, JVM = f"http://127.0.0.1:{ORIGIN}", "-XX:TieredStopAtLevel=1 -Xms64m -Xmx512m"
@@ -332,13 +333,17 @@ class Play:
         """`verdict` is True if the build must be accepted, False if it must be rejected, and None if the manual allows both."""
         self.builds += 1
         (folder := DIR / f"{self.name}-{self.builds}").mkdir()
-        (folder / "rows.jsonl").write_text(
-            "".join(json.dumps(line(*row), separators=(",", ":")) + "\n" for row in rows.items())
-        )
         self.inputs[folder.name] = rows
         (folder / "_stamp.json").write_text(json.dumps(stamp))
-        command = spawn(folder.name, TM, "publish", folder, "--table", self.name, "--origin", URL, "--json", *flags)
-        until("the publish", lambda: (self.tick(), command.poll() is not None)[1], 120)
+        commands, lines = [], [json.dumps(line(*row), separators=(",", ":")) + "\n" for row in rows.items()]
+        for i in range(PARTS):
+            (own := folder / f"rows{i}.jsonl").write_text("".join(lines[i::PARTS]))
+            files = [own, "--stamp", folder, "--part", f"{i + 1}/{PARTS}", "--id", folder.name] if PARTS > 1 else [folder]
+            words = ["publish", *files, "--table", self.name, "--origin", URL, "--json", *flags]
+            commands.append(spawn(folder.name + "+" * i, TM, *words))
+        until("the publish", lambda: (self.tick(), all(c.poll() is not None for c in commands))[1], 120)
+        if len({command.returncode for command in commands}) > 1:
+            raise Broken(f"the parts of {folder.name} ended differently")
         answer = json.loads((DIR / f"{folder.name}.out").read_text())
         outcome = answer.get("error", "published")
         SEEN[f"{kind} {outcome}"] += 1
@@ -507,11 +512,11 @@ def main():
 
     def node(role, port, *flags):
         spawn(
-            role,
+            f"{role}{port}",
             TM,
             role,
             "--dir",
-            DIR / role,
+            DIR / f"{role}{port}",
             "--listen",
             f"127.0.0.1:{port - 1}",
             "--http",
@@ -521,8 +526,10 @@ def main():
 
     node("origin", ORIGIN, "--wave-interval", "100ms")
     until("the origin", lambda: call(ORIGIN, "/readyz")[0] == 200)
+    for i in range(4 * PLACED):
+        node("table-server", BASE + 11 + 2 * i, "--name", f"server{i}", "--origin", URL)
     for play in plays:
-        until("a table", lambda: call(ORIGIN, f"/v1/tables/{play.name}", method="POST")[0] == 200)
+        until("a table", lambda: call(ORIGIN, f"/v1/tables/{play.name}" + "?placed=true" * PLACED, method="POST")[0] == 200)
     node("subscriber", SIDECAR, "--name", "sidecar", "--origin", URL, "--table", tables)
     jdk = subprocess.check_output(
         ["bash", "-c", 'source bin/common.sh; find_jdk; echo "$JAVA_HOME"'], text=True

@@ -16,3 +16,5 @@ A second reader finds these as strict. That no host drains without a permit is l
 |---|---|---|
 | `WayBackTest.theHostStaysReadyThroughThatTry` | It was expected to fail. Its stand-in origins now state the version's size, as real ones do, and it is renamed for that | It still requires readiness for 90 s. It also requires the reason, and that the host takes the version once that fits |
 | `DrainStoriesTest.noFaultAtAnyStepTakesMoreHostsAwayThanAllowed` | Adds the download, the return of the permit, and clean stops. It waits for a step and a leader at once | The thirty earlier pairs of a fault and a step remain |
+
+A second reader finds both as strict. No test now has origins that state no size, as those of 0.4.1 do.

@@ -43,14 +43,14 @@ def scenario():
 
     def publish(job, *flags):
         file("build/rows.jsonl", lines({"key": f"u{i}", "tags": job(i)} for i in range(ROWS)))
-        words = ["publish", DIR / "build", "--table", "t", "--force=size,table", "--json", *flags]
+        words = ["publish", DIR / "build", "--table", "t", "--force=size", "--json", *flags]
         return js(c.cli(*words, ok=False, quiet=True).stdout)
 
     for what, (job, wanted) in JOBS.items():
         answer = publish(job, "--dry-run")
         note(what, "->", answer.get("message", "passes"))
         failures.extend([what] * (answer.get("error") != wanted))
-    assert publish(without("consent"), "--force=content")["version"]
+    assert publish(without("consent"), "--force=content", "--wait")["version"]
     if not until(lambda: "consent" not in (standby.o.read("u1", table="t").get("rows") or [["consent"]])[0], 60):
         failures.append("the standby: " + follow.said()[-300:])
     return not failures, f"expected every case to hold, and these did not: {failures}"

@@ -7,7 +7,7 @@ import json, sys, time
 
 from rig import DIR, Cluster, file, inc, js, note, run, spawn, table
 
-PLACED, failures = "--placed" in sys.argv, []
+PLACED, failures, counts = "--placed" in sys.argv, [], {}
 
 
 def expect(what, got, wanted):
@@ -30,10 +30,12 @@ def scenario():
         ]
         paths = [file(f"{name}/part-{f:05}.jsonl", table(each)) for f, each in enumerate(rows)]
         c.cli("cut", "--stamp", DIR / name, quiet=True)
+        counts[name] = 500 * files
         return paths, {key: tags for each in rows for key, tags in each.items()}
 
     def start(name, part, count, paths, *flags):
         words = ["publish", *paths, "--stamp", DIR / name, "--id", name, "--part", f"{part}/{count}", "--json"]
+        words += ["--expect-rows", counts[name]] * (name != "crc")
         with open(DIR / f"{name}.{part}.out", "w") as out:
             return spawn(name, *words, "--timeout", "40s", *flags, *c.extra, "--origin", c.urls, stdout=out)
 
@@ -62,6 +64,7 @@ def scenario():
     expect("one part again, as a retried task", end("first", 1, start("first", 1, 3, paths[:3])), "published")
 
     paths, _ = build("twice", "1")
+    counts["twice"] += 500
     expect("a file of unchanged rows in two parts", "published" in publish("twice", paths[:5], paths[4:]), False)
     paths, _ = build("grown", "1", 10)
     paths.pop(6).unlink()

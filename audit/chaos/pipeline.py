@@ -123,9 +123,8 @@ class Pipeline:
         folder.mkdir()
         for i in range(uploaders := self.options.uploaders):
             (folder / f"rows{i}.jsonl").write_text("".join(line + "\n" for line in lines[i::uploaders]))
-        (folder / "_stamp.json").write_text(
-            json.dumps(job.stamp | ({"expired_by": 0} if self.options.expired_by else {}))
-        )
+        stamp = job.stamp | ({"expired_by": 0} if self.options.expired_by else {})
+        (folder / "_stamp.json").write_text(json.dumps(stamp | ({"rows": len(lines)} if uploaders > 1 else {})))
         rows = {key: row and {name: [brief(v), d] for name, (v, d) in row.items()} for key, row in edits.items()}
         facts = job.facts | {"base": job.base, "at": job.stamp["position"], "offsets": job.stamp.get("offsets")}
         run.add("build", table=self.table, id=job.name, **facts, rows=rows, flags=flags, veto=veto)

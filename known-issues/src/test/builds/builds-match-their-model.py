@@ -334,11 +334,13 @@ class Play:
         self.builds += 1
         (folder := DIR / f"{self.name}-{self.builds}").mkdir()
         self.inputs[folder.name] = rows
-        (folder / "_stamp.json").write_text(json.dumps(stamp))
+        (folder / "_stamp.json").write_text(json.dumps(stamp | ({"rows": len(rows)} if PARTS > 1 else {})))
         commands, lines = [], [json.dumps(line(*row), separators=(",", ":")) + "\n" for row in rows.items()]
         for i in range(PARTS):
             (own := folder / f"rows{i}.jsonl").write_text("".join(lines[i::PARTS]))
-            files = [own, "--stamp", folder, "--part", f"{i + 1}/{PARTS}", "--id", folder.name] if PARTS > 1 else [folder]
+            files = (
+                [own, "--stamp", folder, "--part", f"{i + 1}/{PARTS}", "--id", folder.name] if PARTS > 1 else [folder]
+            )
             words = ["publish", *files, "--table", self.name, "--origin", URL, "--json", *flags]
             commands.append(spawn(folder.name + "+" * i, TM, *words))
         until("the publish", lambda: (self.tick(), all(c.poll() is not None for c in commands))[1], 120)
@@ -529,7 +531,10 @@ def main():
     for i in range(4 * PLACED):
         node("table-server", BASE + 11 + 2 * i, "--name", f"server{i}", "--origin", URL)
     for play in plays:
-        until("a table", lambda: call(ORIGIN, f"/v1/tables/{play.name}" + "?placed=true" * PLACED, method="POST")[0] == 200)
+        until(
+            "a table",
+            lambda: call(ORIGIN, f"/v1/tables/{play.name}" + "?placed=true" * PLACED, method="POST")[0] == 200,
+        )
     node("subscriber", SIDECAR, "--name", "sidecar", "--origin", URL, "--table", tables)
     jdk = subprocess.check_output(
         ["bash", "-c", 'source bin/common.sh; find_jdk; echo "$JAVA_HOME"'], text=True

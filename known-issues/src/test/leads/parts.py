@@ -53,12 +53,17 @@ def scenario():
     def export():
         time.sleep(1)
         at = js(c.cli("cut", "--json", quiet=True).stdout)["position"]
-        return {row["key"]: row["tags"] for row in map(json.loads, c.cli("export", "--at", at, quiet=True).stdout.splitlines())}
+        return {
+            row["key"]: row["tags"]
+            for row in map(json.loads, c.cli("export", "--at", at, quiet=True).stdout.splitlines())
+        }
 
     paths, rows = build("first", "1")
     c.write(inc("u0-0"), table="t")
     rows["u0-0"]["n"] = "1"
-    expect("one part has no rows", publish("first", paths[:3], [file("none/empty.jsonl", "")], paths[3:]), {"published"})
+    expect(
+        "one part has no rows", publish("first", paths[:3], [file("none/empty.jsonl", "")], paths[3:]), {"published"}
+    )
     expect("and the table is right", export() == rows, True)
     expect("all parts again", publish("first", paths[:3], [DIR / "none/empty.jsonl"], paths[3:]), {"published"})
     expect("one part again, as a retried task", end("first", 1, start("first", 1, 3, paths[:3])), "published")
@@ -69,17 +74,28 @@ def scenario():
     paths, _ = build("grown", "1", 10)
     paths.pop(6).unlink()
     expect("one command sees a gap", c.cli("publish", DIR / "grown", "--dry-run", ok=False).returncode, 1)
-    expect("and so do two", "published" in publish("grown", paths[:5], paths[5:], flags=["--dry-run"]) or "rows" in js((DIR / "grown.1.out").read_text()), False)
+    expect(
+        "and so do two",
+        "published" in publish("grown", paths[:5], paths[5:], flags=["--dry-run"])
+        or "rows" in js((DIR / "grown.1.out").read_text()),
+        False,
+    )
     paths, _ = build("crc", "1", 10)
     paths.pop().rename(DIR / "crc/.part-00009.jsonl.crc")
-    expect("one command sees a checksum with no part", c.cli("publish", DIR / "crc", "--dry-run", ok=False).returncode, 1)
+    expect(
+        "one command sees a checksum with no part", c.cli("publish", DIR / "crc", "--dry-run", ok=False).returncode, 1
+    )
     expect("and so do two of those", "published" in publish("crc", paths[:5], paths[5:]), False)
 
     c.cli("writers", "block", "bad", quiet=True)
     paths, _ = build("blocked", "2", 10)
     good = start("blocked", 1, 2, paths[:5], "--writer", "good")
     time.sleep(5)
-    expect("a blocked writer's part", end("blocked", 2, start("blocked", 2, 2, paths[5:], "--writer", "bad")) == "published", False)
+    expect(
+        "a blocked writer's part",
+        end("blocked", 2, start("blocked", 2, 2, paths[5:], "--writer", "bad")) == "published",
+        False,
+    )
     good.kill()
     return not failures, f"expected every case to hold, and these did not: {failures}"
 

@@ -27,7 +27,9 @@ def cluster(name, origins=1, *flags):
 def once(c, *changes, writer=None):
     """The status and error of a write's first definite answer."""
     body = {"writer": writer or f"w{time.monotonic_ns()}", "seq": 1, "changes": changes}
-    code, text = must("an answer", lambda: (r := c.o.call("/v1/changes", body, table="t"))[0] not in (0, 429, 503) and r)
+    code, text = must(
+        "an answer", lambda: (r := c.o.call("/v1/changes", body, table="t"))[0] not in (0, 429, 503) and r
+    )
     return js(text).get("error", code)
 
 
@@ -50,7 +52,9 @@ def fence():
 
     def post(path, body=None, method="POST"):
         ask = lambda: dice.choice(c.origins).call(path, body, t=3, table="t", method=method)
-        code, text = must(path, lambda: ((r := ask())[0] in (200, 428) or js(r[1]).get("error") == "wrong_offset") and r)
+        code, text = must(
+            path, lambda: ((r := ask())[0] in (200, 428) or js(r[1]).get("error") == "wrong_offset") and r
+        )
         return post(f"{path}&ticket={js(text)['ticket']}", body, method) if code == 428 else js(text)
 
     def send(name):
@@ -62,7 +66,10 @@ def fence():
             elif name == "named":
                 post("/v1/changes", {"writer": name, "seq": n, "changes": [inc(name)]})
             else:
-                post("/v1/changes", {"source": name, "after": n - 2, "through": n - 1, "changes": [inc(name, offset=n - 1)]})
+                post(
+                    "/v1/changes",
+                    {"source": name, "after": n - 2, "through": n - 1, "changes": [inc(name, offset=n - 1)]},
+                )
             sent[name] = n
 
     senders = [background(send, name) for name in ("tail", "named", "source")]
@@ -112,7 +119,9 @@ def limit():
     expect("a delete", once(c, {"op": "delete", "key": "u3"}), 200)
     file("hourly/rows.jsonl", lines([{"key": "u4", "deleted": True}]))
     c.cli("cut", "--stamp", DIR / "hourly", quiet=True)
-    expect("a build that shrinks it", c.cli("publish", DIR / "hourly", "--changed-only", "--wait", ok=False).returncode, 0)
+    expect(
+        "a build that shrinks it", c.cli("publish", DIR / "hourly", "--changed-only", "--wait", ok=False).returncode, 0
+    )
     table(c, "freeze", "--reason", "both")
     expect("a rollback that grows it", c.cli("rollback", "--wait", ok=False).returncode, 0)
 
@@ -128,7 +137,11 @@ def recovery():
     table(c, "freeze", "--reason", "why")
     follow = spawn("follow", "follow", "--from", c.urls, "--table", "t", "--origin", standby.urls)
     until(lambda: standby.o.read("k", table="t").get("rows") == [{"n": "1"}] and kinds(standby), 40)
-    expect("a new standby of a frozen table", (standby.o.read("k", table="t").get("rows"), kinds(standby)), ([{"n": "1"}], kinds(c)))
+    expect(
+        "a new standby of a frozen table",
+        (standby.o.read("k", table="t").get("rows"), kinds(standby)),
+        ([{"n": "1"}], kinds(c)),
+    )
     expect("an erasure", once(c, {"op": "erase", "key": "u1"}), 200)
     expect("which reaches the standby", until(lambda: standby.o.row("u1", "t") is None, 20), True)
     c.cli("backup", "--to", DIR / "origins", quiet=True)
@@ -139,8 +152,14 @@ def recovery():
     expect("after a takeover", (kinds(standby), once(standby, inc("k"))), (kinds(c), "table_frozen"))
     for name in "origins", "host":
         new = cluster("from-" + name, 1, "--await-restore")
-        expect("a restore from " + name, new.cli("restore", "--from", DIR / name, "--erasures", DIR / "origins", ok=False).returncode, 0)
-        expect("with its rows", (new.o.read("k", "u1", table="t").get("rows"), kinds(new)), ([{"n": "1"}, None], kinds(c)))
+        expect(
+            "a restore from " + name,
+            new.cli("restore", "--from", DIR / name, "--erasures", DIR / "origins", ok=False).returncode,
+            0,
+        )
+        expect(
+            "with its rows", (new.o.read("k", "u1", table="t").get("rows"), kinds(new)), ([{"n": "1"}, None], kinds(c))
+        )
         table(new, "unfreeze")
         expect("and its block", once(new, inc("k"), writer="etl"), "writer_blocked")
         new.o.kill()

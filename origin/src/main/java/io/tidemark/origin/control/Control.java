@@ -177,10 +177,10 @@ public record Control(
         .with(erasures.listed(command.list(), command.keys()));
   }
 
-  /** Whether a build, a rollback, an export or a fresh snapshot is under way. */
+  /** Whether a build, a rollback or an export is under way. */
   public boolean isBuilding() {
     return holds.all().stream()
-        .anyMatch(hold -> hold.kind() == Hold.Kind.PUBLISH || hold.kind() == Hold.Kind.REPLICATION);
+        .anyMatch(hold -> hold.kind() == Hold.Kind.PUBLISH);
   }
 
   /** All that a table server needs, which is all but the fleet. */

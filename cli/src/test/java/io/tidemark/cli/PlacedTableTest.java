@@ -290,7 +290,7 @@ class PlacedTableTest extends TableStory {
   }
 
   @Test
-  void theDefaultTableStaysPlacedWhenTheOriginRestarts() throws Exception {
+  void theDefaultTableStaysPlacedThroughARestartAndARestore() throws Exception {
     start("s1", "s2", "s3");
     run("publish", build("1"), "--at", 0);
     run("table", "place", "default");
@@ -299,6 +299,14 @@ class PlacedTableTest extends TableStory {
     origin = origin.replacedBy(dir);
 
     write("default", List.of(Change.increment("k", "v", 1)));
+    assertThat(value(origin, "default")).isEqualTo("2");
+    assertThat(run("table", "list", "--json").json().at("/tables/0/placed").asBoolean()).isTrue();
+
+    run("backup", "--to", dir.resolve("backup"));
+    origin.close();
+    origin = origin.replacedBy(dir.resolve("empty"));
+    run("restore", "--from", dir.resolve("backup"));
+
     assertThat(value(origin, "default")).isEqualTo("2");
     assertThat(run("table", "list", "--json").json().at("/tables/0/placed").asBoolean()).isTrue();
   }

@@ -1,7 +1,9 @@
 package io.tidemark.transfer;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.api.status.TableList;
 import io.tidemark.api.status.WriterList;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Features;
@@ -14,14 +16,27 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** What a table is created with. A rate of 0 is no cap. */
+/**
+ * What a table is created with. A rate of 0 is no cap.
+ *
+ * @param placed true if table servers hold it, and otherwise null
+ */
 public record TableSpec(
-    String name, boolean builds, long maxRate, long maxWriterRate, List<Restriction> restrictions) {
+    String name,
+    boolean builds,
+    long maxRate,
+    long maxWriterRate,
+    List<Restriction> restrictions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean placed) {
   /** Origins that have just started change no table until they have heard from the fleet. */
   public static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration PAUSE = Duration.ofMillis(500);
 
   public TableSpec {
     var _ = new TableName(name);
@@ -30,7 +45,7 @@ public record TableSpec(
   }
 
   public TableSpec(String name, boolean builds, long maxRate, long maxWriterRate) {
-    this(name, builds, maxRate, maxWriterRate, List.of());
+    this(name, builds, maxRate, maxWriterRate, List.of(), null);
   }
 
   /** With the defaults. */
@@ -40,16 +55,26 @@ public record TableSpec(
 
   public static TableSpec of(TableList.Table table) {
     return new TableSpec(
-        table.name(), table.builds(), table.maxRate(), table.maxWriterRate(), table.restrictions());
+        table.name(),
+        table.builds(),
+        table.maxRate(),
+        table.maxWriterRate(),
+        table.restrictions(),
+        table.onTableServers() ? true : null);
   }
 
   public static TableSpec of(String name, TablePolicy policy) {
     return new TableSpec(
-        name, policy.builds(), policy.maxRate(), policy.maxWriterRate(), policy.restrictions());
+        name,
+        policy.builds(),
+        policy.maxRate(),
+        policy.maxWriterRate(),
+        policy.restrictions(),
+        null);
   }
 
   public TableSpec named(TableName other) {
-    return new TableSpec(other.value(), builds, maxRate, maxWriterRate, restrictions);
+    return new TableSpec(other.value(), builds, maxRate, maxWriterRate, restrictions, placed);
   }
 
   public String describe() {
@@ -73,6 +98,30 @@ public record TableSpec(
             .query("max_rate", maxRate)
             .query("max_writer_rate", maxWriterRate);
     return Ticket.onceForTables(cluster, call.patience(PATIENCE).retryFor(PATIENCE));
+  }
+
+  /**
+   * Has table servers take a table over, and returns its entry in the list once they have.
+   *
+   * @param onWait runs once, if they have yet to
+   */
+  public static JsonNode place(Origins cluster, TableName table, Runnable onWait) {
+    Call place =
+        Call.post(TableList.PATH + "/" + table + "/place").patience(PATIENCE).retryFor(PATIENCE);
+    for (Runnable waiting = onWait; ; LockSupport.parkNanos(PAUSE.toNanos())) {
+      try {
+        JsonNode answer = Replies.tree(cluster.call(place));
+        if (Replies.as(TableList.Table.class, answer).onTableServers()) {
+          return answer;
+        }
+        waiting.run();
+        waiting = () -> {};
+      } catch (RefusedException e) {
+        if (!e.code().equals("placement_moved")) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Gives an empty table these restrictions, where it has none of its own in their place. */
@@ -107,7 +156,8 @@ public record TableSpec(
             existing.builds,
             existing.maxRate == 0 ? maxRate : existing.maxRate,
             existing.maxWriterRate == 0 ? maxWriterRate : existing.maxWriterRate,
-            restrictions);
+            restrictions,
+            placed);
     if (guarded.maxRate != existing.maxRate || guarded.maxWriterRate != existing.maxWriterRate) {
       Call call =
           Call.post(TableList.PATH + "/" + name + "/limits")

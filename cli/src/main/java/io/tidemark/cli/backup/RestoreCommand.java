@@ -4,7 +4,9 @@ import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.status.Drops;
 import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.TablesAction;
+import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Features;
 import io.tidemark.core.TableName;
 import io.tidemark.formats.table.TableFile;
 import io.tidemark.transfer.Failure;
@@ -284,6 +286,27 @@ public final class RestoreCommand extends TablesAction {
       table.restrict(origins, found == null ? List.of() : found.restrictions());
     }
     table.restrictions().forEach(each -> progress("as in the backup, " + each.describe()));
+    if (table.placed() != null) {
+      place(name);
+    }
+  }
+
+  /** Before its rows come, for which the origins may have no room. */
+  private void place(TableName name) throws IOException {
+    try (Origins origins = cluster.connectToCluster();
+        Origins table = cluster.connect(name)) {
+      // The former cluster could not have placed it without these.
+      Seeding.inherit(table, Features.supported());
+      TableSpec.place(
+          origins, name, () -> progress("as in the backup, table servers are to hold " + name));
+    } catch (RefusedException e) {
+      if (!e.code().equals("too_few_servers")) {
+        throw e;
+      }
+      progress(
+          "the backup is of a placed table, but too few table servers answer, so the origins will hold "
+              + name);
+    }
   }
 
   private boolean isInUse(TableName name, TableSpec table) throws IOException {

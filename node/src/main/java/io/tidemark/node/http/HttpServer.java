@@ -106,7 +106,7 @@ public final class HttpServer implements AutoCloseable {
     return new HttpServer(port);
   }
 
-  /** Makes this view that of a named table. */
+  /** Makes this view that of a table. For the default one, it hides the port's own routes. */
   public void serveAs(TableName name) {
     port.tables.put(name, this);
   }
@@ -128,7 +128,7 @@ public final class HttpServer implements AutoCloseable {
 
   private HttpServer existing(TableName name) {
     if (name.isDefault()) {
-      return this;
+      return tables.getOrDefault(name, this);
     } else if (!tables.containsKey(name)) {
       onUnknownTable.accept(name);
     }

@@ -179,8 +179,7 @@ public record Control(
 
   /** Whether a build, a rollback or an export is under way. */
   public boolean isBuilding() {
-    return holds.all().stream()
-        .anyMatch(hold -> hold.kind() == Hold.Kind.PUBLISH);
+    return holds.all().stream().anyMatch(hold -> hold.kind() == Hold.Kind.PUBLISH);
   }
 
   /** All that a table server needs, which is all but the fleet. */

@@ -124,6 +124,8 @@ public final class TableServerNode implements RunningNode {
     for (TableList.Table table : all) {
       Optional.ofNullable(tables.get(new TableName(table.name())))
           .filter(held -> !held.logId.equals(table.logId()))
+          // An origin that is behind still lists the last table of that name.
+          .filter(_ -> !dropped.contains(table.logId()) && !cluster.isDropped(table.logId()).join())
           .ifPresent(this::stop);
     }
     List<TableList.Table> placed =

@@ -1,5 +1,8 @@
 package io.tidemark.publish.build;
 
+import java.util.Optional;
+import java.util.function.Predicate;
+
 import io.tidemark.core.Groups;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Pinned;
@@ -147,24 +150,25 @@ public final class Crew implements AutoCloseable {
 
   /** The same with the task that suits each one's groups, or with null none. */
   <R> void each(Function<Groups, @Nullable Task<R>> tasks, Job leader, Consumer<R> results) {
-    each(site.log(), tasks, leader, results);
+    if (own == null) { remote.each(tasks, false, leader, results, CompletableFuture.completedFuture(true)); }
+    else { Optional.ofNullable(tasks.apply(Groups.ALL)).ifPresent(task -> runHere(task, site, leader, results)); }
   }
 
-  /** The same with a log that may be sifted for the upload's keys. */
-  <R> void each(
-      Log log, Function<Groups, @Nullable Task<R>> tasks, Job leader, Consumer<R> results) {
-    if (own == null) {
-      remote.each(tasks, !log.covers(null), leader, results);
-      return;
-    }
-    try {
-      Task<R> task = tasks.apply(Groups.ALL);
-      if (task != null) {
-        task.run(own, site.with(log), leader, results);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
+  /**
+   * Has one share do a task, and the others only if its first result passes the test.
+   *
+   * @param log may be sifted for the upload's keys
+   */
+  <R> void eachAfterOne(Log log, Task<R> task, Job leader, Predicate<R> results) {
+    var others = new CompletableFuture<Boolean>();
+    Consumer<R> taker = result -> others.complete(results.test(result));
+    if (own == null) { remote.each(_ -> task, !log.covers(null), leader, taker, others); }
+    else { runHere(task, site.with(log), leader, taker); }
+  }
+
+  private <R> void runHere(Task<R> task, RowSite where, Job leader, Consumer<R> results) {
+    try { task.run(Objects.requireNonNull(own), where, leader, results); }
+    catch (IOException e) { throw new UncheckedIOException(e.getMessage(), e); }
   }
 
   /** Adds up the one result that each share gives. */

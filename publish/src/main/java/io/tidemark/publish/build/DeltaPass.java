@@ -1,5 +1,7 @@
 package io.tidemark.publish.build;
 
+import java.util.concurrent.CompletableFuture;
+
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.RowChunk;
 import io.tidemark.publish.build.DeltaTask.Limit;
@@ -16,7 +18,8 @@ final class DeltaPass {
   /** Partitions are random samples of the table, so this many show the trend of a large one. */
   private static final int TELLING_PARTITIONS = 8;
 
-  private static final int TELLING_ROWS = 1_000;
+  private static final long TELLING_BYTES = 16 << 20;
+ private static final int TELLING_ROWS = 1_000;
 
   /** What one partition gave. {@code gain} is the new version's excess over the base. */
   private record Part(int partition, BuildTotals gain, Difference difference, RowChunk rest) {}
@@ -31,7 +34,9 @@ final class DeltaPass {
   private BuildTotals gain = BuildTotals.ZERO;
   private Difference difference = Difference.NONE;
 
-  private int partitions;
+  private final CompletableFuture<Boolean> promising = new CompletableFuture<>();
+ private int partitions;
+ private long seenBytes;
   private volatile boolean tooLarge;
 
   DeltaPass(RowSite site, Plan plan, Limit limit, Findings findings, Piece piece, Job job) {
@@ -44,14 +49,19 @@ final class DeltaPass {
     output = piece.output(0);
   }
 
-  /** {@code olds} has the base's rows at the position. */
+  /**
+ * @param olds the base's rows at the position
+ * @param onPromise runs once, as soon as the pass is likely to stay within the limit
+ */
   Written run(
       RowSource olds,
       long position,
       Divergence divergence,
       RollForward log,
-      @Nullable Witness witness) {
-    List<Stamp> stamps = List.of(plan.seam().stamp(), Stamp.at(position));
+      @Nullable Witness witness, Runnable onPromise) {
+ promising.thenRun(onPromise);
+ 
+ List<Stamp> stamps = List.of(plan.seam().stamp(), Stamp.at(position));
     Weight weight =
         divergence.isKnown()
             ? plan.rows().weightBeside(olds.weight())
@@ -128,11 +138,16 @@ final class DeltaPass {
     difference = difference.plus(part.difference());
     output.join(part.rest());
     double share = (double) ++partitions / Partitions.COUNT;
-    if (difference.rows() >= TELLING_ROWS
-        && (difference.rows() > 1.2 * share * limit.rows()
-            || (partitions >= TELLING_PARTITIONS
-                && output.bytesOf(part.partition() + 1) > 1.2 * share * limit.bytes()))) {
-      tooLarge = true;
-    }
-  }
+    seenBytes = output.bytesOf(part.partition() + 1);
+ boolean tooMany = difference.rows() > 1.2 * share * limit.rows();
+ boolean tooLong = seenBytes > 1.2 * share * limit.bytes();
+ if (difference.rows() >= TELLING_ROWS && (tooMany || (tooLong && (partitions >= TELLING_PARTITIONS || seenBytes > TELLING_BYTES)))) { tooLarge = true; }
+ else if (!tooMany && !tooLong && (seenBytes > 0 || difference.rows() < TELLING_ROWS)) { promising.complete(true); }
+ }
+
+ /** What a whole delta would come to, by the partitions so far. */
+ DeltaTask.Trend trend() {
+   double scale = (double) Partitions.COUNT / Math.max(1, partitions);
+   return new DeltaTask.Trend((long) (scale * seenBytes), (long) (scale * (difference.changed() + difference.removed())), (long) (scale * gain.bytes()));
+ }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.publish.build;
 
+import java.util.HashSet;
+
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.ledger.Premises;
@@ -16,9 +18,9 @@ public interface Draft extends AutoCloseable {
    * @param bases the versions to compare with
    */
   static Draft build(Crew crew, Log log, Order order, List<Long> bases, Job job) {
-    Draft chained = ChainDraft.build(crew, log, order, bases, job);
-    return chained != null ? chained : SnapshotDraft.build(crew, order, bases, job);
-  }
+    var hopeless = new HashSet<Long>();
+ Draft chained = ChainDraft.build(crew, log, order, bases, hopeless::add, job);
+ return chained != null ? chained : SnapshotDraft.build(crew, order, bases, hopeless, job); }
 
   Measures measures();
 

@@ -1,5 +1,7 @@
 package io.tidemark.publish.build;
 
+import java.util.Set;
+
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Cursors;
@@ -70,7 +72,7 @@ public final class Rollback {
       built =
           withRows(
               RolledSnapshot.latest(versions, terms.rollbackOf(), chain),
-              order -> SnapshotDraft.build(crew, order, bases, job));
+              order -> SnapshotDraft.build(crew, order, bases, Set.of(), job));
     } catch (RefusedException | UncheckedIOException e) {
       if (!extensible || (e instanceof RefusedException own && !own.code().equals("no_room"))) {
         throw e;

@@ -1,5 +1,7 @@
 package io.tidemark.publish.build;
 
+import java.util.Set;
+
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Footprint;
@@ -26,8 +28,8 @@ final class SnapshotDraft implements Draft {
   /** What the snapshot leads to, and then the delta from each base. */
   private final List<Manifest.Table> tables = new ArrayList<>();
 
-  /** Rolls the rows forward to a recent position, and writes the snapshot and the deltas. */
-  static Draft build(Crew crew, Order order, List<Long> bases, Job job) {
+  /** Rolls the rows forward to a recent position, and writes the snapshot and the deltas, but for those from the {@code hopeless} bases. */
+  static Draft build(Crew crew, Order order, List<Long> bases, Set<Long> hopeless, Job job) {
     var draft = new SnapshotDraft(crew, job);
     var states = new ArrayList<Pinned>();
     try {
@@ -38,7 +40,7 @@ final class SnapshotDraft implements Draft {
         pinned.add(Order.Base.of(base, states.getLast()));
       }
       // Past the stamp and every base, so each of them only ever rolls forward.
-      draft.write(order, pinned, job.await(crew.site().versions().sync()));
+      draft.write(order, pinned, hopeless, job.await(crew.site().versions().sync()));
       return draft;
     } catch (RuntimeException | Error e) {
       draft.close();
@@ -55,9 +57,9 @@ final class SnapshotDraft implements Draft {
     committer = new Committer(crew.site(), job);
   }
 
-  private void write(Order order, List<Order.Base> bases, long position) {
+  private void write(Order order, List<Order.Base> bases, Set<Long> hopeless, long position) {
     crew.each(
-        new SnapshotTask(pieces.id, order, bases, position),
+        new SnapshotTask(pieces.id, order, bases, hopeless, position),
         job,
         news -> {
           Optional.ofNullable(news.instalment())

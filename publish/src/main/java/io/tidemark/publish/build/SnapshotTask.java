@@ -1,5 +1,8 @@
 package io.tidemark.publish.build;
 
+import java.util.stream.IntStream;
+import java.util.Set;
+
 import io.tidemark.core.ChunkId;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,9 +11,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rolls a build and its bases forward to a position, and writes its snapshot and a delta from each.
+ * Rolls a build and its bases forward to a position, and writes its snapshot and a delta from each that is not hopeless.
  */
-record SnapshotTask(int piece, Order order, List<Order.Base> bases, long position)
+record SnapshotTask(int piece, Order order, List<Order.Base> bases, Set<Long> hopeless, long position)
     implements Task<SnapshotTask.News> {
   /** An instalment of the snapshot and whether it is of a rewrite, or last the yield. */
   record News(@Nullable ChunkId instalment, boolean rewrite, @Nullable Yield end) {}
@@ -35,8 +38,9 @@ record SnapshotTask(int piece, Order order, List<Order.Base> bases, long positio
             own.findings(
                 plan, erased, bases.isEmpty() ? 0 : bases.getFirst().version(), position, job);
         var fresh = new RollForward(site, after)) {
-      List<Written> written =
-          new Build(site, inputs, findings, own)
+      var build = new Build(site, inputs, findings, own);
+ IntStream.range(0, bases.size()).filter(i -> hopeless.contains(bases.get(i).version())).forEach(i -> build.abandon(1 + i));
+ List<Written> written = build
               .run(
                   plan.log(fresh, position, job),
                   job,

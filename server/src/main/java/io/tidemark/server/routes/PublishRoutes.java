@@ -205,7 +205,7 @@ public final class PublishRoutes {
         out -> {
           Party party = join((int) uploader, (int) parts, member);
           try {
-            serve(party, (int) uploader, leads, request, out);
+            serve(party, asked, (int) uploader, leads, request, out);
           } finally {
             party.leave((int) uploader, member);
             if (party.isOver()) {
@@ -279,14 +279,17 @@ public final class PublishRoutes {
   }
 
   /** Streams one member's events. */
-  private void serve(
-      Party party, int uploader, BooleanSupplier leads, Request request, OutputStream out)
+  private void serve(Party party, PublishRequest asked, int uploader, BooleanSupplier leads, Request request, OutputStream out)
       throws IOException {
     while (!awaitAny(party.whole)) {
       if (!request.isConnected() || !leads.getAsBoolean()) {
         send(out, failure(ApiException.unavailable("this origin no longer leads")));
         return;
-      } else if (party.sinceLastJoined().compareTo(GATHERING) > 0) {
+      } else if (site.versions().history().withId(asked.id()).isPresent() && !asked.dryRun()) {
+ // The other parts may have heard so, and will not come.
+ send(out, failure(ApiException.unavailable("a version has taken this id meanwhile")));
+ return;
+ } else if (party.sinceLastJoined().compareTo(GATHERING) > 0) {
         send(
             out,
             failure(

@@ -26,6 +26,8 @@ class SeamModelTest {
   private static final int FIRST = Integer.getInteger("first", 0);
 
   @TempDir Path scratch;
+  private int stories = STORIES;
+  private int servers;
 
   @Test
   void everyTableIsWhatItsJobsMeant() throws IOException {
@@ -37,10 +39,17 @@ class SeamModelTest {
     playAll(SeamStory::crossed);
   }
 
+  @Test
+  void soIsEveryTableThatServersBuild() throws IOException {
+    servers = 3;
+    stories = STORIES / 5;
+    playAll(SeamStory::mixed);
+  }
+
   private void playAll(Function<Random, SeamStory> author) throws IOException {
     var outcomes = new TreeMap<String, Integer>();
     var faults = new ArrayList<String>();
-    for (int seed = FIRST; seed < FIRST + STORIES; seed++) {
+    for (int seed = FIRST; seed < FIRST + stories; seed++) {
       SeamStory story = author.apply(new Random(new SplittableRandom(seed).nextLong()));
       try {
         outcomes.merge(playOrAnswer(story), 1, Integer::sum);
@@ -50,7 +59,7 @@ class SeamModelTest {
     }
     System.out.println(outcomes);
     assertThat(faults).isEmpty();
-    assertThat(outcomes.get("right")).isGreaterThan(STORIES * 3 / 4);
+    assertThat(outcomes.get("right")).isGreaterThan(stories * 3 / 4);
   }
 
   /** Only a crossed counter or a lost past may ask, and the flag must answer. */
@@ -74,6 +83,9 @@ class SeamModelTest {
   private String play(SeamStory story, boolean keepsLiveCounters) throws IOException {
     Map<At, Tag> table;
     try (var stage = new SeamStage(story, keepsLiveCounters, scratch)) {
+      if (servers > 0) {
+        stage.origin.servers.divideAmong(servers);
+      }
       table = stage.play();
     }
     var model = new SeamModel(story);

@@ -112,7 +112,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
           }
           return state;
         };
-    servers = new TestServers(this, scratch.resolveSibling(scratch.getFileName() + "-servers"));
+    servers = new TestServers(this, scratch.resolve("servers"));
     servers.divideAmong(Integer.getInteger("tidemark.testServers", 0));
     site =
         new BuildSite(

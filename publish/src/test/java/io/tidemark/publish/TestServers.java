@@ -75,7 +75,12 @@ final class TestServers implements RemoteBuilders, ServerRows, ServerRows.PartLo
 
   @Override
   public List<Builder> divide(Set<String> without) {
-    return builders;
+    return builders.stream()
+        .map(each ->
+            without.contains(each.server().name())
+                ? new Builder(builders.getFirst().server(), each.groups())
+                : each)
+        .toList();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.tidemark.publish.build;
 
-import java.util.function.LongConsumer;
-
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Digest;
@@ -17,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +37,13 @@ final class ChainDraft implements Draft {
   /** The link, and then the deltas from halted versions. */
   private final List<Delta> deltas = new ArrayList<>();
 
-  /** Null if the version needs a snapshot. {@code onHopeless} then hears of a base from which no delta pays. */
-  static @Nullable Draft build(Crew crew, Log log, Order order, List<Long> bases, LongConsumer onHopeless, Job job) { BuildSite site = crew.site();
+  /**
+   * Null if the version needs a snapshot. {@code onHopeless} then hears of a base from which no
+   * delta pays.
+   */
+  static @Nullable Draft build(
+      Crew crew, Log log, Order order, List<Long> bases, LongConsumer onHopeless, Job job) {
+    BuildSite site = crew.site();
     Published base =
         bases.isEmpty() ? null : site.versions().history().get(bases.getFirst()).orElse(null);
     // Behind a queue the origins stage nothing before its commit, so no witness could check it.
@@ -60,8 +64,10 @@ final class ChainDraft implements Draft {
     boolean pays = false;
     try {
       pays = draft.write(log, bases, base.rows());
-      if (!pays && draft.deltas.getFirst().isHopeless(snapshot.bytes())) { onHopeless.accept(base.number()); }
- return pays ? draft : null;
+      if (!pays && draft.deltas.getFirst().isHopeless(snapshot.bytes())) {
+        onHopeless.accept(base.number());
+      }
+      return pays ? draft : null;
     } finally {
       if (!pays) {
         draft.close();

@@ -1,8 +1,5 @@
 package io.tidemark.publish.build;
 
-import java.util.Optional;
-import java.util.function.Predicate;
-
 import io.tidemark.core.Groups;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Pinned;
@@ -15,12 +12,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -150,8 +149,12 @@ public final class Crew implements AutoCloseable {
 
   /** The same with the task that suits each one's groups, or with null none. */
   <R> void each(Function<Groups, @Nullable Task<R>> tasks, Job leader, Consumer<R> results) {
-    if (own == null) { remote.each(tasks, false, leader, results, CompletableFuture.completedFuture(true)); }
-    else { Optional.ofNullable(tasks.apply(Groups.ALL)).ifPresent(task -> runHere(task, site, leader, results)); }
+    if (own == null) {
+      remote.each(tasks, false, leader, results, CompletableFuture.completedFuture(true));
+    } else {
+      Optional.ofNullable(tasks.apply(Groups.ALL))
+          .ifPresent(task -> runHere(task, site, leader, results));
+    }
   }
 
   /**
@@ -162,13 +165,19 @@ public final class Crew implements AutoCloseable {
   <R> void eachAfterOne(Log log, Task<R> task, Job leader, Predicate<R> results) {
     var others = new CompletableFuture<Boolean>();
     Consumer<R> taker = result -> others.complete(results.test(result));
-    if (own == null) { remote.each(_ -> task, !log.covers(null), leader, taker, others); }
-    else { runHere(task, site.with(log), leader, taker); }
+    if (own == null) {
+      remote.each(_ -> task, !log.covers(null), leader, taker, others);
+    } else {
+      runHere(task, site.with(log), leader, taker);
+    }
   }
 
   private <R> void runHere(Task<R> task, RowSite where, Job leader, Consumer<R> results) {
-    try { task.run(Objects.requireNonNull(own), where, leader, results); }
-    catch (IOException e) { throw new UncheckedIOException(e.getMessage(), e); }
+    try {
+      task.run(Objects.requireNonNull(own), where, leader, results);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   /** Adds up the one result that each share gives. */

@@ -1,7 +1,5 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.store.Table;
-
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Digest;
@@ -21,7 +19,7 @@ final class Delta implements AutoCloseable {
   private final Job job;
   private BuildTotals old = BuildTotals.ZERO;
   private Manifest.@Nullable Table table;
- private DeltaTask.@Nullable Trend trend;
+  private DeltaTask.@Nullable Trend trend;
 
   Delta(Crew crew, long base, Job job) {
     this.crew = crew;
@@ -41,11 +39,18 @@ final class Delta implements AutoCloseable {
       old = new BuildTotals(state.rows(), state.rowBytes(), GroupDigests.ofShards(state.shards()));
       var task = new DeltaTask(pieces.id, order, Order.Base.of(base, state), limit, witnessed);
       // Each share would take as long as the whole to find that a rewrite is one.
- crew.eachAfterOne(log, task, job, news -> {
-   Yield end = news.end();
-   if (end != null) { pieces.add(end); trend = news.trend(); }
-   return end == null || written().whole();
- });
+      crew.eachAfterOne(
+          log,
+          task,
+          job,
+          news -> {
+            Yield end = news.end();
+            if (end != null) {
+              pieces.add(end);
+              trend = news.trend();
+            }
+            return end == null || written().whole();
+          });
     }
     if (!written().whole() || bytes() > limit.bytes() || difference().rows() > limit.rows()) {
       return false;
@@ -54,14 +59,20 @@ final class Delta implements AutoCloseable {
     return true;
   }
 
-  /** Whether it is plain that no delta from this base pays beside a snapshot either. The base's takes so much. */
- boolean isHopeless(long snapshotBytes) {
-   DeltaTask.Trend seen = trend;
-   double growth = seen == null ? 1 : Math.max(1, 1 + (double) seen.gainedBytes() / Math.max(1, old.bytes()));
-   return seen != null && seen.replacedRows() > 0.9 * old.rows() && seen.bytes() > 1.2 * Build.MAX_DELTA * growth * snapshotBytes;
- }
+  /**
+   * Whether it is plain that no delta from this base pays beside a snapshot either. The base's
+   * takes so much.
+   */
+  boolean isHopeless(long snapshotBytes) {
+    DeltaTask.Trend seen = trend;
+    double growth =
+        seen == null ? 1 : Math.max(1, 1 + (double) seen.gainedBytes() / Math.max(1, old.bytes()));
+    return seen != null
+        && seen.replacedRows() > 0.9 * old.rows()
+        && seen.bytes() > 1.2 * Build.MAX_DELTA * growth * snapshotBytes;
+  }
 
- private Written written() {
+  private Written written() {
     return pieces.output(0);
   }
 

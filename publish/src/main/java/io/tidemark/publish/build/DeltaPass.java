@@ -1,13 +1,12 @@
 package io.tidemark.publish.build;
 
-import java.util.concurrent.CompletableFuture;
-
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.RowChunk;
 import io.tidemark.publish.build.DeltaTask.Limit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,7 @@ final class DeltaPass {
   private static final int TELLING_PARTITIONS = 8;
 
   private static final long TELLING_BYTES = 16 << 20;
- private static final int TELLING_ROWS = 1_000;
+  private static final int TELLING_ROWS = 1_000;
 
   /** What one partition gave. {@code gain} is the new version's excess over the base. */
   private record Part(int partition, BuildTotals gain, Difference difference, RowChunk rest) {}
@@ -35,8 +34,8 @@ final class DeltaPass {
   private Difference difference = Difference.NONE;
 
   private final CompletableFuture<Boolean> promising = new CompletableFuture<>();
- private int partitions;
- private long seenBytes;
+  private int partitions;
+  private long seenBytes;
   private volatile boolean tooLarge;
 
   DeltaPass(RowSite site, Plan plan, Limit limit, Findings findings, Piece piece, Job job) {
@@ -50,18 +49,19 @@ final class DeltaPass {
   }
 
   /**
- * @param olds the base's rows at the position
- * @param onPromise runs once, as soon as the pass is likely to stay within the limit
- */
+   * @param olds the base's rows at the position
+   * @param onPromise runs once, as soon as the pass is likely to stay within the limit
+   */
   Written run(
       RowSource olds,
       long position,
       Divergence divergence,
       RollForward log,
-      @Nullable Witness witness, Runnable onPromise) {
- promising.thenRun(onPromise);
- 
- List<Stamp> stamps = List.of(plan.seam().stamp(), Stamp.at(position));
+      @Nullable Witness witness,
+      Runnable onPromise) {
+    promising.thenRun(onPromise);
+
+    List<Stamp> stamps = List.of(plan.seam().stamp(), Stamp.at(position));
     Weight weight =
         divergence.isKnown()
             ? plan.rows().weightBeside(olds.weight())
@@ -139,15 +139,23 @@ final class DeltaPass {
     output.join(part.rest());
     double share = (double) ++partitions / Partitions.COUNT;
     seenBytes = output.bytesOf(part.partition() + 1);
- boolean tooMany = difference.rows() > 1.2 * share * limit.rows();
- boolean tooLong = seenBytes > 1.2 * share * limit.bytes();
- if (difference.rows() >= TELLING_ROWS && (tooMany || (tooLong && (partitions >= TELLING_PARTITIONS || seenBytes > TELLING_BYTES)))) { tooLarge = true; }
- else if (!tooMany && !tooLong && (seenBytes > 0 || difference.rows() < TELLING_ROWS)) { promising.complete(true); }
- }
+    boolean tooMany = difference.rows() > 1.2 * share * limit.rows();
+    boolean tooLong = seenBytes > 1.2 * share * limit.bytes();
+    if (difference.rows() >= TELLING_ROWS
+        && (tooMany
+            || (tooLong && (partitions >= TELLING_PARTITIONS || seenBytes > TELLING_BYTES)))) {
+      tooLarge = true;
+    } else if (!tooMany && !tooLong && (seenBytes > 0 || difference.rows() < TELLING_ROWS)) {
+      promising.complete(true);
+    }
+  }
 
- /** What a whole delta would come to, by the partitions so far. */
- DeltaTask.Trend trend() {
-   double scale = (double) Partitions.COUNT / Math.max(1, partitions);
-   return new DeltaTask.Trend((long) (scale * seenBytes), (long) (scale * (difference.changed() + difference.removed())), (long) (scale * gain.bytes()));
- }
+  /** What a whole delta would come to, by the partitions so far. */
+  DeltaTask.Trend trend() {
+    double scale = (double) Partitions.COUNT / Math.max(1, partitions);
+    return new DeltaTask.Trend(
+        (long) (scale * seenBytes),
+        (long) (scale * (difference.changed() + difference.removed())),
+        (long) (scale * gain.bytes()));
+  }
 }

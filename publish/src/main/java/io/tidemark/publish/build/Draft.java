@@ -1,11 +1,10 @@
 package io.tidemark.publish.build;
 
-import java.util.HashSet;
-
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.ledger.Premises;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +18,9 @@ public interface Draft extends AutoCloseable {
    */
   static Draft build(Crew crew, Log log, Order order, List<Long> bases, Job job) {
     var hopeless = new HashSet<Long>();
- Draft chained = ChainDraft.build(crew, log, order, bases, hopeless::add, job);
- return chained != null ? chained : SnapshotDraft.build(crew, order, bases, hopeless, job); }
+    Draft chained = ChainDraft.build(crew, log, order, bases, hopeless::add, job);
+    return chained != null ? chained : SnapshotDraft.build(crew, order, bases, hopeless, job);
+  }
 
   Measures measures();
 

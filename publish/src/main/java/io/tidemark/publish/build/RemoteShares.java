@@ -187,9 +187,17 @@ final class RemoteShares implements AutoCloseable {
     return Facts.at(site, ++serial);
   }
 
-  /** See {@link Crew#each}. All but the first share wait for {@code others}, and run only if that is true. The first failure stops the rest. */
+  /**
+   * See {@link Crew#each}. All but the first share wait for {@code others}, and run only if that is
+   * true. The first failure stops the rest.
+   */
   <R> void each(
-      Function<Groups, @Nullable Task<R>> tasks, boolean sifted, Job leader, Consumer<R> results, CompletableFuture<Boolean> others) { Facts facts = facts();
+      Function<Groups, @Nullable Task<R>> tasks,
+      boolean sifted,
+      Job leader,
+      Consumer<R> results,
+      CompletableFuture<Boolean> others) {
+    Facts facts = facts();
     var runs = new HashMap<RemoteShare, Wire.Run>();
     var jobs = new HashMap<RemoteShare, Job>();
     for (RemoteShare share : shares(builders)) {
@@ -205,14 +213,20 @@ final class RemoteShares implements AutoCloseable {
             List.copyOf(runs.keySet()),
             share -> {
               Job own = Objects.requireNonNull(jobs.get(share));
-              if (share.builder().equals(builders.getFirst()) || others.join()) { share.<R>call(Objects.requireNonNull(runs.get(share)), own, result -> handed.put(result, own)); }
+              if (share.builder().equals(builders.getFirst()) || others.join()) {
+                share.<R>call(
+                    Objects.requireNonNull(runs.get(share)),
+                    own,
+                    result -> handed.put(result, own));
+              }
             }));
     try {
       while (handed.take(POLL, results)) {
         report(jobs.values(), leader);
       }
     } finally {
-      others.complete(false); jobs.values().forEach(Job::cancel);
+      others.complete(false);
+      jobs.values().forEach(Job::cancel);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.publish.build;
 
-import java.util.Set;
-
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Cursors;
@@ -20,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

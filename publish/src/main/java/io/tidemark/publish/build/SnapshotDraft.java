@@ -1,7 +1,5 @@
 package io.tidemark.publish.build;
 
-import java.util.Set;
-
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.Footprint;
@@ -15,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,10 @@ final class SnapshotDraft implements Draft {
   /** What the snapshot leads to, and then the delta from each base. */
   private final List<Manifest.Table> tables = new ArrayList<>();
 
-  /** Rolls the rows forward to a recent position, and writes the snapshot and the deltas, but for those from the {@code hopeless} bases. */
+  /**
+   * Rolls the rows forward to a recent position, and writes the snapshot and the deltas, but for
+   * those from the {@code hopeless} bases.
+   */
   static Draft build(Crew crew, Order order, List<Long> bases, Set<Long> hopeless, Job job) {
     var draft = new SnapshotDraft(crew, job);
     var states = new ArrayList<Pinned>();

@@ -1,19 +1,20 @@
 package io.tidemark.publish.build;
 
-import java.util.stream.IntStream;
-import java.util.Set;
-
 import io.tidemark.core.ChunkId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rolls a build and its bases forward to a position, and writes its snapshot and a delta from each that is not hopeless.
+ * Rolls a build and its bases forward to a position, and writes its snapshot and a delta from each
+ * that is not hopeless.
  */
-record SnapshotTask(int piece, Order order, List<Order.Base> bases, Set<Long> hopeless, long position)
+record SnapshotTask(
+    int piece, Order order, List<Order.Base> bases, Set<Long> hopeless, long position)
     implements Task<SnapshotTask.News> {
   /** An instalment of the snapshot and whether it is of a rewrite, or last the yield. */
   record News(@Nullable ChunkId instalment, boolean rewrite, @Nullable Yield end) {}
@@ -39,12 +40,14 @@ record SnapshotTask(int piece, Order order, List<Order.Base> bases, Set<Long> ho
                 plan, erased, bases.isEmpty() ? 0 : bases.getFirst().version(), position, job);
         var fresh = new RollForward(site, after)) {
       var build = new Build(site, inputs, findings, own);
- IntStream.range(0, bases.size()).filter(i -> hopeless.contains(bases.get(i).version())).forEach(i -> build.abandon(1 + i));
- List<Written> written = build
-              .run(
-                  plan.log(fresh, position, job),
-                  job,
-                  (instalment, rewrite) -> results.accept(new News(instalment, rewrite, null)));
+      IntStream.range(0, bases.size())
+          .filter(i -> hopeless.contains(bases.get(i).version()))
+          .forEach(i -> build.abandon(1 + i));
+      List<Written> written =
+          build.run(
+              plan.log(fresh, position, job),
+              job,
+              (instalment, rewrite) -> results.accept(new News(instalment, rewrite, null)));
       end = new Yield(written, findings.found(), own.edits());
     }
     results.accept(new News(null, false, end));

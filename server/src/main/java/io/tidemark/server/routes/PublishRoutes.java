@@ -279,17 +279,23 @@ public final class PublishRoutes {
   }
 
   /** Streams one member's events. */
-  private void serve(Party party, PublishRequest asked, int uploader, BooleanSupplier leads, Request request, OutputStream out)
+  private void serve(
+      Party party,
+      PublishRequest asked,
+      int uploader,
+      BooleanSupplier leads,
+      Request request,
+      OutputStream out)
       throws IOException {
     while (!awaitAny(party.whole)) {
       if (!request.isConnected() || !leads.getAsBoolean()) {
         send(out, failure(ApiException.unavailable("this origin no longer leads")));
         return;
       } else if (site.versions().history().withId(asked.id()).isPresent() && !asked.dryRun()) {
- // The other parts may have heard so, and will not come.
- send(out, failure(ApiException.unavailable("a version has taken this id meanwhile")));
- return;
- } else if (party.sinceLastJoined().compareTo(GATHERING) > 0) {
+        // The other parts may have heard so, and will not come.
+        send(out, failure(ApiException.unavailable("a version has taken this id meanwhile")));
+        return;
+      } else if (party.sinceLastJoined().compareTo(GATHERING) > 0) {
         send(
             out,
             failure(

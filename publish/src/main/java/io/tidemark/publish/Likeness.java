@@ -25,6 +25,9 @@ record Likeness(Measures draft, long base) {
   private static final int MIN_ROWS_OF_A_PART = 20;
   private static final int SAMPLED_ROWS = 1_000;
 
+  /** A read of a placed table pauses its parts, and takes three round trips. */
+  private static final int KEYS_A_READ = 250;
+
   /** {@code lapsed} has expired since the last change, so the version has it and no reader will. */
   void checkSize(Weight lapsed) {
     checkSize("rows", draft.totals().rows() - lapsed.rows(), draft.base().rows());
@@ -101,19 +104,27 @@ record Likeness(Measures draft, long base) {
     }
   }
 
-  /** Holds one partition of the build and one live row at a time, however wide the rows are. */
+  /** Holds one partition of the build at a time, and no live tag, however wide the rows are. */
   void checkNames(SentRows rows, LiveRows live, Job job) {
     var names = new NameSample();
     List<EncodedRow> keys = rows.sample(SAMPLED_ROWS, names, job);
     var liveNames = new NameSample();
     int found = 0;
-    for (EncodedRow key : keys) {
-      LiveRows.State state = live.read(Set.of(key), (_, _) -> true, 0, job);
+    for (int from = 0; from < keys.size(); from += KEYS_A_READ) {
+      var some = Set.copyOf(keys.subList(from, Math.min(keys.size(), from + KEYS_A_READ)));
+      LiveRows.State state =
+          live.read(
+              some,
+              (_, tag) -> {
+                liveNames.addOne(tag);
+                return false;
+              },
+              0,
+              job);
       if (state == null) {
         return;
       }
       found += state.rows().size();
-      state.rows().values().forEach(tags -> liveNames.add(tags.cursor()));
     }
     if (found >= MIN_ROWS && !liveNames.isEmpty() && !names.overlaps(liveNames)) {
       throw another(

@@ -14,8 +14,13 @@ public final class NameSample {
 
   public void add(TagCursor tag) {
     while (tag.next()) {
-      add(Shards.hash(tag.array(), tag.nameOffset(), tag.nameLength()));
+      addOne(tag);
     }
+  }
+
+  /** Only the tag that the cursor is at. */
+  public void addOne(TagCursor tag) {
+    add(Shards.hash(tag.array(), tag.nameOffset(), tag.nameLength()));
   }
 
   void add(long hash) {

@@ -128,7 +128,7 @@ public final class HeldRow {
    */
   public @Nullable HeldRow spliced(List<Change> changes, RowSplicer splicer, Encoder scratch) {
     NameTable table = names;
-    if (table == null || changes.stream().anyMatch(Change::sweeps)) {
+    if (table == null || maySweep(changes)) {
       return null;
     }
     RowPacker.Ids ids =
@@ -139,6 +139,19 @@ public final class HeldRow {
     }
     byte[] packed = Arrays.copyOf(scratch.array(), scratch.length() + RowLayout.SLACK_BYTES);
     return new HeldRow(keys, key, keyLength, packed, 0, scratch.length(), table);
+  }
+
+  /** Whether the changes may drop a tag that has expired, which takes a deadline. */
+  private boolean maySweep(List<Change> changes) {
+    long horizon = 0;
+    long earliest = mayExpire ? 1 : Deadlines.NEVER;
+    for (Change change : changes) {
+      horizon = change.sweeps() ? Math.max(horizon, change.time()) : horizon;
+    }
+    for (int i = 0; horizon > 0 && i < changes.size(); i++) {
+      earliest = Math.min(earliest, changes.get(i).earliestDeadline());
+    }
+    return earliest <= horizon;
   }
 
   /** Appends the canonical row. */

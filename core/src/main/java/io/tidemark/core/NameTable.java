@@ -45,6 +45,24 @@ public final class NameTable {
     slots = new int[finds ? 2 * capacity : 1];
   }
 
+  private NameTable(NameTable spelled) {
+    text = spelled.text;
+    offsets = spelled.offsets;
+    hashes = spelled.hashes;
+    slots = new int[2 * offsets.length];
+    textEnd = spelled.textEnd;
+    size = spelled.size;
+  }
+
+  /** Takes over a list that {@link #spellNext} made, and can hash and find its names. */
+  NameTable hashed() {
+    var table = new NameTable(this);
+    for (int id = 1; id <= size; id++) {
+      table.index(id, Digest.ofName(text, start(id), length(id)));
+    }
+    return table;
+  }
+
   /** A table that finds nothing, and so may be given a name any number of times. */
   public static NameTable spellingOnly(int ids, int textBytes) {
     return new NameTable(ids, textBytes, false);
@@ -233,6 +251,10 @@ public final class NameTable {
 
   private void enter(int id, byte[] name, int offset, int length, long wholeHash) {
     spell(id, name, offset, length);
+    index(id, wholeHash);
+  }
+
+  private void index(int id, long wholeHash) {
     hashes[id] = wholeHash;
     if (!finds()) {
       return;

@@ -117,13 +117,11 @@ public final class PackedChunk {
 
   /** A snapshot's rows, which point into the buffer. Not for a chunk that is being walked. */
   HeldChunk hold() {
-    for (int id = 1; names != null && id <= names.size(); id++) {
-      names.hashes[id] = Digest.ofName(names.text, names.start(id), names.length(id));
-    }
+    NameTable whole = names == null ? null : names.hashed();
     var rows = new ArrayList<HeldRow>();
     while (next()) {
       Decoder.require(kind == RowChunk.Kind.ROW, "a snapshot holds only rows");
-      rows.add(new HeldRow(keys.array(), key, keyLength, stored.entries(), tags, tagsEnd, names));
+      rows.add(new HeldRow(keys.array(), key, keyLength, stored.entries(), tags, tagsEnd, whole));
     }
     return new HeldChunk(firstShard(), endShard(), rows);
   }

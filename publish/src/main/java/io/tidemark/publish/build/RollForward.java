@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * length does not count against memory.
  */
 public final class RollForward implements Closeable {
-  /** So much of a partition's log is applied at once, for one copy of each row that it touches. */
+  /** So much of a partition's log is decoded at once, for those who need it in order. */
   private static final int PIECE_BYTES = 2 << 20;
 
   /** What decoded changes take of the heap, for each byte. */
@@ -78,12 +78,10 @@ public final class RollForward implements Closeable {
 
   /** What its changes add to the weight of a table that is rolled. */
   Weight weight() {
-    return new Weight(
-        DECODED
-            * Math.min(
-                spill.rawBytes() * Groups.COUNT / site.groups().size(),
-                (long) PIECE_BYTES * Partitions.COUNT),
-        0);
+    long most =
+        Math.max(DECODED * PIECE_BYTES, KeyRuns.GATHERED_BYTES + DECODED * KeyRuns.LIST_BYTES);
+    long all = DECODED * spill.rawBytes() * Groups.COUNT / site.groups().size();
+    return new Weight(Math.min(all, most * Partitions.COUNT), 0);
   }
 
   private void append(LogRecords.Sorted sorted) {
@@ -111,11 +109,13 @@ public final class RollForward implements Closeable {
         IntStream.range(0, tables.size())
             .mapToObj(i -> new Shortfall(stretch, stamps.get(i), doubts, tables.get(i)))
             .toList();
-    stretch.forEachPiece(piece -> {
-      for (int i = 0; i < tables.size(); i++) {
-        tables.get(i).apply(shortfalls.get(i).in(piece), i == 0 ? misfits::see : (_, _) -> {});
-      }
-    });
+    stretch.forEachRun(
+        new long[0],
+        piece -> {
+          for (int i = 0; i < tables.size(); i++) {
+            tables.get(i).apply(shortfalls.get(i).in(piece), i == 0 ? misfits::see : (_, _) -> {});
+          }
+        });
     for (int i = 0; i < tables.size(); i++) {
       horizons.apply(partition, tables.get(i), stamps.get(i).at(), through);
     }
@@ -155,12 +155,10 @@ public final class RollForward implements Closeable {
         reader.accept(all);
         return;
       }
-      LongPredicate wanted =
-          hash ->
-              (keys == null || keys.mayContain(hash))
-                  && (needed == null || needed.mayContain(hash));
+      LongPredicate wanted = hash -> mayKnow(hash) && (needed == null || needed.mayContain(hash));
       var piece = new ArrayList<Logged>();
       var bytes = new long[2];
+      LogRecords.Cursor record = records.cursor();
       spill.read(
           partition,
           segment -> {
@@ -169,10 +167,30 @@ public final class RollForward implements Closeable {
               piece.clear();
               bytes[1] = bytes[0];
             }
-            bytes[0] += records.decode(segment, wanted, piece);
+            for (record.open(segment); record.next(); ) {
+              if (wanted.test(record.keyHash())) {
+                piece.add(record.decode());
+                bytes[0] += record.length;
+              }
+            }
           });
       reader.accept(exact(piece));
       all = bytes[1] == 0 && needed == null ? piece : null;
+    }
+
+    @Override
+    public void forEachRun(long[] fences, Consumer<List<Logged>> reader) {
+      if (all != null) {
+        reader.accept(all);
+        return;
+      }
+      var runs = new KeyRuns(records, this::mayKnow, fences, run -> reader.accept(exact(run)));
+      spill.read(partition, runs::add);
+      runs.flush();
+    }
+
+    private boolean mayKnow(long hash) {
+      return keys == null || keys.mayContain(hash);
     }
 
     private List<Logged> exact(List<Logged> piece) {

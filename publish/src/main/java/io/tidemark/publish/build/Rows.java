@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One partition's rows in memory: all of them, or those of some keys. */
 public final class Rows {
   /** With more changes than this, spelling a row out costs less than splicing each in. */
-  private static final int MAX_SPLICED = 8;
+  private static final int MAX_SPLICED = 32;
 
   private final RowSet rows = new RowSet();
   private final RowEditor editor = new RowEditor();
@@ -125,12 +125,14 @@ public final class Rows {
 
   /** Also tells of each change that goes amiss, as the last of its row's changes so far. */
   void apply(List<Change> changes, BiConsumer<List<Change>, RowEditor.Outcome> amiss) {
-    var byKey = new HashMap<EncodedRow, List<Change>>();
+    var byKey = HashMap.<EncodedRow, List<Change>>newHashMap(Math.min(changes.size(), 256));
     for (Change change : changes) {
       byKey.computeIfAbsent(EncodedRow.ofKey(change.key()), _ -> new ArrayList<>()).add(change);
     }
-    byKey.keySet().removeIf(key -> !knows(key));
     byKey.forEach((key, own) -> {
+      if (!knows(key)) {
+        return;
+      }
       EncodedRow old = rows.get(key);
       EncodedRow spliced = old == null || own.size() > MAX_SPLICED ? null : splice(old, own);
       if (spliced != null) {

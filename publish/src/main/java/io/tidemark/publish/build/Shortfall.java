@@ -22,6 +22,11 @@ final class Shortfall {
     default void forEachPiece(Consumer<List<Logged>> reader) {
       forEachPiece(null, reader);
     }
+
+    /** The same, but in order only for each key, and across the fences of {@link KeyRuns}. */
+    default void forEachRun(long[] fences, Consumer<List<Logged>> reader) {
+      forEachPiece(reader);
+    }
   }
 
   private static final int FILTERED_KEYS = 1 << 13;

@@ -1,6 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.bulk.Chunks;
+import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Cursors;
 import io.tidemark.core.HeldChunk;
@@ -94,7 +95,8 @@ public final class StoredChain implements RowSource, Closeable {
     var replay =
         new Replay(
             partition, Rows.of(partition, snapshot.read(partition, keys), false, keys), onlooker);
-    log.stretch(partition, keys).forEachPiece(replay::take);
+    long[] fences = chain.deltas().stream().mapToLong(Transfer::position).toArray();
+    log.stretch(partition, keys).forEachRun(fences, replay::take);
     replay.applyDeltasBefore(Long.MAX_VALUE);
     replay.sweepThrough(Long.MAX_VALUE);
     return replay.rows;

@@ -44,3 +44,8 @@ node's. That cannot tell a restored cluster from the old one, as the log id is t
 revision may be lower or higher. A fresh tick can: only a working majority makes one, so a relay left on
 the dead history has none. A tick also proves that a log went back, when it names a position below one
 that the node held before the tick was stamped.
+
+## The fleet's figure missed a feed's brief lag
+
+One audit in a calm run found a host's `staleness_ms` in `/v1/fleet` 8 ms below the truth. The origin added the larger of two feed lags to the log's part: the one in the report, and the present one.
+Between those the feed had lagged more, at just the host's position. `HeadTimes` now keeps each tick's feed lag beside its time, so the bound follows from the position alone. Reads' own staleness was right.

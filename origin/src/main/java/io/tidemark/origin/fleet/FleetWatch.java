@@ -12,7 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -176,7 +176,7 @@ public final class FleetWatch {
    */
   public long logStalenessMillis(Sighting sighting, UUID logId) {
     Health health = sighting.report().health();
-    OptionalLong notPassed = headTimes.notPassed(health.position());
+    Optional<HeadTimes.Moment> notPassed = headTimes.notPassed(health.position());
     if (health.logStalenessMillis() == Health.NONE
         || !logId.equals(health.logId())
         || notPassed.isEmpty()) {
@@ -184,7 +184,19 @@ public final class FleetWatch {
     }
     long now = clock.nanos();
     long aged = health.logStalenessMillis() + Math.ceilDiv(now - sighting.heardNanos(), 1_000_000);
-    return Math.max(aged, Math.ceilDiv(now - notPassed.getAsLong(), 1_000_000));
+    return Math.max(aged, Math.ceilDiv(now - notPassed.get().atNanos(), 1_000_000));
+  }
+
+  /**
+   * An upper bound on how long the log up to a position has lacked a feed's record, or {@link
+   * Health#NONE}. The feeds may have lagged more at that position than before or since.
+   */
+  public long feedStalenessMillis(long position, long nowNanos) {
+    return headTimes
+        .notPassed(position)
+        .filter(moment -> moment.feedLagNanos() != Tick.UNPROVED)
+        .map(moment -> Math.ceilDiv(nowNanos - moment.atNanos() + moment.feedLagNanos(), 1_000_000))
+        .orElse(Health.NONE);
   }
 
   /** Lets go of old reports from nodes that do not count. */

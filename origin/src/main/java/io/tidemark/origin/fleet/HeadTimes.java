@@ -3,7 +3,7 @@ package io.tidemark.origin.fleet;
 import io.tidemark.core.Tick;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -13,13 +13,19 @@ import java.util.TreeMap;
 public final class HeadTimes {
   private static final int CAPACITY = 4_096;
 
-  private final TreeMap<Long, Long> nanosByPosition = new TreeMap<>();
+  /** See {@link Tick}. */
+  record Moment(long atNanos, long feedLagNanos) {}
+
+  private final TreeMap<Long, Moment> byPosition = new TreeMap<>();
 
   public synchronized void add(Tick tick) {
-    nanosByPosition.merge(tick.position(), tick.atNanos(), Math::max);
-    if (nanosByPosition.size() > CAPACITY) {
+    byPosition.merge(
+        tick.position(),
+        new Moment(tick.atNanos(), tick.feedLagNanos()),
+        (one, other) -> one.atNanos > other.atNanos ? one : other);
+    if (byPosition.size() > CAPACITY) {
       // Thinning the older half keeps recent answers exact, and makes old ones err early.
-      Iterator<Long> positions = nanosByPosition.keySet().iterator();
+      Iterator<Long> positions = byPosition.keySet().iterator();
       for (int i = 0; i < CAPACITY / 2; i++) {
         positions.next();
         if (i % 2 == 1) {
@@ -30,8 +36,7 @@ public final class HeadTimes {
   }
 
   /** The last known time at which the head had not passed the position. */
-  public synchronized OptionalLong notPassed(long position) {
-    Map.Entry<Long, Long> entry = nanosByPosition.floorEntry(position);
-    return entry == null ? OptionalLong.empty() : OptionalLong.of(entry.getValue());
+  synchronized Optional<Moment> notPassed(long position) {
+    return Optional.ofNullable(byPosition.floorEntry(position)).map(Map.Entry::getValue);
   }
 }

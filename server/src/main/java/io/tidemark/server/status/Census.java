@@ -204,11 +204,15 @@ record Census(
    * version.
    */
   private @Nullable Long whole(Health health, @Nullable Long logMillis) {
-    if (logMillis == null || feedLagMillis == null || health.stalenessMillis() == Health.NONE) {
+    long byPosition = watch.feedStalenessMillis(health.position(), survey.nowNanos());
+    if (logMillis == null
+        || feedLagMillis == null
+        || byPosition == Health.NONE
+        || health.stalenessMillis() == Health.NONE) {
       return null;
     }
     long beforeLog = health.stalenessMillis() - health.logStalenessMillis();
-    return logMillis + Math.max(beforeLog, feedLagMillis);
+    return Math.max(byPosition, logMillis + Math.max(beforeLog, feedLagMillis));
   }
 
   /** The node's own figure, unless that may be an old report's. */

@@ -16,6 +16,7 @@ import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
+import io.tidemark.core.Tick;
 import io.tidemark.core.Validity;
 import io.tidemark.node.Metrics;
 import io.tidemark.node.http.HttpServer;
@@ -297,6 +298,20 @@ class FleetStatusTest {
     story.run(Duration.ofSeconds(1));
     assertThat(member("bidder").http()).isEqualTo("https://bidder/status");
     assertThat(member("sub-0").http()).isNull();
+  }
+
+  @Test
+  void aFeedThatLaggedOnlyAtAReportsPositionCountsInItsStaleness() {
+    story.refresh();
+    story.run(Duration.ofSeconds(1));
+    Report old = report("sub-0");
+    story.actors.get("sub-0").silent = true;
+    story.watch.tick(new Tick(story.head, 0, story.nanos() + 1, Duration.ofMillis(500).toNanos()));
+    story.run(Duration.ofSeconds(1));
+    story.watch.hear(List.of(resent(old, old.incarnation(), old.sequence() + 1)));
+
+    assertThat(member("sub-0").logStalenessMs()).isEqualTo(1_000);
+    assertThat(member("sub-0").stalenessMs()).isEqualTo(1_500);
   }
 
   @Test

@@ -39,8 +39,10 @@ def honest_fleet(case: Case) -> None:
 
 
 def came_through(case: Case) -> None:
-    """These are not about one table, so they are judged with the default one."""
+    """Most of these are not about one table, so they are judged with the default one."""
     events, options = case.events, case.options
+    if options.place_at and case.table != "temp" and not events["placed"]:
+        case.broken("gets_placed", {}, "the table servers never took it over")
     if case.table != "default":
         return
     if options.seconds >= LONG_RUN_SECONDS and "rollback" in options.builds:

@@ -66,8 +66,18 @@ class Fleet:
 
     def creation(self, table: str) -> str:
         """The request that creates a table, which is safe to repeat."""
-        kind = f"builds={str(table in self.run.built).lower()}" + "&placed=true" * bool(self.servers)
+        placed = bool(self.servers) and self.run.age() > self.run.options.place_at
+        kind = f"builds={str(table in self.run.built).lower()}" + "&placed=true" * placed
         return f"POST /v1/tables/{table}?{kind}&id={uuid.uuid4()}"
+
+    def place(self, table: str) -> None:
+        """Moves a table to the servers, whatever else goes on. That must have ended a minute after the faults."""
+        run = self.run
+        until(lambda: run.age() > run.options.place_at, run.options.place_at)
+        request = f"POST /v1/tables/{table}/place"
+        if until(lambda: self.origin().ask(request).get("placed"), run.options.seconds + 60):
+            run.note("placed", table)
+            run.add("placed", table=table)
 
     def command(self, *words: str) -> tuple[int, str]:
         line = [self.run.tidemark(), *words, "--origin", self.urls()]

@@ -236,6 +236,8 @@ def play(run: Run) -> None:
         attached = _start(fleet)
         finish, turn, run.up.value = now() + options.seconds, 0, 1
         run.note("up")
+        for table in run.lasting if options.place_at else []:
+            run.thread(fleet.place, table)
         while now() < finish:
             _strike(fleet, turn := turn + 1, min(finish, now() + TURN_SECONDS))
             upgrading = _awaits_features(fleet)

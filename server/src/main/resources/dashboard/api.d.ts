@@ -102,3 +102,18 @@ export interface Rows {
   position: number;
   rows: (Record<string, unknown> | null)[];
 }
+
+export interface HistoryEntry {
+  time: number;
+  version: number;
+  op: string;
+  writer: string | null;
+  before: Record<string, unknown> | null;
+  after: Record<string, unknown> | null;
+}
+
+export interface History {
+  earliest: number;
+  left_out: number;
+  entries: HistoryEntry[];
+}

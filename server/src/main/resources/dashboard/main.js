@@ -1,5 +1,6 @@
 /** @import { Fleet, Rollout, Rows, Sample } from "./api.js" */
 import { drawChart, drawWrites, writeRate } from "./chart.js";
+import { explain } from "./history.js";
 import { hostFilter, listGroups, listHosts, listTables, listVersions } from "./lists.js";
 import { ask, bytes, count, make, part, rate, table, time } from "./page.js";
 import { drawTree } from "./tree.js";
@@ -168,8 +169,11 @@ part("lookup").addEventListener("submit", async (event) => {
   const input = /** @type {HTMLInputElement} */ (part("key"));
   const key = input.value;
   part("row").replaceChildren();
+  part("history").replaceChildren();
   const answer = await lookUp(key);
   if (input.value === key) part("row").replaceChildren(...answer);
+  const past = await explain(shown, key);
+  if (input.value === key) part("history").replaceChildren(...past);
 });
 search.addEventListener("input", drawHosts);
 part("tree").addEventListener("click", (event) => {

@@ -55,10 +55,10 @@ export function time(ms) {
   return `${Math.ceil((ms * 10) / unit) / 10} ${name}`;
 }
 
-/** @param {string} path @param {object} [body] @returns {Promise<any>} */
-export async function ask(path, body) {
+/** @param {string} path @param {object} [body] @param {number} [patienceMs] @returns {Promise<any>} */
+export async function ask(path, body, patienceMs = 8000) {
   const post = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) };
-  const response = await fetch(path, { signal: AbortSignal.timeout(8000), ...(body ? post : {}) });
+  const response = await fetch(path, { signal: AbortSignal.timeout(patienceMs), ...(body ? post : {}) });
   const answer = await response.json();
   if (!response.ok) throw new Error(answer.message);
   return answer;

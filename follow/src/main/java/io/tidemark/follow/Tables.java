@@ -13,6 +13,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
 import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.NamelessFile;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
 import io.tidemark.transfer.backup.ErasureTransfer;

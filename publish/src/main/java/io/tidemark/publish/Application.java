@@ -184,7 +184,8 @@ final class Application {
         request.oneWave(),
         basis,
         Objects.requireNonNullElse(request.ageMs(), 0L),
-        publisher);
+        publisher,
+        request.reverted());
   }
 
   private Premises premises(long position, boolean hasDeadlines) {

@@ -3,6 +3,7 @@ package io.tidemark.publish;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
+import io.tidemark.api.publish.Reverted;
 import io.tidemark.core.ChunkId;
 import io.tidemark.core.Restriction;
 import io.tidemark.origin.control.Basis;
@@ -34,10 +35,12 @@ import io.tidemark.publish.build.Stamp;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One publish, from its stamp through its upload and checks to its commit. */
 public final class Publication implements AutoCloseable {
@@ -263,9 +266,10 @@ public final class Publication implements AutoCloseable {
       Intake.checkLimit(draft.measures().totals().bytes());
       Restriction limit =
           Restriction.find(site.catalog().policy().restrictions(), Restriction.Kind.SIZE);
-      // A table that another cluster has served is taken as it is.
+      // A table that another cluster has served is taken as it is, and so is a revert.
       if (limit != null
           && request.ageMs() == null
+          && !request.reverts()
           && draft.measures().growsPast(limit.maxBytes())) {
         throw new RefusedException(limit.kind().code(), limit.refusal());
       }
@@ -303,7 +307,9 @@ public final class Publication implements AutoCloseable {
       applications.stream()
           .skip(request.dryRun() ? 0 : 1)
           .forEach(each -> each.trial(draft.measures().position(), basis.files(), job));
-      String notice = DirectWrites.notice(request, lease.after(), site);
+      String notice =
+          Optional.ofNullable(DirectWrites.notice(request, lease.after(), site))
+              .orElseGet(() -> revertNotice(descent, seam, history));
       long oldestKept = lineage.oldestKept();
       Long version =
           request.dryRun()
@@ -311,6 +317,19 @@ public final class Publication implements AutoCloseable {
               : application.commit(draft, basis.keeping(oldestKept, oldestKept == 0 ? 0 : base));
       return draft.measures().result(version, base, verdict, rows.uploadedBytes(), notice);
     }
+  }
+
+  /** The log still applies a reverted change to a build that lacks it, and the revert then wins. */
+  private static @Nullable String revertNotice(Descent descent, Seam seam, VersionHistory history) {
+    for (var kept : descent.kept()) {
+      Reverted reverted =
+          history.get(kept.version()).map(known -> known.terms().reverted()).orElse(null);
+      if (reverted != null && reverted.through() > seam.first()) {
+        return "version %d reverted changes of '%s' that came while this job ran. The tags and rows that those overwrote keep the values from that revert, and not this build's, until a build from a later cut"
+            .formatted(kept.version(), reverted.writer());
+      }
+    }
+    return null;
   }
 
   private static void checkWindows(Found findings) {

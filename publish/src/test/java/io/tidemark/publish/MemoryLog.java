@@ -58,7 +58,7 @@ final class MemoryLog implements Log {
   private Write withGap(Write write) {
     long previous = lastChanges.getOrDefault(write.source(), write.source().isEmpty() ? 0L : -1L);
     long gap = write.changes().isEmpty() ? 0 : write.firstPlace(head()) - 1 - previous;
-    return new Write(write.changes(), write.source(), write.offsets(), gap);
+    return new Write(write.changes(), write.source(), write.offsets(), gap, write.writer());
   }
 
   Map<String, Long> lastChanges() {

@@ -25,6 +25,7 @@ import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.Past;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Shipment;
@@ -90,6 +91,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   long lastLive = Long.MAX_VALUE;
 
   long nowMillis;
+  Past past = Past.NONE;
 
   long spareBytes = Long.MAX_VALUE;
   Predicate<ChunkId> lost = _ -> false;
@@ -251,11 +253,20 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
 
   private PublishResult publish(Model build, List<String> deleted, PublishRequest request)
       throws IOException {
+    return publishRows(
+        build.rows().entrySet().stream()
+            .map(row -> Model.encode(row.getKey(), row.getValue()))
+            .toList(),
+        deleted,
+        request);
+  }
+
+  PublishResult publishRows(List<byte[]> rows, List<String> deleted, PublishRequest request)
+      throws IOException {
     try (var publication = new TestPublication(site, request, new Job())) {
       var block = new UploadBlock(prints(publication), names(publication));
       long line = 0;
-      for (var row : build.rows().entrySet()) {
-        byte[] encoded = Model.encode(row.getKey(), row.getValue());
+      for (byte[] encoded : rows) {
         block.add(0, ++line, encoded, encoded.length);
       }
       for (String key : deleted) {
@@ -424,6 +435,11 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   }
 
   @Override
+  public Past past() {
+    return past;
+  }
+
+  @Override
   public Tenures tenures() {
     return Tenures.NONE;
   }
@@ -477,6 +493,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
             chain,
             version.deltas(),
             true));
+    past = past.with(version.number(), chain, log.head(), nowMillis, nowMillis);
     return completedFuture(published.getLast());
   }
 

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param readAt a Unix second at which Kafka still had all that the job read, if it says
  * @param timestampTags the tags that come from Parquet timestamps, or {@link #ANY_TAG}
  * @param liveCounters whether a counter that can be read in two ways is to keep its live value
+ * @param reverted null unless it is a revert, which only an operator may publish
  */
 public record PublishRequest(
     String id,
@@ -54,7 +55,8 @@ public record PublishRequest(
     @Nullable Long expiredBy,
     @Nullable Long readAt,
     @Nullable Set<String> timestampTags,
-    @Nullable Boolean liveCounters) {
+    @Nullable Boolean liveCounters,
+    @Nullable Reverted reverted) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -97,6 +99,54 @@ public record PublishRequest(
     }
     files = List.copyOf(files);
     force = Set.copyOf(force);
+  }
+
+  /** For anything but a revert. */
+  public PublishRequest(
+      String id,
+      long at,
+      @Nullable Map<String, Long> offsets,
+      @Nullable String logId,
+      List<String> files,
+      @Nullable Long expectRows,
+      Set<Guess> force,
+      boolean dryRun,
+      boolean hold,
+      boolean oneWave,
+      @Nullable String chain,
+      @Nullable Long followed,
+      @Nullable Map<String, Integer> epochs,
+      @Nullable Long ageMs,
+      @Nullable String cut,
+      @Nullable String point,
+      @Nullable Boolean partial,
+      @Nullable Long expiredBy,
+      @Nullable Long readAt,
+      @Nullable Set<String> timestampTags,
+      @Nullable Boolean liveCounters) {
+    this(
+        id,
+        at,
+        offsets,
+        logId,
+        files,
+        expectRows,
+        force,
+        dryRun,
+        hold,
+        oneWave,
+        chain,
+        followed,
+        epochs,
+        ageMs,
+        cut,
+        point,
+        partial,
+        expiredBy,
+        readAt,
+        timestampTags,
+        liveCounters,
+        null);
   }
 
   /** With no word of when Kafka was read, or of timestamps. */
@@ -187,8 +237,12 @@ public record PublishRequest(
     return with(more, followed);
   }
 
+  public PublishRequest reverting(Reverted changes) {
+    return with(force, followed, files, readAt, timestampTags, changes);
+  }
+
   private PublishRequest with(Set<Guess> force, @Nullable Long version) {
-    return with(force, version, files, readAt, timestampTags);
+    return with(force, version, files, readAt, timestampTags, reverted);
   }
 
   private PublishRequest with(
@@ -196,7 +250,8 @@ public record PublishRequest(
       @Nullable Long version,
       List<String> files,
       @Nullable Long readAt,
-      @Nullable Set<String> timestampTags) {
+      @Nullable Set<String> timestampTags,
+      @Nullable Reverted changes) {
     return new PublishRequest(
         id,
         at,
@@ -218,13 +273,14 @@ public record PublishRequest(
         expiredBy,
         readAt,
         timestampTags,
-        liveCounters);
+        liveCounters,
+        changes);
   }
 
   /** Whether two parts' requests differ only in what their own files give. */
   public boolean isOfOneBuildWith(PublishRequest other) {
-    return with(force, followed, List.of(), null, null)
-        .equals(other.with(other.force, other.followed, List.of(), null, null));
+    return with(force, followed, List.of(), null, null, reverted)
+        .equals(other.with(other.force, other.followed, List.of(), null, null, other.reverted));
   }
 
   /** That of a whole build, from those of its parts in their order. */
@@ -250,7 +306,8 @@ public record PublishRequest(
         parts.stream()
             .flatMap(part -> Stream.ofNullable(part.timestampTags))
             .flatMap(Set::stream)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        first.reverted);
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */
@@ -281,6 +338,10 @@ public record PublishRequest(
         null,
         null,
         null);
+  }
+
+  public boolean reverts() {
+    return reverted != null;
   }
 
   public boolean changedOnly() {

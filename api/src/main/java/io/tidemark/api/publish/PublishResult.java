@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes what a subscriber needs to serve it
  * @param refreshMemoryBytes what a subscriber needs while it stages it beside the base
  * @param uploadedBytes what the last attempt sent, which leaves out rows that the origin had
- * @param notice what will stop a later build of this job, if anything is known to
+ * @param notice what will stop a later build of this job, or what this one does not bring; or null
  * @param tags with samples in a dry run; null from origins of release 0.4.1
  */
 public record PublishResult(

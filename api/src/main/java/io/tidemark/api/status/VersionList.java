@@ -1,5 +1,6 @@
 package io.tidemark.api.status;
 
+import io.tidemark.api.publish.Reverted;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,5 +33,6 @@ public record VersionList(List<Entry> versions, Instant now) {
       String id,
       String note,
       @Nullable String commit,
-      @Nullable String publisher) {}
+      @Nullable String publisher,
+      @Nullable Reverted reverted) {}
 }

@@ -3,6 +3,7 @@ package io.tidemark.cli.fleet;
 import io.tidemark.api.status.Words;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.Quantities;
 import io.tidemark.cli.Text;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.Subscriber;
@@ -24,6 +25,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,35 @@ public final class GetCommand extends Action {
       paramLabel = "DIR",
       description = "Read in place what a subscriber shares in this folder.")
   @Nullable Path attach;
+
+  @Option(
+      names = "--at-time",
+      paramLabel = "TIME",
+      converter = Quantities.Past.class,
+      description = "The row as it was at this time, or this long ago.")
+  @Nullable Instant atTime;
+
+  private int showAsItWas(Object wanted, Instant time) throws IOException {
+    if (attach != null || subscriber != null) {
+      throw usage("only the origins know a row's past: leave out --attach and --subscriber");
+    }
+    JsonNode answer =
+        cluster.ask(
+            HistoryCommand.about(wanted, "/v1/history/read")
+                .query("at_time", time.getEpochSecond()));
+    Map<String, @Nullable Object> row = Json.object("key", wanted, "tags", answer.path("tags"));
+    String text = answer.path("tags").isNull() ? "no such row" : Text.printable(Text.json(row));
+    if (!json()) {
+      progress(
+          "version %s at position %s, as of %s"
+              .formatted(
+                  answer.path("version"),
+                  answer.path("position"),
+                  Instant.ofEpochSecond(answer.path("time").asLong())));
+    }
+    answer.properties().forEach(field -> row.put(field.getKey(), field.getValue()));
+    return result(row, text);
+  }
 
   private JsonNode ask(Object wanted) throws IOException {
     Call call = Call.post("/v1/read").json(Json.bytes(Map.of("keys", List.of(wanted))));
@@ -114,6 +145,9 @@ public final class GetCommand extends Action {
   @Override
   public Integer call() throws IOException {
     Object wanted = base64 ? Map.of("base64", key) : key;
+    if (atTime != null) {
+      return showAsItWas(wanted, atTime);
+    }
     JsonNode answer = attach == null ? ask(wanted) : readInPlace(attach);
     JsonNode tags = answer.path("rows").path(0);
     JsonNode staleness = answer.path("staleness_ms");

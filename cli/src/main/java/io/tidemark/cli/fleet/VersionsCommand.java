@@ -38,7 +38,8 @@ public final class VersionsCommand extends Action {
           Words.bytes(version.rowBytes()),
           Columns.maybe(version.snapshotBytes(), Words::bytes),
           Columns.maybe(version.deltaBytes(), Words::bytes),
-          restores + version.note());
+          (version.reverted() != null ? "reverts '" + version.reverted().writer() + "' " : restores)
+              + version.note());
     }
     return result(
         answer, versions.isEmpty() ? "No table has been published yet." : table.toString());

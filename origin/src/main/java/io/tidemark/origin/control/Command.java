@@ -68,6 +68,9 @@ public sealed interface Command {
   /** Stops offering a delta that no origin has whole. */
   record DropDelta(ChunkId manifest) implements Command {}
 
+  /** Gives up the past as far as it needs this manifest. Needs the feature {@code release-5}. */
+  record ShortenPast(ChunkId manifest) implements Command {}
+
   /** Adds canaries. */
   record Draft(long version, List<String> canaries) implements Command {}
 
@@ -243,6 +246,7 @@ public sealed interface Command {
       case EnableFeature c -> out.message(31, to -> to.string(1, c.name));
       case SetPermits c -> out.message(45, c.permits::write);
       case Announce c -> out.message(32, c.policy::write);
+      case ShortenPast c -> out.message(61, to -> to.value(1, c.manifest, ChunkId::encode));
       case Restrict c ->
           out.message(
               60,
@@ -297,6 +301,7 @@ public sealed interface Command {
       case 31 -> new EnableFeature(in.string(1));
       case 45 -> new SetPermits(Permits.read(in));
       case 32 -> new Announce(TablePolicy.read(in));
+      case 61 -> new ShortenPast(in.value(1, ChunkId::decode));
       case 60 -> new Restrict(in.messages(1, Restriction::read), in.messages(2, Restriction::read));
       default -> null;
     };

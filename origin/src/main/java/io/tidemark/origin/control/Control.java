@@ -34,10 +34,17 @@ public record Control(
     Holds holds,
     long logAfter,
     AdoptionState adoption,
-    Erasures erasures) {
+    Erasures erasures,
+    Past past) {
   public static final Control EMPTY =
       new Control(
-          Roster.EMPTY, Releases.EMPTY, Holds.EMPTY, 0, AdoptionState.CLOSED, Erasures.NONE);
+          Roster.EMPTY,
+          Releases.EMPTY,
+          Holds.EMPTY,
+          0,
+          AdoptionState.CLOSED,
+          Erasures.NONE,
+          Past.NONE);
 
   /** The version that is going out; 0 if none is. */
   public long rollingVersion() {
@@ -104,6 +111,7 @@ public record Control(
       case Command.ReplaceSnapshot c ->
           adding(c.snapshot(), releases.addSnapshot(c.version(), c.snapshot(), true), now);
       case Command.DropDelta c -> with(releases.dropDelta(c.manifest()), now);
+      case Command.ShortenPast c -> with(past.without(c.manifest()));
       case Command.Draft c -> with(releases.draft(c.version(), c.canaries()), now);
       case Command.Advance c -> with(releases.advance(c.version(), c.fromStep(), now), now);
       case Command.Stage c -> with(releases.stage(c.version(), c.step(), c.percent()), now);
@@ -195,7 +203,8 @@ public record Control(
         new Holds(holds),
         0,
         AdoptionState.CLOSED,
-        erasures);
+        erasures,
+        Past.NONE);
   }
 
   /** Reads what {@link #forTableServers} gave. */
@@ -204,19 +213,37 @@ public record Control(
   }
 
   Control with(Erasures next) {
-    return new Control(roster, releases, holds, logAfter, adoption, next);
+    return new Control(roster, releases, holds, logAfter, adoption, next, past);
+  }
+
+  private Control with(Past next) {
+    return new Control(roster, releases, holds, logAfter, adoption, erasures, next);
+  }
+
+  /** Notes in the past how the live version is stored now. */
+  Control remembering(Context context) {
+    Published live = history().live().orElse(null);
+    return live == null || live.chain() == null
+        ? this
+        : with(
+            past.with(
+                live.number(),
+                live.chain(),
+                context.head(),
+                context.unixMillis(),
+                context.wallMillis()));
   }
 
   private Control with(Roster next) {
-    return new Control(next, releases, holds, logAfter, adoption, erasures);
+    return new Control(next, releases, holds, logAfter, adoption, erasures, past);
   }
 
   private Control with(AdoptionState next) {
-    return new Control(roster, releases, holds, logAfter, next, erasures);
+    return new Control(roster, releases, holds, logAfter, next, erasures, past);
   }
 
   private Control with(Holds next) {
-    return new Control(roster, releases, next, logAfter, adoption, erasures);
+    return new Control(roster, releases, next, logAfter, adoption, erasures, past);
   }
 
   /** Whatever leaves the catalog stays under a hold for those who are still loading it. */
@@ -224,7 +251,7 @@ public record Control(
     Set<Transfer> gone = transfers(releases.offered());
     gone.removeAll(transfers(next.offered()));
     return new Control(
-        roster, next, holds.forDownloads(gone, nowMillis), logAfter, adoption, erasures);
+        roster, next, holds.forDownloads(gone, nowMillis), logAfter, adoption, erasures, past);
   }
 
   private static Set<Transfer> transfers(List<Catalog.Version> versions) {
@@ -262,6 +289,7 @@ public record Control(
     history().all().stream()
         .flatMap(version -> Stream.ofNullable(version.terms().edits()))
         .forEach(edits -> manifests.add(edits.manifest()));
+    past.manifests().forEach(manifests::add);
     return manifests;
   }
 
@@ -305,12 +333,13 @@ public record Control(
     }
     Releases whole =
         releases.stage(wave.version(), wave.step(), catalog.rollout().stagingPercent());
-    return new Control(roster, whole, holds, logAfter, adoption, erasures);
+    return new Control(roster, whole, holds, logAfter, adoption, erasures, past);
   }
 
   void write(FieldWriter out) {
     out.message(1, roster::write).message(2, releases::write).messages(3, holds.all(), Hold::write);
     out.uint(4, logAfter).message(5, adoption::write).message(6, erasures::write);
+    past.write(out, 60);
   }
 
   static Control read(FieldReader in) {
@@ -320,7 +349,8 @@ public record Control(
         new Holds(in.messages(3, Hold::read)),
         in.uint(4),
         in.message(5, AdoptionState::read),
-        in.message(6, Erasures::read));
+        in.message(6, Erasures::read),
+        Past.read(in, 60));
   }
 
   /**
@@ -333,6 +363,7 @@ public record Control(
         new Holds(in.list(Hold::decode)),
         in.varint(),
         new AdoptionState(in.upTo(Wave.LAST_STEP), Invitation.NONE, 0),
-        format == 1 ? Erasures.NONE : Erasures.decode(in));
+        format == 1 ? Erasures.NONE : Erasures.decode(in),
+        Past.NONE);
   }
 }

@@ -130,6 +130,9 @@ public final class ControlState implements ReplicatedState {
     } catch (MalformedException e) {
       answer = new Answer(context.head(), "malformed", String.valueOf(e.getMessage()));
     }
+    if (features.contains(Features.RELEASE_5)) {
+      control = control.remembering(context);
+    }
     Catalog catalog = before.catalog();
     // Each new revision travels to the whole fleet, so one is made only when the content differs.
     if (catalog == null

@@ -39,7 +39,8 @@ public record Entrance(VersionHistory history, Gate gate) {
         basis.offsets(),
         premises,
         basis.isChangedOnly(),
-        terms.publisher());
+        terms.publisher(),
+        terms.reverted() != null);
   }
 
   void judge(Terms terms, Premises premises) {

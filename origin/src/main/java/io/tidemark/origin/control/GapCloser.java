@@ -19,7 +19,8 @@ public final class GapCloser {
             sound,
             control.logAfter(),
             control.adoption(),
-            control.erasures());
+            control.erasures(),
+            control.past());
     var sweep = new Command.Sweep(gapEnd, 0);
     if (gapEnd <= control.logAfter()
         || Retention.sweep(freed, sweep, nowMillis).logAfter() < gapEnd) {

@@ -29,7 +29,11 @@ final class Retention {
   static Control sweep(Control control, Command.Sweep sweep, long nowMillis) {
     Holds holds = control.holds().without(hold -> hold.expiresMillis() <= nowMillis);
     long needed = needed(control.releases(), holds, nowMillis - sweep.retentionMillis());
-    needed = Math.min(needed, control.erasures().logAfter());
+    Past past =
+        control
+            .past()
+            .trimmed(nowMillis, Duration.ofMillis(sweep.retentionMillis()), control.erasures());
+    needed = Math.min(needed, Math.min(past.logAfter(), control.erasures().logAfter()));
     long logAfter = Math.max(control.logAfter(), Math.min(sweep.oldThrough(), needed));
     // A publish may name any position, while the log can only begin where a batch does.
     for (Hold hold : holds.all()) {
@@ -51,7 +55,8 @@ final class Retention {
         holds,
         logAfter,
         control.adoption(),
-        control.erasures().droppedThrough(logAfter, nowMillis - promised.toMillis()));
+        control.erasures().droppedThrough(logAfter, nowMillis - promised.toMillis()),
+        past);
   }
 
   /** The lowest position after which something still needs the log. */

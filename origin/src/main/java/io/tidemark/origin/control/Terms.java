@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.api.publish.Reverted;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.FieldReader;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param basis null for a rollback, and for a version that 0.1.0 published
  * @param ageMillis how old its table was by then, if that was restored or followed
  * @param publisher who sent it, as a writer is named; empty if that is not known
+ * @param reverted null unless it is a revert
  */
 public record Terms(
     String id,
@@ -24,7 +26,8 @@ public record Terms(
     boolean oneWave,
     @Nullable Basis basis,
     long ageMillis,
-    String publisher) {
+    String publisher,
+    @Nullable Reverted reverted) {
   private static final int ONE_WAVE = 1;
   private static final int HAS_BASIS = 2;
   private static final int HAS_AGE = 4;
@@ -36,7 +39,7 @@ public record Terms(
       boolean oneWave,
       @Nullable Basis basis,
       long ageMillis) {
-    this(id, rollbackOf, hold, oneWave, basis, ageMillis, "");
+    this(id, rollbackOf, hold, oneWave, basis, ageMillis, "", null);
   }
 
   public Terms(String id, long rollbackOf, boolean hold, boolean oneWave, @Nullable Basis basis) {
@@ -54,16 +57,19 @@ public record Terms(
 
   /** A name needs the feature {@code release-5}. */
   public Terms by(String name) {
-    return new Terms(id, rollbackOf, hold, oneWave, basis, ageMillis, name);
+    return new Terms(id, rollbackOf, hold, oneWave, basis, ageMillis, name, reverted);
   }
 
   Terms with(Basis other) {
-    return new Terms(id, rollbackOf, hold, oneWave, other, ageMillis, publisher);
+    return new Terms(id, rollbackOf, hold, oneWave, other, ageMillis, publisher, reverted);
   }
 
   void write(FieldWriter out) {
     out.string(1, id).uint(2, rollbackOf).bool(3, hold).bool(4, oneWave);
-    out.message(5, basis, Basis::write).uint(6, ageMillis).string(20, publisher);
+    out.message(5, basis, Basis::write)
+        .uint(6, ageMillis)
+        .string(20, publisher)
+        .message(21, reverted, Reverted::write);
   }
 
   static Terms read(FieldReader in) {
@@ -74,7 +80,8 @@ public record Terms(
         in.bool(4),
         in.optionalMessage(5, Basis::read),
         in.uint(6),
-        in.string(20));
+        in.string(20),
+        in.optionalMessage(21, Reverted::read));
   }
 
   /** The first format has a boolean for the flags, and so reads the same way. */

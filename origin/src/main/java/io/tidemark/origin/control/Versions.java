@@ -42,6 +42,8 @@ public interface Versions extends VersionView {
 
   Tenures tenures();
 
+  Past past();
+
   /** See {@link AdoptionState#openedMillis}. */
   long adoptedMillis();
 

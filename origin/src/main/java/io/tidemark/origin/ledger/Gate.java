@@ -20,7 +20,8 @@ public interface Gate {
       @Nullable Map<String, Long> offsets,
       Premises premises,
       boolean changedOnly,
-      String publisher) {}
+      String publisher,
+      boolean revert) {}
 
   /** The message says what happened and what to do. */
   record Refusal(String code, String message) {}

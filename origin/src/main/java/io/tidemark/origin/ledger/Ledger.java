@@ -442,7 +442,8 @@ public final class Ledger {
   private Outcome command(Proposal.Command command, UUID id) {
     long live = control.liveBuild();
     var context =
-        new ReplicatedState.Context(id, index, head, wallMillis, gate(), epochs.history());
+        new ReplicatedState.Context(
+            id, index, head, wallMillis, gate(), epochs.history(), unixMillis);
     byte[] answer = control.apply(command.bytes(), context);
     if (sources.level().has(SENDER_HISTORY) && control.liveBuild() != live) {
       sources.withPassedReplays().forEach(cursorDeltas::described);

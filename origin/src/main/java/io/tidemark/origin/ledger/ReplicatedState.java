@@ -21,9 +21,21 @@ public interface ReplicatedState {
    * @param head the position of the last saved change
    * @param wallMillis the leader's wall clock when it proposed the command; it never falls
    * @param history that of the entry
+   * @param unixMillis the time by which tags expire
    */
   record Context(
-      UUID logId, long index, long head, long wallMillis, Gate gate, EpochHistory history) {
+      UUID logId,
+      long index,
+      long head,
+      long wallMillis,
+      Gate gate,
+      EpochHistory history,
+      long unixMillis) {
+    public Context(
+        UUID logId, long index, long head, long wallMillis, Gate gate, EpochHistory history) {
+      this(logId, index, head, wallMillis, gate, history, wallMillis);
+    }
+
     public Context(UUID logId, long index, long head, long wallMillis) {
       this(logId, index, head, wallMillis, Gate.OPEN, EpochHistory.NONE);
     }

@@ -46,7 +46,8 @@ public final class Restrictions {
   static Gate.@Nullable Refusal refusal(List<Restriction> all, Gate.Build build, boolean copy) {
     return all.stream()
         .filter(each ->
-            each.blocks(build.publisher()) || (each.kind() == Restriction.Kind.BUILDS && !copy))
+            each.blocks(build.publisher())
+                || (each.kind() == Restriction.Kind.BUILDS && !copy && !build.revert()))
         .findFirst()
         .map(each -> new Gate.Refusal(each.kind().code(), each.refusal()))
         .orElse(null);

@@ -17,6 +17,7 @@ import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.ErasureTimes;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.Past;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
@@ -146,6 +147,11 @@ public record OriginVersions(
   @Override
   public List<Hold> holds() {
     return state.control().holds().all();
+  }
+
+  @Override
+  public Past past() {
+    return state.control().past();
   }
 
   @Override

@@ -127,7 +127,7 @@ class LedgerRoomTest {
     Map<String, Long> offsets =
         IntStream.range(0, 1500).boxed().collect(Collectors.toMap(i -> "s" + i, _ -> 1L));
     var premises = new Premises(0, 0, Set.of(), false, Set.of(), false, null);
-    var build = new Gate.Build(1, "", 0, offsets, premises, false, "");
+    var build = new Gate.Build(1, "", 0, offsets, premises, false, "", false);
     var gate = new LedgerGate(sources, null, 0, 0, true, List.of(), _ -> {});
     assertThat(gate.judge(build)).isNull();
     sources.limitTo(CROWDED);

@@ -204,11 +204,19 @@ public final class RollForward implements Closeable {
 
   /** Adds the keys of some of a partition's changes. */
   void addKeys(int partition, Predicate<Logged> wanted, Keys keys) {
-    stretch(partition, null)
-        .forEachPiece(piece ->
-            piece.stream()
-                .filter(wanted)
-                .forEach(logged -> keys.add(EncodedRow.ofKey(logged.change().key()))));
+    addKeys(stretch(partition, null), wanted, keys);
+  }
+
+  /** The same among the changes that a sifted log has let through. */
+  void addSiftedKeys(int partition, Predicate<Logged> wanted, Keys keys) {
+    addKeys(new Pieces(partition, null), wanted, keys);
+  }
+
+  private static void addKeys(Shortfall.Stretch changes, Predicate<Logged> wanted, Keys keys) {
+    changes.forEachPiece(piece ->
+        piece.stream()
+            .filter(wanted)
+            .forEach(logged -> keys.add(EncodedRow.ofKey(logged.change().key()))));
   }
 
   @Override

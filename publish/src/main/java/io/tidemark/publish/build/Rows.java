@@ -102,7 +102,7 @@ public final class Rows {
   }
 
   /** That row as it reads at a time. */
-  @Nullable EncodedRow at(EncodedRow key, long time) {
+  public @Nullable EncodedRow at(EncodedRow key, long time) {
     EncodedRow row = rows.get(key);
     return row == null ? null : row.at(time);
   }

@@ -24,6 +24,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -137,9 +138,14 @@ public record Export(long version, VersionChain chain, long position) {
 
   private static ByteArrayOutputStream lines(Rows rows, long time) {
     rows.sweep(_ -> time);
+    return lines(rows.all());
+  }
+
+  /** These rows as JSON Lines. */
+  public static ByteArrayOutputStream lines(Collection<EncodedRow> rows) {
     var lines = new ByteArrayOutputStream();
     try (JsonGenerator json = JsonStreams.generator(lines)) {
-      for (EncodedRow row : rows.all()) {
+      for (EncodedRow row : rows) {
         RowJson.writeRow(json, row.array(), row.offset(), row.length());
         json.writeRaw('\n');
       }
@@ -147,7 +153,7 @@ public record Export(long version, VersionChain chain, long position) {
     return lines;
   }
 
-  static void send(ByteArrayOutputStream lines, OutputStream out) {
+  public static void send(ByteArrayOutputStream lines, OutputStream out) {
     try {
       lines.writeTo(out);
     } catch (IOException e) {

@@ -359,6 +359,8 @@ class LostTableStoriesTest {
     fleet.writing(true);
     sim.runFor(ofSeconds(1));
     fleet.cutSnapshot();
+    sim.runUntil(() -> !snapshot(1).manifest().equals(old), ofMinutes(1));
+    fleet.command(new Command.ShortenPast(old));
     sim.runUntil(() -> !fleet.control().retainedManifests().contains(old), ofMinutes(20));
     sim.runFor(ofMinutes(1));
     fleet.writing(false);

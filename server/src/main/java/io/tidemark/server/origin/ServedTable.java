@@ -49,6 +49,7 @@ import io.tidemark.server.routes.ErasureRoutes;
 import io.tidemark.server.routes.ExportRoutes;
 import io.tidemark.server.routes.FeedRoutes;
 import io.tidemark.server.routes.Lookups;
+import io.tidemark.server.routes.PastRoutes;
 import io.tidemark.server.routes.PublishRoutes;
 import io.tidemark.server.routes.RestoreRoutes;
 import io.tidemark.server.routes.RestrictionRoutes;
@@ -215,7 +216,10 @@ final class ServedTable {
     publishes.register(http, consensus::isLeader, consensus::standby);
     new CutRoutes(publisher.site()).register(http, seeds::awaited, proposer);
     new TicketRoutes(proposer, consensus::wallMillis).register(http);
-    new ExportRoutes(publisher.site()).register(http);
+    var exports = new ExportRoutes(publisher.site(), consensus::unixMillis);
+    exports.register(http);
+    var pastRoutes = new PastRoutes(publisher.site(), consensus, exports);
+    pastRoutes.register(http);
     var listKeeper = ErasureChores.keeper(publisher.site(), consensus, options.logRetention());
     new ErasureRoutes(publisher.site(), listKeeper, consensus::seed).register(http);
     http.get("/v1/catalog", Permission.OBSERVE, this::catalog);
@@ -238,6 +242,15 @@ final class ServedTable {
         () -> {
           if (consensus.caughtUp()) {
             size.review(consensus.wallMillis());
+          }
+        });
+    var past = new PastKeeper(versions, proposer, table != null && table.placed());
+    chores.every(
+        Duration.ofSeconds(1),
+        "shorten the past",
+        () -> {
+          if (consensus.isLeader() && consensus.caughtUp()) {
+            past.review();
           }
         });
     chores.every(OFTEN, "lift the restrictions that have ended", restrictions::liftEnded);

@@ -15,12 +15,16 @@ import io.tidemark.publish.Provenance;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Chains;
 import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.export.Export;
 import io.tidemark.publish.export.KeySearch;
 import io.tidemark.publish.export.LogExport;
+import io.tidemark.publish.past.PastState;
+import io.tidemark.publish.past.Times;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a pipeline the rows at a cut, and the changes in a range. Searches stored tables. */
@@ -38,15 +42,17 @@ public final class ExportRoutes {
               2 * OPEN_EXPORTS,
               Integer.MAX_VALUE));
 
-  private interface Writing {
+  interface Writing {
     void run(OutputStream out, Job job) throws IOException;
   }
 
   private final BuildSite site;
+  private final LongSupplier unixMillis;
   private final Semaphore room = new Semaphore(OPEN_EXPORTS);
   private final Semaphore searching = new Semaphore(1);
 
-  public ExportRoutes(BuildSite site) {
+  public ExportRoutes(BuildSite site, LongSupplier unixMillis) {
+    this.unixMillis = unixMillis;
     this.site = site;
   }
 
@@ -73,6 +79,9 @@ public final class ExportRoutes {
   }
 
   private Response rows(Request request) {
+    if (request.query("at_time") != null) {
+      return pastRows(request);
+    }
     long position = request.queryLong("at");
     try {
       long head = ControlAnswers.await(site.versions().sync());
@@ -84,6 +93,18 @@ public final class ExportRoutes {
     } catch (RefusedException e) {
       throw Errors.explain(e);
     }
+  }
+
+  private Response pastRows(Request request) {
+    long time = request.queryLong("at_time");
+    read(request, 0, ControlAnswers.await(site.versions().sync()));
+    return stream(
+        request,
+        (out, job) -> {
+          try (var _ = new LogLease(site, job)) {
+            PastState.at(time, Times.of(site, unixMillis, job)).writeTo(out, site, job);
+          }
+        });
   }
 
   private Response changes(Request request) {
@@ -140,7 +161,7 @@ public final class ExportRoutes {
   }
 
   /** Admits a read up to a position, which must be in this history if it came from a stamp file. */
-  private void read(Request request, long position, long head) {
+  void read(Request request, long position, long head) {
     if (request.isHttp10() && !request.queryFlag(CountedLines.FLAG)) {
       throw ApiException.badRequest(
           "over HTTP/1.0 an answer that is cut off would pass for whole: have the proxy speak HTTP/1.1 (in nginx, proxy_http_version 1.1), or add count=true and check the last line");
@@ -160,7 +181,7 @@ public final class ExportRoutes {
     }
   }
 
-  private Response stream(Request request, Writing writing) {
+  Response stream(Request request, Writing writing) {
     if (!request.queryFlag(CountedLines.FLAG)) {
       return stream(writing);
     }

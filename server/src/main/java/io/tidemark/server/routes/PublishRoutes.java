@@ -2,6 +2,8 @@ package io.tidemark.server.routes;
 
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
+import io.tidemark.api.publish.RevertReport;
+import io.tidemark.api.write.Copy;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Features;
 import io.tidemark.formats.Json;
@@ -98,7 +100,8 @@ public final class PublishRoutes {
   }
 
   public void register(HttpServer http, BooleanSupplier leads, Supplier<StandbyState> standby) {
-    http.post("/v1/publish", Permission.PUBLISH, request -> start(request, leads, standby));
+    http.post("/v1/publish", Permission.PUBLISH, request -> start(request, leads, standby, false));
+    http.post(RevertReport.PATH, Permission.ADMIN, request -> start(request, leads, standby, true));
     http.post(
         "/v1/cuts/{cut}/prepare",
         Permission.PUBLISH,
@@ -159,7 +162,8 @@ public final class PublishRoutes {
     return Response.json(Map.of());
   }
 
-  private Response start(Request request, BooleanSupplier leads, Supplier<StandbyState> standby)
+  private Response start(
+      Request request, BooleanSupplier leads, Supplier<StandbyState> standby, boolean reverts)
       throws IOException {
     checkFollower(request, leads.getAsBoolean());
     long parts = request.queryLong("parts", 1);
@@ -173,6 +177,10 @@ public final class PublishRoutes {
         Json.mapper().readValue(request.stream(REQUEST_BYTES), PublishRequest.class);
     if (asked == null) {
       throw ApiException.badRequest("the body must be a JSON object");
+    } else if (asked.reverts() != reverts) {
+      throw ApiException.badRequest("a revert, and nothing else, is sent to " + RevertReport.PATH);
+    } else if (reverts && !site.catalog().features().contains(Features.RELEASE_5)) {
+      throw new ApiException(409, "feature_disabled", "a revert needs the feature release-5");
     } else if (request.queryFlag("prepared") && !preparation.has(asked.cut())) {
       throw ApiException.unavailable("this origin has not prepared that cut");
     }
@@ -184,7 +192,9 @@ public final class PublishRoutes {
     Outcome.Refused takenOver = asked.followed() == null ? null : standby.get().refusalToCopy();
     if (takenOver != null) {
       throw WriteRoutes.error(takenOver);
-    } else if (takesNoBuilds.getAsBoolean()) {
+    } else if (takesNoBuilds.getAsBoolean()
+        && !reverts
+        && !(asked.followed() != null && site.sources().offsets().containsKey(Copy.SOURCE))) {
       throw new ApiException(
           409, "no_builds", "this table was created with --no-builds, and changes only by writes");
     } else if (parts > 1 && !site.catalog().features().contains(Features.RELEASE_5)) {

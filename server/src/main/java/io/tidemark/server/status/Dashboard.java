@@ -19,7 +19,8 @@ public final class Dashboard {
   public static void register(HttpServer http) {
     http.get("/", Permission.OBSERVE, _ -> file("index.html", "text/html"));
     http.get("/dashboard/style.css", Permission.OBSERVE, _ -> file("style.css", "text/css"));
-    for (String script : List.of("main.js", "page.js", "chart.js", "tree.js", "lists.js")) {
+    for (String script :
+        List.of("main.js", "page.js", "chart.js", "tree.js", "lists.js", "history.js")) {
       http.get("/dashboard/" + script, Permission.OBSERVE, _ -> file(script, "text/javascript"));
     }
   }

@@ -41,6 +41,7 @@ public final class VersionLists {
         version.terms().id(),
         version.note(),
         version.commit().hasEpoch() ? version.commit().toString() : null,
-        version.terms().publisher().isEmpty() ? null : version.terms().publisher());
+        version.terms().publisher().isEmpty() ? null : version.terms().publisher(),
+        version.terms().reverted());
   }
 }

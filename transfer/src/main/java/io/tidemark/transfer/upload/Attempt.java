@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.publish.RevertReport;
 import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.api.publish.UploadNames;
 import io.tidemark.client.RefusedException;
@@ -209,7 +210,7 @@ public final class Attempt {
     // An older origin refuses a field that it does not know, even a null one.
     ObjectNode fields = Json.mapper().valueToTree(request);
     fields.putPOJO("files", new Places(request.files()).sent());
-    return part.on(Call.post("/v1/publish"))
+    return part.on(Call.post(request.reverts() ? RevertReport.PATH : "/v1/publish"))
         .query("series", series)
         .query("writer", writer)
         .query("confirms", true)

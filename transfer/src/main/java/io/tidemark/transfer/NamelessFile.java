@@ -1,4 +1,4 @@
-package io.tidemark.follow;
+package io.tidemark.transfer;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,11 +11,11 @@ import java.util.stream.Stream;
  * A temporary file that is in no folder, so that it goes with this process however that ends. A
  * table that was left behind would keep its rows past their erasure.
  */
-final class NamelessFile implements AutoCloseable {
+public final class NamelessFile implements AutoCloseable {
   private final FileChannel channel;
   private final Path path;
 
-  NamelessFile() throws IOException {
+  public NamelessFile() throws IOException {
     Path named = Files.createTempFile("tidemark-follow-", "").toRealPath();
     try {
       channel = FileChannel.open(named);
@@ -43,7 +43,7 @@ final class NamelessFile implements AutoCloseable {
   }
 
   /** Opens it, for this process and until it is closed. */
-  Path path() {
+  public Path path() {
     return path;
   }
 

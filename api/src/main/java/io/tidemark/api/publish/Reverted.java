@@ -1,0 +1,41 @@
+package io.tidemark.api.publish;
+
+import io.tidemark.core.FieldReader;
+import io.tidemark.core.FieldWriter;
+import io.tidemark.core.WriteHead;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The changes that a revert leaves out. Its version records them, so that later reverts do too.
+ *
+ * @param sources of a feed of that name, whose changes count whoever sent them
+ * @param after the position before the first, as {@code through} is that of the last
+ * @param overBuilds whether it also takes back the tags that a later build has changed
+ */
+public record Reverted(
+    String writer, Set<String> sources, long after, long through, boolean overBuilds) {
+  public Reverted {
+    if (writer == null || after < 0 || through < after) {
+      throw new IllegalArgumentException("a revert needs a writer and a range of the log");
+    }
+    sources = Set.copyOf(sources);
+  }
+
+  public boolean covers(WriteHead write) {
+    return write.writer().equals(writer) || sources.contains(write.source());
+  }
+
+  public void write(FieldWriter out) {
+    out.string(1, writer)
+        .strings(2, new TreeSet<>(sources))
+        .uint(3, after)
+        .uint(4, through)
+        .bool(5, overBuilds);
+  }
+
+  public static Reverted read(FieldReader in) {
+    return new Reverted(
+        in.string(1), Set.copyOf(in.strings(2)), in.uint(3), in.uint(4), in.bool(5));
+  }
+}

@@ -1,0 +1,92 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.core.Change;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** From a wrong tag to a mended table, as the runbook has it. */
+class RevertTest extends TableStory {
+  private void write(String writer, String line) throws IOException {
+    run("write", lines(line), "--table", "spend", "--name", writer, "--again");
+  }
+
+  /** The second of the key's last change, once it has ended. */
+  private long lastSecond() {
+    JsonNode entries = run("history", "k", "--table", "spend", "--json").json().path("entries");
+    long second = entries.get(entries.size() - 1).path("time").asLong();
+    await().until(() -> System.currentTimeMillis() > 1000 * second + 1200);
+    return second;
+  }
+
+  private String tags(Object... more) {
+    return run(Stream.concat(Stream.of("get", "k", "--table", "spend", "--json"), Stream.of(more))
+            .toArray())
+        .json()
+        .path("tags")
+        .toString()
+        .replace('"', '\'');
+  }
+
+  @Test
+  void oneWriterIsUndoneInAFrozenTableThatTakesNoBuilds() throws IOException {
+    create("spend");
+    write("good", "{'op': 'increment', 'key': 'k', 'name': 'n', 'by': 1}");
+    long before = lastSecond();
+    write(
+        "etl",
+        "{'op': 'increment', 'key': 'k', 'name': 'n', 'by': 100}\n{'op': 'set_tags', 'key': 'k', 'tags': {'v': 'junk'}}\n{'op': 'put', 'key': 'junk', 'tags': {}}");
+    write("good", "{'op': 'increment', 'key': 'k', 'name': 'n', 'by': 10}");
+    run("table", "freeze", "spend", "--reason", "looking");
+
+    assertThat(
+            run("history", "k", "--table", "spend", "--tag", "v", "--since", before + 1)
+                .out()
+                .lines()
+                .skip(1))
+        .singleElement(STRING)
+        .contains("etl", "set_tags", "v: \"spend\" -> \"junk\"");
+    assertThat(tags("--at-time", before)).isEqualTo("{'n':'1','v':'spend'}");
+    assertThat(
+            run("revert", "--table", "spend", "--writer", "etl", "--since", "1h", "--dry-run")
+                .out())
+        .contains("3 changes of 'etl'", "2 rows differ", "Dry run");
+    assertThat(tags()).isEqualTo("{'n':'111','v':'junk'}");
+
+    run("revert", "--table", "spend", "--writer", "etl", "--since", "1h", "--wait");
+
+    assertThat(tags()).isEqualTo("{'n':'11','v':'spend'}");
+    assertThat(run("diff", 1, 2, "--table", "spend").out())
+        .contains("0 rows added, 1 removed, 1 changed", "\"111\" -> \"11\"");
+    assertThat(run("history", "k", "--table", "spend").out()).contains("revert, version 2");
+    assertThat(run("revert", "--table", "spend", "--writer", "etl", "--since", "1h").out())
+        .contains("0 rows differ");
+    assertThat(run("cut", "list", "--table", "spend").out()).contains("No cuts");
+    run("rollback", "--table", "spend", "--wait");
+    assertThat(tags()).isEqualTo("{'n':'111','v':'junk'}");
+  }
+
+  @Test
+  void noReadOfThePastShowsWhatWasErasedSince() throws IOException {
+    create("spend");
+    long before = lastSecond();
+    assertThat(run("export", "--table", "spend", "--at-time", before).out()).contains("spend");
+
+    write("spend", List.of(Change.erase("k")));
+    write("spend", List.of(Change.unerase("k")));
+
+    assertThat(tags("--at-time", before)).isEqualTo("null");
+    assertThat(run("export", "--table", "spend", "--at-time", before).out()).isEmpty();
+    assertThat(run("history", "k", "--table", "spend").out())
+        .contains("erase")
+        .doesNotContain("spend");
+    assertThat(origin.run("get", "k", "--table", "spend", "--at-time", "2h").err())
+        .contains("the earliest is 20");
+  }
+}

@@ -1,0 +1,87 @@
+package io.tidemark.publish.build;
+
+import io.tidemark.api.publish.Partitions;
+import io.tidemark.api.publish.TagReport;
+import io.tidemark.core.VersionChain;
+import io.tidemark.origin.control.Past;
+import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.Versions;
+import io.tidemark.publish.content.Tallier;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Compares two stored versions exactly, with the log applied to both. */
+public record VersionDiff(
+    long from, long to, long position, long added, long removed, long changed, TagReport tags) {
+  /** The caller keeps the log held. {@code time} is the Unix second by which tags have expired. */
+  public static VersionDiff of(long from, long to, long time, BuildSite site, Job job)
+      throws IOException {
+    VersionChain first = chainOf(from, site.versions());
+    VersionChain second = chainOf(to, site.versions());
+    long head = job.await(site.versions().sync());
+    try (var olds = StoredChain.at(site, first, head, job);
+        var news = StoredChain.at(site, second, head, job)) {
+      var sum = new Difference[] {Difference.NONE};
+      site.workers()
+          .eachPartition(
+              job,
+              "comparing",
+              Partitions.COUNT,
+              olds.weight().plus(news.weight()).copies(3),
+              partition ->
+                  () -> compare(olds.read(partition, null), news.read(partition, null), time),
+              part -> sum[0] = sum[0].plus(part));
+      return new VersionDiff(
+          from,
+          to,
+          head,
+          sum[0].added(),
+          sum[0].removed(),
+          sum[0].changed(),
+          sum[0].tags().report());
+    }
+  }
+
+  private static VersionChain chainOf(long version, Versions versions) {
+    Published known =
+        versions
+            .history()
+            .get(version)
+            .orElseThrow(() ->
+                new RefusedException(
+                    "no_such_version",
+                    "there is no version %d: see `tidemark versions`".formatted(version)));
+    return Stream.concat(
+            Stream.ofNullable(known.chain()),
+            versions.past().eras().reversed().stream()
+                .filter(era -> era.version() == version)
+                .map(Past.Era::chain))
+        .findFirst()
+        .orElseThrow(() ->
+            new RefusedException(
+                "version_gone",
+                "version %d is no longer stored. Those that were live since version %d are"
+                    .formatted(
+                        version,
+                        versions.past().eras().stream()
+                            .mapToLong(Past.Era::version)
+                            .min()
+                            .orElse(versions.history().next() - 1))));
+  }
+
+  private static Difference compare(Rows base, Rows next, long time) {
+    base.sweep(_ -> time);
+    next.sweep(_ -> time);
+    List<EncodedRow> keys = TagSample.differing(base, next, 1);
+    long added = keys.stream().filter(key -> base.get(key) == null).count();
+    long removed = keys.stream().filter(key -> next.get(key) == null).count();
+    return new Difference(
+        added,
+        removed,
+        keys.size() - added - removed,
+        0,
+        TagSample.tally(keys, base, next, new Tallier(time, 1, true)));
+  }
+}

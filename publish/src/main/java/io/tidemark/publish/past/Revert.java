@@ -1,0 +1,182 @@
+package io.tidemark.publish.past;
+
+import io.tidemark.api.publish.Partitions;
+import io.tidemark.api.publish.RevertReport;
+import io.tidemark.api.publish.Reverted;
+import io.tidemark.core.TagCursor;
+import io.tidemark.core.Tags;
+import io.tidemark.formats.BytesJson;
+import io.tidemark.formats.JsonStreams;
+import io.tidemark.origin.control.Basis;
+import io.tidemark.origin.control.Past;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.VersionHistory;
+import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.EncodedRow;
+import io.tidemark.publish.build.ErasedRows;
+import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.KeyFilter;
+import io.tidemark.publish.build.Retrace;
+import io.tidemark.publish.build.Rows;
+import io.tidemark.publish.export.Export;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * Works out the rows that would differ without some writers' changes in a period. They are a build
+ * of changed rows at a cut, which anyone can look at before it is published.
+ *
+ * @param sources those of a feed of the writer's name
+ * @param since the period's first second, as {@code until} is its last
+ * @param overBuilds whether a tag that a later build has changed too is taken back as well
+ */
+public record Revert(
+    String writer, Set<String> sources, long since, long until, boolean overBuilds) {
+  private static final int SAMPLES = 20;
+
+  private record Part(
+      ByteArrayOutputStream lines,
+      long rows,
+      List<RevertReport.Place> contested,
+      List<String> barred) {}
+
+  /** Writes the rows at a position of the live version as JSON Lines. */
+  public RevertReport writeTo(OutputStream out, long at, Times times, BuildSite whole, Job job)
+      throws IOException {
+    VersionHistory history = whole.versions().history();
+    Past.Era live = times.eras().getLast();
+    if (history.latest().orElseThrow().number() != live.version() || liveSince(times.eras()) > at) {
+      throw new RefusedException(
+          "base_replaced",
+          "a new version is going out, or has gone live since the cut. Run this again once `tidemark rollout status` shows none");
+    }
+    long after = times.before(since);
+    var period = new Reverted(writer, sources, after, times.lastBy(until, after, at), overBuilds);
+    var keys = new KeyFilter(period.through() - after);
+    var bad = new Suspects(period, keys, whole, job);
+    if (bad.count == 0) {
+      return new RevertReport(period, 0, 0, 0, 0, List.of(), 0, List.of(), List.of());
+    }
+    Ancestry ancestry = Ancestry.from(bad.after, times.eras(), history);
+    List<Retrace.Step> steps = ancestry.steps();
+    var earlier = new ArrayList<Retrace.Undo>();
+    ancestry
+        .reverts()
+        .forEach((step, its) ->
+            earlier.add(
+                new Retrace.Undo(
+                    new Suspects(its, null, whole, job)::has, step.position(), its.overBuilds())));
+    BuildSite site =
+        times.sifted(
+            whole,
+            keys::mayContain,
+            steps.stream().filter(step -> !step.isDelta()).map(Retrace.Step::chain),
+            job);
+    ErasedRows erased = ErasedRows.at(at, whole, job);
+    var counts = new long[4];
+    var contested = new ArrayList<RevertReport.Place>();
+    var barred = new ArrayList<String>();
+    try (var retrace = new Retrace(site, steps, at, bad::has, earlier, job)) {
+      site.workers()
+          .<Part>eachPartition(
+              job,
+              "reverting",
+              Partitions.COUNT,
+              retrace.weight(bad.count),
+              partition ->
+                  () ->
+                      compare(retrace.read(partition), retrace.time(), times.now(), erased.test()),
+              part -> {
+                Export.send(part.lines, out);
+                counts[0] += part.rows;
+                counts[1] += part.contested.size();
+                counts[2] += part.barred.size();
+                counts[3] +=
+                    part.contested.stream().map(RevertReport.Place::key).distinct().count();
+                part.contested.stream().limit(SAMPLES - contested.size()).forEach(contested::add);
+                part.barred.stream().limit(SAMPLES - barred.size()).forEach(barred::add);
+              });
+    }
+    Basis nightly =
+        history.wholeBuildBehind(history.get(live.version()).orElseThrow()).terms().basis();
+    boolean readsSources = nightly != null && nightly.offsets() != null;
+    Set<String> fed = sources.stream().filter(bad.sources::contains).collect(Collectors.toSet());
+    return new RevertReport(
+        new Reverted(writer, fed, bad.after, bad.through, overBuilds),
+        bad.count,
+        counts[0],
+        counts[1],
+        counts[3],
+        contested,
+        counts[2],
+        barred,
+        readsSources ? bad.sources.stream().limit(SAMPLES).toList() : List.of());
+  }
+
+  private static long liveSince(List<Past.Era> eras) {
+    return eras.get(Ancestry.firstOf(eras.getLast().version(), eras)).position();
+  }
+
+  /**
+   * Rows are given as of {@code time}, and what has expired by {@code now} is not worth a build.
+   */
+  private Part compare(Retrace.Outcome outcome, long time, long now, Predicate<byte[]> erased) {
+    Rows wanted = overBuilds ? outcome.overriding() : outcome.keeping();
+    var rows = new ArrayList<EncodedRow>();
+    var deleted = new ArrayList<EncodedRow>();
+    var contested = new ArrayList<RevertReport.Place>();
+    var barred = new ArrayList<String>();
+    for (EncodedRow key : outcome.keys()) {
+      boolean differs =
+          !Objects.equals(
+              KeyHistory.tags(outcome.actual(), key, now), KeyHistory.tags(wanted, key, now));
+      if (erased.test(key.key())) {
+        if (differs) {
+          barred.add(BytesJson.quote(key.key()));
+        }
+        continue;
+      }
+      Tags kept = KeyHistory.tags(outcome.keeping(), key, now);
+      Tags overridden = KeyHistory.tags(outcome.overriding(), key, now);
+      if (!Objects.equals(kept, overridden)) {
+        Stream.of(
+                KeyHistory.unlike(kept, overridden, null),
+                KeyHistory.unlike(overridden, kept, null))
+            .flatMap(Revert::names)
+            .distinct()
+            .forEach(
+                name -> contested.add(new RevertReport.Place(BytesJson.quote(key.key()), name)));
+      }
+      if (differs) {
+        EncodedRow row = wanted.at(key, time);
+        (row == null ? deleted : rows).add(row == null ? key : row);
+      }
+    }
+    ByteArrayOutputStream lines = Export.lines(rows);
+    try (JsonGenerator json = JsonStreams.generator(lines)) {
+      for (EncodedRow key : deleted) {
+        BytesJson.write(json.writeStartObject().writeName("key"), key.key());
+        json.writeBooleanProperty("deleted", true).writeEndObject().writeRaw('\n');
+      }
+    }
+    return new Part(lines, rows.size() + deleted.size(), contested, barred);
+  }
+
+  private static Stream<String> names(@Nullable Tags tags) {
+    var names = new ArrayList<String>();
+    for (TagCursor tag = (tags == null ? Tags.EMPTY : tags).cursor(); tag.next(); ) {
+      names.add(BytesJson.quote(tag.name()));
+    }
+    return names.stream();
+  }
+}

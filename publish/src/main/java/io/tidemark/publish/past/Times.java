@@ -1,0 +1,113 @@
+package io.tidemark.publish.past;
+
+import io.tidemark.core.VersionChain;
+import io.tidemark.origin.control.Past;
+import io.tidemark.origin.control.RefusedException;
+import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.Log;
+import io.tidemark.publish.build.SiftedLog;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Finds the version and position of a time. Times are Unix seconds, as the log's are, and each
+ * stands for the end of its second. The caller keeps the log held.
+ */
+public record Times(List<Past.Era> eras, Log log, long head, long now) {
+  /** Two clocks may differ by so much. */
+  private static final long SLACK_SECONDS = 60;
+
+  /** Blocks until this origin has applied all that was saved. */
+  public static Times of(BuildSite site, LongSupplier unixMillis, Job job) {
+    long head = job.await(site.versions().sync());
+    List<Past.Era> eras = site.versions().past().eras();
+    if (eras.isEmpty()) {
+      throw site.versions().history().live().isEmpty()
+          ? new RefusedException("no_version", "no table has been published yet")
+          : new RefusedException(
+              "feature_disabled",
+              "the origins keep a table's past only once the feature release-5 is enabled");
+    }
+    return new Times(
+        eras, site.log(), Math.max(head, eras.getLast().position()), unixMillis.getAsLong() / 1000);
+  }
+
+  public long earliest() {
+    return eras.getFirst().unixMillis() / 1000;
+  }
+
+  /**
+   * The time itself, or the present for one that is a little ahead. Refuses one that is not kept.
+   */
+  long checked(long time) {
+    if (time < earliest()) {
+      throw notKept(earliest());
+    } else if (time > now + SLACK_SECONDS) {
+      throw new RefusedException(
+          "time_in_future",
+          "that time has yet to come: it is %s now".formatted(Instant.ofEpochSecond(now)));
+    }
+    return Math.min(time, now);
+  }
+
+  private static RefusedException notKept(long earliest) {
+    return new RefusedException(
+        "time_not_kept",
+        "that time is not kept: the earliest is " + Instant.ofEpochSecond(earliest));
+  }
+
+  /** The index of the era at a time that is kept. */
+  int eraAt(long time) {
+    int index = eras.size() - 1;
+    while (index > 0 && eras.get(index).unixMillis() / 1000 > time) {
+      index--;
+    }
+    return index;
+  }
+
+  /** The last position of an era. */
+  long end(int era) {
+    return era == eras.size() - 1 ? head : eras.get(era + 1).position();
+  }
+
+  /** The last position of an era that was saved by a time, or else the era's start. */
+  long positionAt(int era, long time) {
+    return lastBy(time, eras.get(era).position(), end(era));
+  }
+
+  /** The same in a range of the log. */
+  long lastBy(long time, long first, long last) {
+    while (first < last) {
+      long middle = first + (last - first + 1) / 2;
+      if (log.timeAt(middle) <= time) {
+        first = middle;
+      } else {
+        last = middle - 1;
+      }
+    }
+    return first;
+  }
+
+  /**
+   * The position before a period's first change. Refuses a period that begins before what is kept.
+   */
+  long before(long since) {
+    Past.Era first = eras.getFirst();
+    if (since > earliest()) {
+      checked(since - 1);
+    } else if (first.version() != 1 || first.position() != 0) {
+      throw notKept(earliest() + 1);
+    }
+    return lastBy(since - 1, first.position(), head);
+  }
+
+  /** The log that leads from these chains' snapshots to the head, for some keys. */
+  BuildSite sifted(BuildSite site, LongPredicate keys, Stream<VersionChain> chains, Job job) {
+    long after = chains.mapToLong(chain -> chain.snapshot().position()).min().orElse(head);
+    return site.with(SiftedLog.of(site, keys, after, head, job));
+  }
+}

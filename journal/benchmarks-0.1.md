@@ -36,7 +36,7 @@ second. Where several runs were made, all are given or their range is.
 | Snapshot loads caused by relay faults | None | None, in any run | Met |
 | A wrong row is noticed | In 1 s, or one scrub pass | Within 1 s in the simulator; within a pass on real processes. A pass takes four minutes a GB | Met |
 
-[Timings](../docs/reference/timings.md) has each command and endpoint.
+[Timings](../docs/internals/timings.md) has each command and endpoint.
 
 ## 1,001 subscribers with 1 GB each
 

@@ -1,7 +1,7 @@
 # Timing every command again
 
 `bin/rig timings` had last been run on 0.1. It now also covers tables, origins, slices, agents, watches, small builds, backups, `follow`, Kafka's formats and `s3://`.
-[The figures](../docs/reference/timings.md) are those of ec5af280. They were not taken in turn with 0.3.0, whose rig lacks the new rows. Each run was cut off after 230 s, which was too short: the large `follow` never finished.
+[The figures](../docs/internals/timings.md) are those of ec5af280. They were not taken in turn with 0.3.0, whose rig lacks the new rows. Each run was cut off after 230 s, which was too short: the large `follow` never finished.
 
 The trials below ran on a busy machine with 200,000 rows, so only their processor times mean much.
 

@@ -1,7 +1,7 @@
 # Timing every command
 
 Nobody had timed the commands and endpoints as a user meets them. `bin/rig timings` does, from outside, on
-a small and a large input; [the manual](../docs/reference/timings.md) has the figures of release 0.1. Unless said
+a small and a large input; [the manual](../docs/internals/timings.md) has the figures of release 0.1. Unless said
 otherwise, those here are from a quiet 8-core virtual machine, with TLS.
 
 ## What stood out

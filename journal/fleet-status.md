@@ -41,7 +41,7 @@ heard: a catalog with no relays sends every subscriber to the origins.
 
 ## Cost
 
-The figures are in [docs/monitoring.md](../docs/reference/monitoring.md#cost). The guess was a few milliseconds for the
+The figures are in [docs/monitoring.md](../docs/internals/details/monitoring.md#cost). The guess was a few milliseconds for the
 leader's round at 20,000 subscribers. It measured 39 to 57 ms, which ten times a second is a third of a core, so
 the pause now grows with the roster. Every status is still a full pass and sort; totals kept up as reports arrive
 would remove that, at the price of a second copy of the rules for each state.

@@ -140,7 +140,7 @@ Times are from the 10 GB run's parts; all but the first and last are by arithmet
 | Later waves trail the canaries' staging | About 440 | When a canary dies at its peak, all others are nearly there |
 | Waves start by the clock, switched or not | About 600 | All are released before the first serves, and `rollout pause` then stops nothing |
 | Each subscriber delays its staging by its own timer | About 600 | It knows neither the interval nor of a pause, and nobody can call it back |
-| **The leader widens who stages, and can narrow it again** | 573 | Chosen: `EarlyStaging`, with [these rules](../docs/reference/rollouts.md#staging-ahead) |
+| **The leader widens who stages, and can narrow it again** | 573 | Chosen: `EarlyStaging`, with [these rules](../docs/internals/details/rollouts.md#staging-ahead) |
 
 Switching follows the same rules as before. The first wave now stages during the canaries' interval, which also parts its switch from the
 second's: they used to come together whenever staging outlasted an interval.

@@ -17,7 +17,7 @@ While all of its rows fit, that copy is whole. It then stands in for a scan that
 
 ## What it costs
 
-One run of `bin/rig reads watch --rows 1000000`, on a busy machine, so differences under a microsecond are noise. [Timings](../docs/reference/timings.md) has the command on an idle one.
+One run of `bin/rig reads watch --rows 1000000`, on a busy machine, so differences under a microsecond are noise. [Timings](../docs/internals/timings.md) has the command on an idle one.
 
 | | Writer | Watcher |
 |---|---|---|

@@ -48,7 +48,6 @@ def measure(site: Site, rows: int, changes: int, ruined: int) -> None:
         )
         if rows_of(keys) != before:
             raise AssertionError("the host's rows are not as they were")
-    site.timed("a diff", "diff 1 2")
 
 
 def main() -> None:

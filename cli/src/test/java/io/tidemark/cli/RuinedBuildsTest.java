@@ -40,9 +40,12 @@ class RuinedBuildsTest extends TableStory {
   }
 
   @Test
-  void aJobMayResetACounter() throws IOException {
-    run("publish", table(1000, "'seen': '#'"), "--at", 0);
-    long at = write("default", List.of(Change.increment("u1", "seen", 1)));
+  void aJobMayResetACounterAndDropYesterdays() throws IOException {
+    run("publish", table(1000, "'seen': '#', 'spent:01-07': '5'"), "--at", 0);
+    long at =
+        write(
+            "default",
+            List.of(Change.increment("u1", "seen", 1), Change.increment("u1", "spent:01-08", 1)));
 
     assertThat(run("publish", table(1000, "'seen': '0'"), "--at", at).out())
         .contains("seen: changed in 999 rows");

@@ -11,13 +11,16 @@ import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Measures;
 import io.tidemark.publish.content.TagTally;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.stream.Collectors;
 
 /** Refuses a build that does plain harm to a tag in over half of the rows that it gives. */
 final class ContentCheck {
   private static final int MIN_ROWS = 1_000;
   private static final int NAMED = 3;
+  private static final int NAMES_SEEN = 10_000;
 
   /** A tag that most rows have is a counter if any of so many latest changes increments it. */
   private static final long SEARCHED_CHANGES = 1_000_000;
@@ -34,6 +37,7 @@ final class ContentCheck {
     var harms = new ArrayList<>(draft.difference().tags().harms(given / 2));
     // A job may well reset or drop counters. Only a build that would be refused pays for the
     // search.
+    var seen = new HashSet<ByteBuffer>();
     long after = Math.max(logAfter, draft.position() - SEARCHED_CHANGES);
     for (var batches = site.log().range(after, draft.position());
         !harms.isEmpty() && batches.hasNext();
@@ -44,7 +48,8 @@ final class ContentCheck {
             batch.op(i) == Change.Op.INCREMENT
                 ? batch.change(i).tags().cursor()
                 : Tags.EMPTY.cursor();
-        if (tag.next()) {
+        // Most increments are of a few names.
+        if (tag.next() && (seen.size() == NAMES_SEEN || seen.add(ByteBuffer.wrap(tag.name())))) {
           harms.removeIf(harm -> harm.concerns(tag.name()));
         }
       }

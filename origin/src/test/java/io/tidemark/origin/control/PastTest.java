@@ -43,7 +43,7 @@ class PastTest {
   void aWholeDayIsReadFromAFewSnapshotsWithinTheRetainedLog() {
     version = 1;
     for (long hour = 0; hour < 100; hour++) {
-      pass(hour, Duration.ofHours(48), Erasures.NONE);
+      pass(hour, Duration.ofDays(2), Erasures.NONE);
 
       assertThat(past.eras().getFirst().unixMillis())
           .isLessThanOrEqualTo(Math.max(0, hour - 24) * HOUR);
@@ -58,10 +58,7 @@ class PastTest {
   void hourlyRewritesShortenIt() {
     for (version = 1; version < 30; version++) {
       keep(
-          new VersionChain(link(0, version, GIGABYTE)),
-          version,
-          Duration.ofHours(48),
-          Erasures.NONE);
+          new VersionChain(link(0, version, GIGABYTE)), version, Duration.ofDays(2), Erasures.NONE);
     }
 
     assertThat(snapshots()).isEqualTo(7);

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** For each tag, how many rows gain, lose or change it. Its size is bounded. Immutable. */
@@ -26,12 +27,16 @@ public final class TagTally {
   private static final int NAMES_LISTED = 8;
 
   private static final int LINES = 100;
+  private static final Pattern DIGITS = Pattern.compile("[0-9]+");
 
   /** What a build does to a tag in so many rows. {@code tag} is a name, or a family's label. */
   public record Harm(String tag, String what, long rows) {
-    /** Whether it is about this tag. */
+    /** Whether it is about this tag, or the same with other digits, such as those of a date. */
     public boolean concerns(byte[] name) {
-      return tag.equals(new String(name, ISO_8859_1))
+      return DIGITS
+              .matcher(tag)
+              .replaceAll("0")
+              .equals(DIGITS.matcher(new String(name, ISO_8859_1)).replaceAll("0"))
           || tag.equals(Family.labelOf(name, 0, name.length));
     }
 

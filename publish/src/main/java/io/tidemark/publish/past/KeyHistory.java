@@ -42,7 +42,7 @@ public final class KeyHistory {
       @Nullable Tags before,
       @Nullable Tags after) {
     private long bytes() {
-      return (change == null ? 0 : change.change().size()) + length(before) + length(after);
+      return (change == null ? 0L : change.change().size()) + length(before) + length(after);
     }
 
     private static int length(@Nullable Tags tags) {

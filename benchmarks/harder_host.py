@@ -20,6 +20,8 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
+from processor import Meter
+
 FIRST_PORT = int(os.environ.get("PORT_BASE", "21000"))
 ORIGINS, RELAYS = [f"origin-{i}" for i in range(3)], [f"relay-{i}" for i in range(3)]
 TABLES = ["users", "ids", "caps", "campaigns", *(f"idle-{i}" for i in range(1, 7))]
@@ -32,6 +34,7 @@ class Fleet:
     def __init__(self, work: Path) -> None:
         self.work, self.driver = work, work / "pki/driver"
         self.processes: dict[str, subprocess.Popen[str]] = {}
+        self.meters: dict[str, Meter] = {}
 
     def start(self, role: str, name: str, zone: int, flags: str) -> None:
         words = f"bin/tidemark {role} --name {name} --zone z{zone} --dir {self.work / name} {flags}"
@@ -66,21 +69,19 @@ class Fleet:
 
     def usage(self, name: str) -> list[float]:
         """The time, processor seconds without the compilers, bytes received and bytes sent."""
-        pid, ticks = self.processes[name].pid, 0
-        for stat in Path(f"/proc/{pid}").glob("task/*/stat"):
-            try:
-                thread, rest = stat.read_text().rsplit(")", 1)
-            except (OSError, ValueError):
-                continue
-            ticks += 0 if "Compiler" in thread else sum(map(int, rest.split()[11:13]))
+        pid = self.processes[name].pid
+        seconds, _ = self.meters.setdefault(name, Meter(pid)).read()
         sockets = subprocess.run(["ss", "-HOtinp"], capture_output=True, text=True, check=True).stdout
         own = " ".join(line for line in sockets.splitlines() if f"pid={pid}," in line)
         moved = [sum(map(int, re.findall(rf"bytes_{way}:(\d+)", own))) for way in ("received", "sent")]
-        return [time.monotonic(), ticks / 100, *moved]
+        return [time.monotonic(), seconds, *moved]
 
     def rates(self, names: list[str], seconds: int) -> dict[str, list[float]]:
         before = {name: self.usage(name) for name in names}
-        time.sleep(seconds)
+        for _ in range(2 * seconds):
+            time.sleep(0.5)
+            for name in names:
+                self.meters[name].read()
         spent = {name: [now - was for now, was in zip(self.usage(name), before[name])] for name in names}
         return {name: [each / took for each in rest] for name, (took, *rest) in spent.items()}
 

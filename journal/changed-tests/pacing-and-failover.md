@@ -11,3 +11,9 @@ A second reading found:
 - `SicknessTest` is stricter. It keeps seed 174 and its limits, and a fix must now pass three more seeds.
 - `EntryBatcherTest` is stricter about entries, but **looser about waiting**: about twice as long is allowed, and nothing checks that entries leave on the log's clock. It is no fault test, and it follows a deliberate change of design, so it stays.
 - `outlives_a_region` is as strict. It accepts more evidence of the same fact, within the same 2 s.
+
+## A leader that is said to be dead is asked
+
+| Test | Before | Now | Why it is as strict |
+|---|---|---|---|
+| `SicknessTest.aKilledLeaderIsReplacedAfterOneMissedHeartbeat` | No write waits 55 ms | `…OnceItFailsToAnswer`: none waits 35 ms | Only the limit changed, and it fell. A new test sends false notices at each moment between two heartbeats |

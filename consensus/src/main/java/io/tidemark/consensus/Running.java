@@ -73,6 +73,8 @@ final class Running implements Output, Links.Inbox {
   private final List<CompletableFuture<Boolean>> handOvers = new ArrayList<>();
   private final CompletableFuture<Void> idle = new CompletableFuture<>();
   private final CompletableFuture<Void> outdated = new CompletableFuture<>();
+  private final Runnable settling = () -> guard(this::settle);
+  private final Runnable impatience = () -> guard(this::onPatienceEnded);
   private @Nullable CompletableFuture<?> stopped;
   private @Nullable UUID tiedTo;
   private @Nullable EntryId applied;
@@ -142,6 +144,7 @@ final class Running implements Output, Links.Inbox {
     links.keep(raft.addresses(), raft.members());
     links.tick(now, raft::distance);
     raft.tick(now);
+    awaitEndOfPatience();
     if (now >= spareAt && !preparing && raft.isStarted() && !journal.hasSpare()) {
       // At most so often: under a heavy load, zeros would double what is written.
       spareAt = now + 2 * CHORES_NANOS;
@@ -151,9 +154,24 @@ final class Running implements Output, Links.Inbox {
     settle();
   }
 
+  private void awaitEndOfPatience() {
+    raft.patienceLeft()
+        .ifPresent(nanos ->
+            env.loop().schedule(Duration.ofNanos(nanos), () -> env.loop().afterInput(impatience)));
+  }
+
+  private void onPatienceEnded() {
+    raft.onPatienceEnded(env.clock().nanos());
+    awaitEndOfPatience();
+    settle();
+  }
+
   @Override
   public void onTripped(String peer) {
-    guard(() -> raft.onNoticeOfDeath(env.clock().nanos(), peer));
+    guard(() -> {
+      raft.onNoticeOfDeath(env.clock().nanos(), peer);
+      awaitEndOfPatience();
+    });
   }
 
   @Override
@@ -238,7 +256,7 @@ final class Running implements Output, Links.Inbox {
   private void settleSoon() {
     if (!settleDue) {
       settleDue = true;
-      env.loop().execute(() -> guard(this::settle));
+      env.loop().execute(settling);
     }
   }
 

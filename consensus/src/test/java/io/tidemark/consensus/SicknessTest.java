@@ -270,11 +270,11 @@ class SicknessTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void aKilledLeaderIsReplacedAfterOneMissedHeartbeat(int size) {
+  void aKilledLeaderIsReplacedOnceItFailsToAnswer(int size) {
     var fleet = new Fleet(seed, size).settle();
     long term = fleet.term();
     fleet.leader().host.kill();
-    assertThat(fleet.worstMillisOver(ofSeconds(1))).isLessThan(55);
+    assertThat(fleet.worstMillisOver(ofSeconds(1))).isLessThan(35);
     assertThat(fleet.term()).isEqualTo(term + 1);
   }
 
@@ -289,6 +289,19 @@ class SicknessTest {
     leader.stallAtNextPulse = ofMillis(60);
     fleet.sim.runFor(ofSeconds(1));
     assertThat(fleet.term()).isEqualTo(term);
+  }
+
+  @Test
+  void anIdleLeaderDisprovesFalseNoticesWheneverTheyCome() {
+    for (int millis = 0; millis < 20; millis++) {
+      var fleet = new Fleet(seed + millis, 3).settle();
+      long term = fleet.term();
+      Origin leader = fleet.leader();
+      fleet.sim.runFor(ofMillis(millis));
+      leader.host.env().loop().execute(() -> leader.tripwires.forEach(Link::close));
+      fleet.sim.runFor(ofMillis(200));
+      assertThat(fleet.term()).isEqualTo(term);
+    }
   }
 
   @Test

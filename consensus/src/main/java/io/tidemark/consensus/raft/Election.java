@@ -123,6 +123,10 @@ final class Election {
 
   /** For a member that trusts no leader. Says whether it granted: a refusal is silent. */
   boolean onPreVote(String from, PreVote ask, boolean leaderLives) {
+    if (!grants.isEmpty() && ask.last().isBelow(self.log.last())) {
+      // The asker may have still trusted its leader when this member last polled.
+      self.send(from, new PreVote(self.term() + 1, poll, self.log.last()));
+    }
     if (time.now() < loyalUntil || !self.storage.isBallotSynced() || !isGoodEnough(ask.last())) {
       return false;
     }

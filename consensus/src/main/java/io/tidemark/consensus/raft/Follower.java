@@ -1,5 +1,6 @@
 package io.tidemark.consensus.raft;
 
+import io.tidemark.consensus.raft.Message.PreVote;
 import static io.tidemark.consensus.raft.Time.MS;
 
 import io.tidemark.consensus.raft.Message.Ack;
@@ -38,8 +39,8 @@ final class Follower implements Role {
   /** A minority may poll in vain for as long as it likes. */
   private static final long LONGEST_STANDSTILL = 100 * MS;
 
-  /** A leader that is said to be dead must still miss a heartbeat. */
-  private static final long MISSED_HEARTBEAT = FailureDetector.PULSE_EVERY + 2 * MS;
+  /** A leader that is said to be dead has so long, and its distance, to show that it is not. */
+  private static final long SIGN_OF_LIFE = 8 * MS;
 
   final String leader;
   final long epoch;
@@ -61,7 +62,10 @@ final class Follower implements Role {
   private Snapshot.Header arriving = Snapshot.NONE.header();
   private Rope.Builder pieces = new Rope.Builder();
   private long heardAt;
-  private long saidDeadAt = Time.LONG_AGO;
+
+  /** When the leader was said to be dead; null once it has shown otherwise. */
+  private @Nullable Long saidDeadAt;
+
   private long busyUntil;
   private long announced = -1;
   private long awaited = -1;
@@ -86,6 +90,10 @@ final class Follower implements Role {
 
   void onMessage(FromLeader message) {
     heardAt = time.now();
+    // What was on its way may come after the notice.
+    if (saidDeadAt != null && time.since(saidDeadAt) >= Time.TICK + health.allowance(leader)) {
+      saidDeadAt = null;
+    }
     if (held != null && (message instanceof Append || message instanceof Piece)) {
       held.add(message);
     } else {
@@ -244,18 +252,29 @@ final class Follower implements Role {
     return announced > order.last().index();
   }
 
+  /** Asks for a pre-vote in a term that has begun, which any member refuses at once. */
   void onNoticeOfDeath() {
     saidDeadAt = time.now();
+    self.send(leader, new PreVote(self.term(), 0, log.last()));
+  }
+
+  /** The leader has refused that. */
+  void onSignOfLife() {
+    saidDeadAt = null;
   }
 
   boolean isSilent() {
-    return seemsDead() || (time.since(heardAt) > health.patience(leader) && !isExcused());
+    return patienceLeft() < 0;
   }
 
-  /** What was on its way may come after the notice. Anything later disproves that. */
-  private boolean seemsDead() {
-    return time.since(heardAt) > MISSED_HEARTBEAT
-        && heardAt - saidDeadAt < Time.TICK + health.allowance(leader);
+  /** For how much longer it bears the leader's silence. */
+  long patienceLeft() {
+    long until = Math.max(heardAt + health.patience(leader), busyUntil - 1);
+    if (saidDeadAt != null) {
+      until =
+          Math.min(until, Math.max(saidDeadAt, heardAt) + SIGN_OF_LIFE + health.allowance(leader));
+    }
+    return until - time.now();
   }
 
   private boolean isExcused() {

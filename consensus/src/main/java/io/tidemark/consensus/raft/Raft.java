@@ -1,5 +1,6 @@
 package io.tidemark.consensus.raft;
 
+import java.util.OptionalLong;
 import io.tidemark.consensus.raft.Message.Ack;
 import io.tidemark.consensus.raft.Message.Answer;
 import io.tidemark.consensus.raft.Message.Ask;
@@ -94,13 +95,32 @@ public final class Raft {
     if (isLed()) {
       health.onLed();
       election.onLed();
-    } else if (start.isDone()) {
-      if (election.poll()) {
-        stand();
-      } else if (isStuck()) {
-        health.strandedPeer().ifPresent(salvage::tick);
-      }
+    } else if (start.isDone() && !pollOrStand() && isStuck()) {
+      health.strandedPeer().ifPresent(salvage::tick);
     }
+  }
+
+  /** In how many nanoseconds it will give up its leader, if that comes before the next tick. */
+  public OptionalLong patienceLeft() {
+    long left = role instanceof Follower follower ? follower.patienceLeft() : -1;
+    return left >= 0 && left < Time.TICK ? OptionalLong.of(left + 1) : OptionalLong.empty();
+  }
+
+  /** To be called when that time is up, so that an election does not wait for a tick. */
+  public void onPatienceEnded(long clock) {
+    self.time.advance(clock);
+    if (!isLed() && start.isDone()) {
+      pollOrStand();
+    }
+  }
+
+  /** Says whether it stood. */
+  private boolean pollOrStand() {
+    boolean wanted = election.poll();
+    if (wanted) {
+      stand();
+    }
+    return wanted;
   }
 
   private void sayWhatWasKept(String peer) {
@@ -275,6 +295,8 @@ public final class Raft {
           leader.follower(from).ifPresent(follower -> follower.onAck(ack));
       case Reject reject when role instanceof Leader leader ->
           leader.follower(from).ifPresent(follower -> follower.onReject(reject));
+      case Stale _ when role instanceof Follower follower && follower.leader.equals(from) ->
+          follower.onSignOfLife();
       case Ack _, Reject _, Stale _ -> {}
     }
   }
@@ -454,10 +476,13 @@ public final class Raft {
    */
   public @Nullable EntryId snapshotDue() {
     long last = self.storage.snapshot().last().index();
+    if (applied <= last || self.log.bytes(last, applied) < self.sizes.snapshotBytes()) {
+      return null;
+    }
     long rank =
         self.contacts.peers().stream().filter(peer -> peer.compareTo(self.name) < 0).count();
     long dueBytes = self.sizes.snapshotBytes() + self.sizes.snapshotBytes() * rank / 16;
-    return applied > last && self.log.bytes(last, applied) >= dueBytes
+    return self.log.bytes(last, applied) >= dueBytes
         ? self.log.id(applied)
         : null;
   }

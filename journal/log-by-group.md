@@ -58,7 +58,7 @@ So a reader of whole batches pays about a fifth more than before. That cost has 
 
 ## Left undone
 
-- **Small batches are stored and sent as history uncompressed.** With one change in each, the log takes 127 bytes a change, against 42 at 160, and 116 in 0.4.1. Compressing a block of them as one is [about twenty lines](../experiments/compressed-blocks/README.md) in `SegmentBlock`. It passed that class's tests, but was left out, as rules and tests that go by the log's size had not been run with it.
+- **Small batches are sent as history uncompressed.** With one change in each, that is 127 bytes a change, against 42 at 160. The stored log [now compresses them together](pace-of-commits.md).
 - **A write that comes before a new cluster is ready** can be saved before `release-5`. The feature then waits as in an upgrade, and until then the log names no writers.
 - The faulty relay has run only in the simulator, and so have sliced stand-ins.
 

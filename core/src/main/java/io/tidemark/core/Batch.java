@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 
@@ -152,10 +153,25 @@ public record Batch(
 
   /** What it says that it holds. That is not checked against the chain. */
   public Selection selection() {
+    Decoder asIs = uncompressed();
+    return selection(asIs != null ? asIs : new Decoder(raw()));
+  }
+
+  /** Whether it is an uncompressed {@link GroupedLayout}, as small and coded ones are. */
+  public boolean isGroupedAsIs() {
+    Decoder asIs = uncompressed();
+    return asIs != null && isGrouped(asIs);
+  }
+
+  /** Its raw bytes in place; null if it is compressed. */
+  private @Nullable Decoder uncompressed() {
     var in = new Decoder(packed);
     int length = in.upTo(Limits.BATCH_BYTES);
-    boolean asIs = in.count() == length;
-    return selection(asIs ? in : new Decoder(raw()));
+    return in.count() == length ? in : null;
+  }
+
+  private static boolean isGrouped(Decoder raw) {
+    return raw.hasMore() && GroupedLayout.beginsWith(raw.array()[raw.offset()]);
   }
 
   /** Throws {@link MalformedException} unless it says that it has all that is needed. */
@@ -164,8 +180,7 @@ public record Batch(
   }
 
   private static Selection selection(Decoder raw) {
-    boolean grouped = raw.hasMore() && GroupedLayout.beginsWith(raw.array()[raw.offset()]);
-    return grouped ? GroupedLayout.selection(raw) : Selection.WHOLE;
+    return isGrouped(raw) ? GroupedLayout.selection(raw) : Selection.WHOLE;
   }
 
   /** The encoded writes, over which the chain runs. They are not checked against it. */

@@ -1,5 +1,6 @@
 package io.tidemark.stream.log;
 
+import io.tidemark.core.Compression;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -24,6 +25,16 @@ record SegmentBlock(List<Batch> batches, long end) {
   static final int TARGET_BYTES = 128 << 10;
 
   private static final int FORMAT = 1;
+
+  /**
+   * Batches that are each too small to compress are compressed together, which halves them. Only
+   * those since {@code release-5} are, so release 0.4.1 never meets this format.
+   */
+  private static final int COMPRESSED = 2;
+
+  /** Such a block takes no more room when it is read than a small batch may. */
+  private static final int MOST_COMPRESSED_BYTES = 2 * TARGET_BYTES;
+
   private static final int HEADER_BYTES = 2 * Long.BYTES;
   private static final int READ_AT_ONCE_BYTES =
       Math.clamp(HeapShare.LOG_OPENING.bytes(), 1, Integer.MAX_VALUE);
@@ -33,9 +44,22 @@ record SegmentBlock(List<Batch> batches, long end) {
    */
   private static final Semaphore BEING_READ = new Semaphore(READ_AT_ONCE_BYTES);
 
+  private static boolean isWorthCompressing(List<Batch> batches) {
+    long bytes = Batches.weight(batches);
+    return bytes <= MOST_COMPRESSED_BYTES
+        && batches.stream().filter(Batch::isGroupedAsIs).mapToLong(Batches::weight).sum()
+            >= bytes / 4;
+  }
+
   static Encoder encode(List<Batch> batches) {
     var out = new Encoder(HEADER_BYTES + (int) Batches.weight(batches)).i64(0).i64(0);
-    int end = out.u8(FORMAT).list(batches, Batch::encode).length();
+    if (isWorthCompressing(batches)) {
+      var all = new Encoder((int) Batches.weight(batches)).list(batches, Batch::encode);
+      Compression.pack(all.array(), all.length(), out.u8(COMPRESSED));
+    } else {
+      out.u8(FORMAT).list(batches, Batch::encode);
+    }
+    int end = out.length();
     long checksum = Shards.hash(out.array(), HEADER_BYTES, end - HEADER_BYTES);
     return out.length(0).i64(end - HEADER_BYTES).i64(checksum).length(end);
   }
@@ -69,6 +93,12 @@ record SegmentBlock(List<Batch> batches, long end) {
     }
   }
 
+  private static List<Batch> decode(Decoder in) {
+    return in.format("log", FORMAT, COMPRESSED) == FORMAT
+        ? in.list(Batch::decode)
+        : Decoder.whole(Compression.unpack(in, MOST_COMPRESSED_BYTES), all -> all.list(Batch::decode));
+  }
+
   private static @Nullable SegmentBlock readBody(
       Disk disk, Disk.File file, long offset, long length, long checksum) throws IOException {
     byte[] body = disk.readUnlessBad(file, offset + HEADER_BYTES, (int) length);
@@ -77,7 +107,7 @@ record SegmentBlock(List<Batch> batches, long end) {
     }
     try {
       return new SegmentBlock(
-          Decoder.whole(body, in -> in.format("log", FORMAT).list(Batch::decode)),
+          Decoder.whole(body, SegmentBlock::decode),
           offset + HEADER_BYTES + length);
     } catch (MalformedException e) {
       // The checksum holds, so another release wrote this. It is not damage, and must not be cut.

@@ -3,6 +3,9 @@ package io.tidemark.stream.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
+import io.tidemark.core.PlainLayout;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
@@ -152,6 +155,28 @@ class SegmentsTest {
     segments.trim(log.get(10).after(), 0, 0);
 
     assertThat(host.disk().list()).isEmpty();
+  }
+
+  @Test
+  void smallBatchesAreCompressedTogetherUnlessAnEarlierReleaseMayReadThem() throws IOException {
+    var write = Write.of(List.of(Change.put("key", Map.of("tag", "alike ".repeat(30)))));
+    var contents = new Batch.Contents(List.of(write), Cursors.none(0));
+    for (boolean plain : List.of(false, true)) {
+      host.disk().wipe();
+      var small = new ArrayList<Batch>();
+      for (int i = 0; i < 100; i++) {
+        long chain = i == 0 ? Batch.FIRST_CHAIN : small.getLast().chain();
+        small.add(plain ? PlainLayout.batch(i, chain, 5, contents) : Batch.of(i, chain, 5, contents));
+      }
+      open(true).write(small);
+
+      Segments reopened = open(true);
+
+      assertThat(reopened.bytes() > 100 * 180).isEqualTo(plain);
+      assertThat(reopened.read(0, 100, 1 << 20))
+          .map(Batch::packed)
+          .containsExactlyElementsOf(small.stream().map(Batch::packed).toList());
+    }
   }
 
   @Test

@@ -75,10 +75,17 @@ public final class Batches {
    * needed, or do not join up.
    */
   public static List<Batch> decodeVerified(Decoder in, Selection needed) {
+    return decodeVerified(in, needed, 0);
+  }
+
+  /** The same for a reader that has the log through a position, and will use no second copy. */
+  static List<Batch> decodeVerified(Decoder in, Selection needed, long held) {
     List<Batch> batches = in.list(Batch::decode);
     for (int i = 0; i < batches.size(); i++) {
       Batch batch = batches.get(i);
-      batch.verify(needed);
+      if (batch.through() > held) {
+        batch.verify(needed);
+      }
       Decoder.require(i == 0 || follows(batch, batches.get(i - 1)), "batches do not join up");
     }
     return batches;

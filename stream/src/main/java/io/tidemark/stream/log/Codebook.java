@@ -119,12 +119,13 @@ public final class Codebook {
   /**
    * Reads what {@link #write} wrote.
    *
+   * @param held batches that end by this position may come back unchecked
    * @throws MalformedException if the batches fail their chain, lack some of what is needed, or do
    *     not join up
    */
-  public List<Batch> read(Decoder in, Selection needed) {
+  public List<Batch> read(Decoder in, Selection needed, long held) {
     if (in.upTo(CODED) == STORED) {
-      return Batches.decodeVerified(in, needed);
+      return Batches.decodeVerified(in, needed, held);
     }
     Decoder.require(dictionary.length > 0, "coded batches came before their codebook");
     long after = position + in.signed();

@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import java.util.function.Function;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -84,8 +85,8 @@ sealed interface Down {
       out.value(9, last == null ? null : batches, book::write).bool(10, full);
     }
 
-    private static Frame read(Codebook book, Selection needed, FieldReader in) {
-      List<Batch> batches = in.has(9) ? in.value(9, run -> book.read(run, needed)) : List.of();
+    private static Frame read(Function<Decoder, List<Batch>> run, FieldReader in) {
+      List<Batch> batches = in.has(9) ? in.value(9, run) : List.of();
       boolean endsAtHead = !in.has(5);
       Decoder.require(!endsAtHead || !batches.isEmpty(), "a frame with no head");
       return new Frame(
@@ -168,18 +169,22 @@ sealed interface Down {
     return parts;
   }
 
-  /** Null for a message that only a later release knows. */
-  static @Nullable Down fromBytes(byte[] frame, Codebook book, Selection needed) {
-    return FieldReader.of(frame).oneOf((kind, in) -> read(kind, in, book, needed));
+  /**
+   * Null for a message that only a later release knows.
+   *
+   * @param batches reads those of a frame, as {@link Codebook#read} does
+   */
+  static @Nullable Down fromBytes(byte[] frame, Function<Decoder, List<Batch>> batches) {
+    return FieldReader.of(frame).oneOf((kind, in) -> read(kind, in, batches));
   }
 
-  private static @Nullable Down read(int kind, FieldReader in, Codebook book, Selection needed) {
+  private static @Nullable Down read(int kind, FieldReader in, Function<Decoder, List<Batch>> batches) {
     return switch (kind) {
       case 1 -> new Refusal(in.string(1), in.upTo(2, 60_000));
       case 2 -> new Pong(in.fixed(1), in.fixed(2));
       case 3 -> new NewCatalog(Catalog.fromBytesOrTree(in.bytes(1)));
       case 4 -> new Jump(in.uint(1), in.fixed(2));
-      case 5 -> Frame.read(book, needed, in);
+      case 5 -> Frame.read(batches, in);
       case 6 -> new Part(in.bool(1), in.bytes(2));
       case 7 -> new NewCodebook(in.value(1, Codebook::decode));
       case 8 -> new Fragmented(Fragment.read(in));

@@ -54,7 +54,26 @@ final class Frames {
       boolean digests,
       boolean full,
       int intervalMillis,
-      Codebook book) {}
+      Codebook book) {
+    // A record's own would walk the selection by method handles, for each child and frame.
+    @Override
+    public int hashCode() {
+      return Long.hashCode(cursor * 31 + selection.groups().bits());
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Need that
+          && cursor == that.cursor
+          && selection.groups().bits() == that.selection.groups().bits()
+          && selection.outline() == that.selection.outline()
+          && tick == that.tick
+          && digests == that.digests
+          && full == that.full
+          && intervalMillis == that.intervalMillis
+          && book == that.book;
+    }
+  }
 
   /** A frame, and the position that it takes a child to. */
   private record Encoded(List<byte[]> wire, long cursor) {}

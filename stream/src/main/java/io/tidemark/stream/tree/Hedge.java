@@ -23,7 +23,6 @@ final class Hedge {
   private static final int GAPS_IN_MEAN = 16;
 
   private static final long STEP_NANOS = Duration.ofMillis(2).toNanos();
-  private static final long LEAST_MARGIN_NANOS = Lane.SLACK_NANOS + STEP_NANOS;
 
   /** The margin grows by a step for a late frame, and so many that are in time undo that. */
   private static final int FRAMES_A_STEP = 50;
@@ -43,7 +42,7 @@ final class Hedge {
   private long usualGapNanos;
 
   /** How late a frame may be. It settles where few of those that do come are later. */
-  private long marginNanos = LEAST_MARGIN_NANOS;
+  private long marginNanos = Lane.SLACK_NANOS + STEP_NANOS;
 
   private long lastHeardNanos;
   private boolean quiet;
@@ -98,7 +97,9 @@ final class Hedge {
     long mostNanos = gapNanos() / 4 + SLACK_NANOS;
     if (lateNanos <= mostNanos) {
       long stepNanos = lateNanos > marginNanos ? STEP_NANOS : -STEP_NANOS / FRAMES_A_STEP;
-      marginNanos = Math.clamp(marginNanos + stepNanos, LEAST_MARGIN_NANOS, mostNanos);
+      // A lane may hold a batch past its slot, for as long again if that is short.
+      long leastNanos = Math.min(Lane.SLACK_NANOS, gapNanos()) + STEP_NANOS;
+      marginNanos = Math.clamp(marginNanos + stepNanos, leastNanos, mostNanos);
     }
   }
 

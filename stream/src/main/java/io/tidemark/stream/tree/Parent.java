@@ -1,5 +1,6 @@
 package io.tidemark.stream.tree;
 
+import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
@@ -32,6 +33,9 @@ final class Parent implements Link.Receiver {
    * What a connection passes on. Any of these may close it, or throw {@link MalformedException}.
    */
   interface Owner {
+    /** The position through which the node has the log. */
+    long head();
+
     void onFrame(Parent parent, Down.Frame frame);
 
     void onJump(Parent parent, Down.Jump jump);
@@ -66,6 +70,7 @@ final class Parent implements Link.Receiver {
   private final Selection selection;
   private final Owner owner;
   private final Link link;
+  private final Function<Decoder, List<Batch>> readBatches = this::readBatches;
   private final PeerClock clock = new PeerClock();
   private final long openedNanos;
 
@@ -330,7 +335,7 @@ final class Parent implements Link.Receiver {
     }
     owingSinceNanos = isFeeding() || !hasAnswered() ? heardNanos : NOT_OWING;
     try {
-      handle(Down.fromBytes(frame, book, selection));
+      handle(Down.fromBytes(frame, readBatches));
     } catch (MalformedException e) {
       owner.onLost(this, "it sent bad data: " + e.getMessage(), Duration.ofSeconds(2));
     }
@@ -341,6 +346,11 @@ final class Parent implements Link.Receiver {
     if (!closed) {
       owner.onLost(this, reason, Duration.ZERO);
     }
+  }
+
+  /** Most copies that a relay gets are second ones, which need no check as they are dropped. */
+  private List<Batch> readBatches(Decoder in) {
+    return book.read(in, selection, owner.head());
   }
 
   private Condition condition(long now) {
@@ -437,7 +447,7 @@ final class Parent implements Link.Receiver {
     Decoder.require(whole.length() <= 2 * Limits.BATCH_BYTES, "an oversized frame");
     parts = part.last() ? null : whole;
     if (part.last()) {
-      Down message = Down.fromBytes(whole.toBytes(), book, selection);
+      Down message = Down.fromBytes(whole.toBytes(), readBatches);
       Decoder.require(!(message instanceof Down.Part), "a part within a part");
       handle(message);
     }

@@ -186,6 +186,11 @@ final class Parents implements Parent.Owner {
   }
 
   @Override
+  public long head() {
+    return live.head();
+  }
+
+  @Override
   public void onFrame(Parent parent, Down.Frame frame) {
     if (isTooNew(parent)) {
       return;

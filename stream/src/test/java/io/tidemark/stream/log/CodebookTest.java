@@ -70,6 +70,18 @@ class CodebookTest {
   }
 
   @Test
+  void onlyABatchThatTheReaderAlreadyHasGoesUnchecked() {
+    List<Batch> run = save(2, 1);
+    byte[] wire = write(Codebook.NONE, run);
+    wire[wire.length - 1] ^= 1;
+    long end = run.getLast().through();
+
+    assertThat(Codebook.NONE.read(new Decoder(wire), Selection.WHOLE, end)).hasSize(2);
+    assertThatThrownBy(() -> Codebook.NONE.read(new Decoder(wire), Selection.WHOLE, end - 1))
+        .isInstanceOf(MalformedException.class);
+  }
+
+  @Test
   void aDamagedCodebookIsRefusedAsBadInput() {
     Codebook book = learnt(Codebook.NONE);
     byte[] wire = write(book, save(1, 8));
@@ -150,7 +162,7 @@ class CodebookTest {
   }
 
   private static List<Batch> read(byte[] wire, Codebook book) {
-    return Decoder.whole(wire, in -> book.read(in, Selection.WHOLE));
+    return Decoder.whole(wire, in -> book.read(in, Selection.WHOLE, 0));
   }
 
   private static byte[] write(Codebook book, List<Batch> run) {

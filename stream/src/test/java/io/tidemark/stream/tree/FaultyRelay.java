@@ -43,7 +43,7 @@ public final class FaultyRelay {
   /** A message to a child, coded as it was. */
   public byte[] send(Link link, byte[] message, boolean spoils) {
     Codebook book = books.getOrDefault(link, Codebook.NONE);
-    Down down = Down.fromBytes(message, book, ANY);
+    Down down = Down.fromBytes(message, in -> book.read(in, ANY, 0));
     if (down instanceof Down.NewCodebook news) {
       books.put(link, news.book());
     }

@@ -97,7 +97,7 @@ class MessagesTest {
   }
 
   private static Down read(byte[] frame) {
-    return Down.fromBytes(frame, Codebook.NONE, Selection.WHOLE);
+    return Down.fromBytes(frame, in -> Codebook.NONE.read(in, Selection.WHOLE, 0));
   }
 
   private static Down frame(List<Batch> batches) {

@@ -1,5 +1,7 @@
 package io.tidemark.net;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.tidemark.core.io.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -25,6 +27,12 @@ final class LoopPool implements AutoCloseable {
   // Under the lock, as are the fields of each loop.
   private final ArrayDeque<PooledLoop> ready = new ArrayDeque<>();
   private final ArrayDeque<Thread> idle = new ArrayDeque<>();
+
+  /** It runs the {@link #lastTasks}, and lets the other loops go first. */
+  private final PooledLoop last = new PooledLoop();
+
+  private List<Runnable> lastTasks = new ArrayList<>();
+  private long lastDueNanos;
   private int working;
   private int inTasks;
   private boolean watching;
@@ -93,6 +101,10 @@ final class LoopPool implements AutoCloseable {
       }
     }
     PooledLoop loop = ready.poll();
+    if (last.equals(loop) && !ready.isEmpty() && System.nanoTime() - lastDueNanos < 0) {
+      line(last);
+      loop = ready.poll();
+    }
     if (loop == null) {
       working--;
       idle.push(Thread.currentThread());
@@ -102,6 +114,20 @@ final class LoopPool implements AutoCloseable {
       inTasks++;
     }
     return loop;
+  }
+
+  private synchronized void addLast(Runnable task) {
+    lastTasks.add(task);
+    if (lastTasks.size() == 1) {
+      lastDueNanos = System.nanoTime() + PATIENCE.toNanos();
+      last.execute(() -> takeLastTasks().forEach(keeper::guard));
+    }
+  }
+
+  private synchronized List<Runnable> takeLastTasks() {
+    List<Runnable> taken = lastTasks;
+    lastTasks = new ArrayList<>();
+    return taken;
   }
 
   /** Waits to be needed, and says whether it is. */
@@ -167,6 +193,18 @@ final class LoopPool implements AutoCloseable {
     @Override
     public Timer schedule(Duration delay, Runnable task) {
       return timers.schedule(delay, this, task);
+    }
+
+    @Override
+    public void executeLast(Runnable task) {
+      if (!keeper.isClosed()) {
+        addLast(task);
+      }
+    }
+
+    @Override
+    public void onBeat(Duration period, Runnable task) {
+      timers.onBeat(period, this, task);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.net;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.tidemark.core.io.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,11 @@ final class SharedTimers {
   private static final long UNSET = Long.MAX_VALUE;
 
   private final NettyLoop keeper;
+
+  /** Every beat counts from here, so that a fleet's nodes do not keep time with each other. */
+  private final long beatNanos =
+      FINEST_NANOS * ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
   private final Runnable setAlarm = this::setAlarm;
   private final Runnable ring = this::ring;
 
@@ -52,7 +58,17 @@ final class SharedTimers {
       long grid = Math.min(COARSEST_NANOS, steps * FINEST_NANOS);
       due = Math.ceilDiv(due, grid) * grid;
     }
-    var entry = new Entry(due, loop, task);
+    return add(new Entry(due, loop, task));
+  }
+
+  /** See {@link Loop#onBeat}. */
+  void onBeat(Duration period, Executor loop, Runnable task) {
+    long nanos = period.toNanos();
+    long earliest = System.nanoTime() + nanos / 2;
+    add(new Entry(earliest + Math.floorMod(beatNanos - earliest, nanos), loop, task));
+  }
+
+  private Entry add(Entry entry) {
     if (isFirst(entry)) {
       if (keeper.thread().inEventLoop()) {
         setAlarm();
@@ -104,15 +120,17 @@ final class SharedTimers {
     return entries.isEmpty() || entries.first().dueNanos > now ? null : entries.pollFirst();
   }
 
-  Loop.Timer afterInput(Executor loop, Runnable task) {
+  Loop.Timer afterInput(Loop loop, Runnable task) {
     var entry = new Entry(0, loop, task);
     if (isFirstToAwaitInput(entry)) {
-      keeper.execute(() -> {
-        List<Entry> waiting = takeAwaitingInput();
-        keeper.afterInput(() -> waiting.forEach(Entry::fire));
-      });
+      loop.executeLast(() -> keeper.execute(this::readInput));
     }
     return entry;
+  }
+
+  private void readInput() {
+    List<Entry> waiting = takeAwaitingInput();
+    keeper.afterInput(() -> waiting.forEach(Entry::fire));
   }
 
   private synchronized boolean isFirstToAwaitInput(Entry entry) {

@@ -372,11 +372,17 @@ public final class Replica {
 
   /** In turns, as a change that arrives meanwhile would wait for it all. */
   private void scrub(long bytes) {
-    long now = table.rowBytes() < TINY_TABLE_BYTES ? bytes : Math.min(bytes, SCRUB_TURN_BYTES);
-    parts.integrity().scrub(now, planner::scrubStaged);
-    if (now < bytes) {
-      parts.env().loop().afterInput(() -> guarded(() -> scrub(bytes - now)));
+    if (table.rowBytes() < TINY_TABLE_BYTES) {
+      parts.integrity().scrub(bytes, planner::scrubStaged);
+    } else if (bytes > 0) {
+      parts.env().loop().afterInput(() -> guarded(() -> scrubOneTurn(bytes)));
     }
+  }
+
+  private void scrubOneTurn(long bytes) {
+    long now = Math.min(bytes, SCRUB_TURN_BYTES);
+    parts.integrity().scrub(now, planner::scrubStaged);
+    scrub(bytes - now);
   }
 
   /** On a broken invariant it stops applying and says so; its staleness then grows by itself. */

@@ -29,7 +29,7 @@ final class Idleness {
     }
     idle = now - stirredNanos >= IDLE_AFTER_NANOS;
     if (!idle || whenIdle.compareTo(usually) <= 0) {
-      loop.schedule(usually, task);
+      loop.onBeat(usually, task);
       return;
     }
     Runnable hasten =

@@ -15,8 +15,12 @@ final class LongTimers {
   private final Map<Object, Runnable> tasks = new HashMap<>();
   private boolean closed;
 
+  static boolean isLong(Duration delay) {
+    return delay.compareTo(LONG) > 0;
+  }
+
   Loop.Timer schedule(Loop loop, Duration delay, Runnable task) {
-    if (delay.compareTo(LONG) <= 0) {
+    if (!isLong(delay)) {
       return loop.schedule(delay, task);
     }
     Object key = keep(task);

@@ -26,11 +26,27 @@ public interface Loop extends Executor {
   }
 
   /**
+   * Runs a brief task, on any thread, behind this loop's present one. Loops that share threads
+   * first finish their work, for some milliseconds at most, so that it can serve them all.
+   */
+  default void executeLast(Runnable task) {
+    execute(task);
+  }
+
+  /**
+   * Schedules a task that recurs with this period, for half a period to one and a half from now.
+   * Loops that share threads run all such tasks together, on one wake-up and on warm caches.
+   */
+  default void onBeat(Duration period, Runnable task) {
+    schedule(period, task);
+  }
+
+  /**
    * Schedules a routine look for work. A named table that has long had no news may wait for the
    * second time instead, until {@link #stir}, so that a hundred idle ones cost little.
    */
   default void routinely(Duration usually, Duration whenIdle, Runnable task) {
-    schedule(usually, task);
+    onBeat(usually, task);
   }
 
   /** Whether {@link #routinely} now waits for its second time. */

@@ -39,6 +39,7 @@ final class TableLink implements Link {
   private final @Nullable UUID logId;
   private final Loop owner;
   private final Loop carrier;
+  private final Runnable flushIfWaiting = this::flushIfWaiting;
   private volatile @Nullable SharedConnection connection;
   private volatile boolean open;
   private volatile boolean failed;
@@ -111,8 +112,8 @@ final class TableLink implements Link {
     frames.add(frame);
     count(OVERHEAD_BYTES + frame.length);
     if (askForTurn()) {
-      // Behind the tasks that are due, so that the frames of many tables leave together.
-      owner.execute(this::flushIfWaiting);
+      // So the frames of many tables leave together.
+      owner.executeLast(flushIfWaiting);
     }
   }
 

@@ -259,6 +259,20 @@ public final class TableScope {
       return timers.schedule(loop, delay, looped(task));
     }
 
+    @Override
+    public void executeLast(Runnable task) {
+      loop.executeLast(task);
+    }
+
+    @Override
+    public void onBeat(Duration period, Runnable task) {
+      if (LongTimers.isLong(period)) {
+        schedule(period, task);
+      } else {
+        loop.onBeat(period, looped(task));
+      }
+    }
+
     TableScope scope() {
       return TableScope.this;
     }

@@ -70,6 +70,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private final Isolation isolation;
   private final GroupOffsets groupOffsets;
   private final Pauses pauses = new Pauses();
+  private final FreshPolls polls = new FreshPolls(System::nanoTime, this::poll, this::save);
 
   /**
    * Its partitions, by the rebalances that it was told of. Under Kafka's newer protocol the
@@ -177,13 +178,17 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
       compareLeaders();
     }
     try {
-      save(unintercepted.mend(consumer.poll(POLL)));
+      polls.pollAndSave(POLL);
     } catch (OffsetOutOfRangeException e) {
       feed.topic().confirm();
       forget(e.partitions());
     } finally {
       groupOffsets.report();
     }
+  }
+
+  private ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+    return unintercepted.mend(consumer.poll(timeout));
   }
 
   /** Whether new partitions may be about to give records, which signs of life must not hold up. */

@@ -94,7 +94,11 @@ class Hops:
     def election(self, start_seconds: float, end_seconds: float) -> str:
         """The ms from when the most delayed change was due, until each step of the election that it waited for."""
         due, position = max(
-            (each for each in zip(self.driver.times[DUE], self.driver.keys[DUE]) if start_seconds - 1 < each[0] / 1e9 < end_seconds),
+            (
+                each
+                for each in zip(self.driver.times[DUE], self.driver.keys[DUE])
+                if start_seconds - 1 < each[0] / 1e9 < end_seconds
+            ),
             key=lambda each: max(host.reached(SHOWN, each[1]) for host in self.hosts) - each[0],
         )
         heir = min(self.origins, key=lambda each: each.next_from(LEADING, due))

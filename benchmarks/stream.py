@@ -127,7 +127,9 @@ def floor(work: str) -> None:
 def inlets(work: str, memory: str, names: list[str]) -> None:
     for building in "bin/rig --help", "bin/rig peers --help", "bin/tidemark --version":
         subprocess.run(building.split(), stdout=subprocess.DEVNULL)
-    java = f"{JDK}/java @conf/jvm/all -XX:+UseZGC -Xmx1g -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp out/rig/lib/*"
+    java = (
+        f"{JDK}/java @conf/jvm/all -XX:+UseZGC -Xmx1g -Dorg.slf4j.simpleLogger.defaultLogLevel=error -cp out/rig/lib/*"
+    )
     port = os.environ.get("PORT_BASE", "21100")
     subprocess.run([*java.split(), f"{SOURCES}/Inlets.java", work, memory, port, *names], check=True)
 

@@ -1,8 +1,8 @@
 package io.tidemark.core;
 
-import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that one Raft entry saved: at least one change, at the positions after {@code after}.

@@ -1,10 +1,10 @@
 package io.tidemark.net;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.tidemark.core.io.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;

@@ -1,6 +1,5 @@
 package io.tidemark.net;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.tidemark.core.io.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**

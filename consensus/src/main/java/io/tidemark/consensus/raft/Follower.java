@@ -1,6 +1,5 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.consensus.raft.Message.PreVote;
 import static io.tidemark.consensus.raft.Time.MS;
 
 import io.tidemark.consensus.raft.Message.Ack;
@@ -9,6 +8,7 @@ import io.tidemark.consensus.raft.Message.Commit;
 import io.tidemark.consensus.raft.Message.FromLeader;
 import io.tidemark.consensus.raft.Message.Heartbeat;
 import io.tidemark.consensus.raft.Message.Piece;
+import io.tidemark.consensus.raft.Message.PreVote;
 import io.tidemark.consensus.raft.Message.Reject;
 import io.tidemark.consensus.raft.Message.TakeOver;
 import io.tidemark.core.Rope;

@@ -1,6 +1,5 @@
 package io.tidemark.consensus.raft;
 
-import java.util.OptionalLong;
 import io.tidemark.consensus.raft.Message.Ack;
 import io.tidemark.consensus.raft.Message.Answer;
 import io.tidemark.consensus.raft.Message.Ask;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -482,9 +482,7 @@ public final class Raft {
     long rank =
         self.contacts.peers().stream().filter(peer -> peer.compareTo(self.name) < 0).count();
     long dueBytes = self.sizes.snapshotBytes() + self.sizes.snapshotBytes() * rank / 16;
-    return self.log.bytes(last, applied) >= dueBytes
-        ? self.log.id(applied)
-        : null;
+    return self.log.bytes(last, applied) >= dueBytes ? self.log.id(applied) : null;
   }
 
   /** Takes a snapshot that {@link #snapshotDue} asked for, unless the leader's has overtaken it. */

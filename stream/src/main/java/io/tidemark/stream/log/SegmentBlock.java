@@ -1,7 +1,7 @@
 package io.tidemark.stream.log;
 
-import io.tidemark.core.Compression;
 import io.tidemark.core.Batch;
+import io.tidemark.core.Compression;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.HeapShare;
@@ -96,7 +96,8 @@ record SegmentBlock(List<Batch> batches, long end) {
   private static List<Batch> decode(Decoder in) {
     return in.format("log", FORMAT, COMPRESSED) == FORMAT
         ? in.list(Batch::decode)
-        : Decoder.whole(Compression.unpack(in, MOST_COMPRESSED_BYTES), all -> all.list(Batch::decode));
+        : Decoder.whole(
+            Compression.unpack(in, MOST_COMPRESSED_BYTES), all -> all.list(Batch::decode));
   }
 
   private static @Nullable SegmentBlock readBody(
@@ -107,8 +108,7 @@ record SegmentBlock(List<Batch> batches, long end) {
     }
     try {
       return new SegmentBlock(
-          Decoder.whole(body, SegmentBlock::decode),
-          offset + HEADER_BYTES + length);
+          Decoder.whole(body, SegmentBlock::decode), offset + HEADER_BYTES + length);
     } catch (MalformedException e) {
       // The checksum holds, so another release wrote this. It is not damage, and must not be cut.
       throw new IOException(e.getMessage(), e);

@@ -1,6 +1,5 @@
 package io.tidemark.stream.tree;
 
-import java.util.function.Function;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -9,7 +8,6 @@ import io.tidemark.core.Encoder;
 import io.tidemark.core.FieldReader;
 import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
-import io.tidemark.core.Selection;
 import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.stream.log.Batches;
@@ -18,6 +16,7 @@ import io.tidemark.stream.log.Fragment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a parent sends its child. */
@@ -178,7 +177,8 @@ sealed interface Down {
     return FieldReader.of(frame).oneOf((kind, in) -> read(kind, in, batches));
   }
 
-  private static @Nullable Down read(int kind, FieldReader in, Function<Decoder, List<Batch>> batches) {
+  private static @Nullable Down read(
+      int kind, FieldReader in, Function<Decoder, List<Batch>> batches) {
     return switch (kind) {
       case 1 -> new Refusal(in.string(1), in.upTo(2, 60_000));
       case 2 -> new Pong(in.fixed(1), in.fixed(2));

@@ -3,12 +3,11 @@ package io.tidemark.stream.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Map;
-import io.tidemark.core.PlainLayout;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
+import io.tidemark.core.Cursors;
 import io.tidemark.core.Encoder;
+import io.tidemark.core.PlainLayout;
 import io.tidemark.core.Selection;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Write;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.DefaultLocale;
@@ -166,7 +166,8 @@ class SegmentsTest {
       var small = new ArrayList<Batch>();
       for (int i = 0; i < 100; i++) {
         long chain = i == 0 ? Batch.FIRST_CHAIN : small.getLast().chain();
-        small.add(plain ? PlainLayout.batch(i, chain, 5, contents) : Batch.of(i, chain, 5, contents));
+        small.add(
+            plain ? PlainLayout.batch(i, chain, 5, contents) : Batch.of(i, chain, 5, contents));
       }
       open(true).write(small);
 

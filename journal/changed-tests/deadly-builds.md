@@ -7,3 +7,5 @@
 | `norOneWhoseOriginRanOutOfHeap` | New | |
 
 The mocks' answer now ends with the connection, and not by its length, so that one can hang first.
+
+A second reader finds these as strict.

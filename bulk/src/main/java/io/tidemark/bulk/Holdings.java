@@ -159,7 +159,7 @@ final class Holdings {
   }
 
   /** An origin has no room for a placed table's rows, so what it reads goes through its memory. */
-  private boolean passesThrough() {
+  boolean passesThrough() {
     return site.self.role() == Role.ORIGIN
         && site.isPlaced()
         && manifest != null
@@ -188,7 +188,10 @@ final class Holdings {
     if (manifest == null) {
       return wantAll != null || downloads.stream().anyMatch(OpenDownload::isRemote);
     }
-    return !missing(false).isEmpty();
+    // A reader takes a chunk at a time, and must not have to find its sources again for each.
+    return !missing(false).isEmpty()
+        || (passesThrough()
+            && downloads.stream().anyMatch(each -> each.isRemote() && !each.untaken().isEmpty()));
   }
 
   /** The groups that it has more to fetch of: all, unless the manifest is here and a table's. */

@@ -178,7 +178,7 @@ final class Swarm implements Holdings.Listener {
       }
       case Message.Introduce _ when child ->
           from.send(new Message.Introduce(children.siblingsOf(from.node)));
-      case Message.Introduce introduce when parent -> peers.onIntroduced(introduce.siblings());
+      case Message.Introduce introduce when parent -> meet(from, introduce.siblings());
       case Message.Request request when !parent -> {
         site.uploader.onRequest(from, holdings, child ? request : peers.admit(from, request));
         return;
@@ -310,7 +310,7 @@ final class Swarm implements Holdings.Listener {
   }
 
   private void meet(Neighbour introducer, List<Node> siblings) {
-    if (introducer.kind == Neighbour.Kind.PARENT) {
+    if (introducer.kind == Neighbour.Kind.PARENT && !holdings.passesThrough()) {
       peers.onIntroduced(siblings);
     }
   }

@@ -116,12 +116,14 @@ final class SwarmParents {
     if (now < dialAt || !swarm.mayDial()) {
       return;
     }
-    boolean server = site.self.role() == Role.TABLE_SERVER;
-    int enough = server ? AT_A_SERVER : WANTED;
+    int enough =
+        swarm.holdings.passesThrough()
+            ? candidates.size()
+            : site.self.role() == Role.TABLE_SERVER ? AT_A_SERVER : WANTED;
     Candidate next =
         live.isEmpty() ? best(now) : live.size() < enough ? standby(now) : nearOrigin(now);
     if (next != null) {
-      if (linked.size() >= (server ? AT_A_SERVER : MAX)) {
+      if (linked.size() >= Math.max(enough, MAX)) {
         Candidate oldest =
             linked.stream().filter(candidate -> candidate.idle).findFirst().orElseThrow();
         Objects.requireNonNull(oldest.link).close("it has nothing");
@@ -136,11 +138,17 @@ final class SwarmParents {
     }
   }
 
-  /** Makes room for the table servers that have the groups which are still missing. */
+  /**
+   * Makes room for the table servers that have the groups which are still missing. A reader at an
+   * origin keeps all, as it wants one group after another.
+   */
   private void leaveSpentServers() {
     wanted = site.isPlaced() ? swarm.holdings.wantedGroups() : Groups.ALL;
     for (Candidate candidate : List.copyOf(linked)) {
-      if (candidate.link != null && !candidate.source.groups().hasAny(wanted)) {
+      if (candidate.link != null
+          && (swarm.holdings.passesThrough()
+              ? candidate.source.node().role() == Role.ORIGIN
+              : !mayHaveMore(candidate))) {
         candidate.excused = true;
         candidate.link.close("it has none of the groups that are left");
       }
@@ -339,9 +347,15 @@ final class SwarmParents {
   private boolean isFree(Candidate candidate) {
     Node node = candidate.source.node();
     return candidate.link == null
-        && candidate.source.groups().hasAny(wanted)
+        && mayHaveMore(candidate)
         && !site.isBanned(node)
         && !swarm.peers.includes(node);
+  }
+
+  /** Of chunks that pass through an origin, its fellows have only the manifest. */
+  private boolean mayHaveMore(Candidate candidate) {
+    return candidate.source.groups().hasAny(wanted)
+        && !(swarm.holdings.passesThrough() && candidate.source.node().role() == Role.ORIGIN);
   }
 
   private void unlink(Candidate candidate) {

@@ -37,6 +37,15 @@ public interface Versions extends VersionView {
   CompletableFuture<Hold> hold(
       String name, Hold.Kind kind, long position, long version, Duration lifetime);
 
+  /**
+   * Takes or renews a {@link Hold.Kind#PUBLISH} hold for work that reads these manifests. An open
+   * download keeps them only at its own node, which for a placed table does not have them.
+   */
+  default CompletableFuture<Hold> holdForWork(
+      String name, long position, List<ChunkId> read, Duration lifetime) {
+    return hold(name, Hold.Kind.PUBLISH, position, Hold.NO_VERSION, lifetime);
+  }
+
   /** Ends a hold, if there is one of that name. */
   CompletableFuture<Void> release(String name);
 

@@ -101,14 +101,27 @@ public record OriginVersions(
   @Override
   public CompletableFuture<Hold> hold(
       String name, Hold.Kind kind, long position, long version, Duration lifetime) {
+    return take(
+        new Command.TakeHold(name, kind, position, version, List.of(), lifetime.toMillis()));
+  }
+
+  @Override
+  public CompletableFuture<Hold> holdForWork(
+      String name, long position, List<ChunkId> read, Duration lifetime) {
+    List<ChunkId> elsewhere = tables.held().isAll() ? List.of() : read;
+    return take(
+        new Command.TakeHold(
+            name, Hold.Kind.PUBLISH, position, Hold.NO_VERSION, elsewhere, lifetime.toMillis()));
+  }
+
+  private CompletableFuture<Hold> take(Command.TakeHold hold) {
     return proposer
-        .propose(
-            new Command.TakeHold(name, kind, position, version, List.of(), lifetime.toMillis()))
+        .propose(hold)
         .thenApply(_ ->
             state
                 .control()
                 .holds()
-                .get(name)
+                .get(hold.name())
                 .orElseThrow(() ->
                     new RefusedException(
                         "hold_expired", "the hold ended as soon as it was taken")));

@@ -1,9 +1,11 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.ChunkId;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Versions;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -17,10 +19,17 @@ public final class LogLease implements AutoCloseable {
 
   private final Versions versions;
   private final String name = "work-" + UUID.randomUUID();
+  private final List<ChunkId> read;
   private final long after;
   private final CountDownLatch closed = new CountDownLatch(1);
 
   public LogLease(BuildSite site, Job job) {
+    this(site, List.of(), job);
+  }
+
+  /** The same for work that also reads these manifests. */
+  public LogLease(BuildSite site, List<ChunkId> read, Job job) {
+    this.read = read;
     versions = site.versions();
     after = take(site, job);
     Thread.startVirtualThread(() -> keep(job));
@@ -40,7 +49,7 @@ public final class LogLease implements AutoCloseable {
   }
 
   private CompletableFuture<Hold> hold(long position) {
-    return versions.hold(name, Hold.Kind.PUBLISH, position, Hold.NO_VERSION, LIFETIME);
+    return versions.holdForWork(name, position, read, LIFETIME);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Features;
 import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Assembly;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Takes what a node's parents send, keeps in touch with them, and does as the {@link Choice} says.
@@ -319,12 +321,14 @@ final class Parents implements Parent.Owner {
     long now = env.clock().nanos();
     parent.pace(askedMillis.getAsInt());
     parent.follow(live.head(), true, now);
-    LOG.info(
-        "primary {} -> {} at position {}: {}",
-        former == null ? "none" : former.node.name(),
-        parent.node.name(),
-        live.head(),
-        why.reason());
+    // A table server has a primary for each of its parts.
+    LOG.atLevel(self.role() == Role.TABLE_SERVER ? Level.DEBUG : Level.INFO)
+        .log(
+            "primary {} -> {} at position {}: {}",
+            former == null ? "none" : former.node.name(),
+            parent.node.name(),
+            live.head(),
+            why.reason());
     roster.primary(parent);
     if (former != null) {
       demote(former, why.overtook(), now);

@@ -1,6 +1,8 @@
 package io.tidemark.rig.harder;
 
 import io.tidemark.api.status.TableList;
+import io.tidemark.client.RefusedException;
+import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
@@ -54,7 +56,7 @@ final class Drivers implements AutoCloseable {
     large = plan.tables.all().getFirst();
   }
 
-  /** Returns false if a {@link Stall} ended the script early. */
+  /** Returns false if a {@link Stall} or a failed call ended the script early. */
   boolean run() throws IOException {
     try {
       create();
@@ -65,8 +67,8 @@ final class Drivers implements AutoCloseable {
       lose(Stage.NO_LEADERS_REGION, "region-back");
       finish();
       return true;
-    } catch (Stall stall) {
-      System.err.println("gave up: " + stall.getMessage());
+    } catch (Stall | RefusedException | UnavailableException e) {
+      System.err.println("gave up: " + e.getMessage());
       return false;
     } finally {
       timetable.set(Stage.END, Instant.now().plus(LAST_NOTICE));

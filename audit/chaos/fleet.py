@@ -75,7 +75,7 @@ class Fleet:
         run = self.run
         until(lambda: run.age() > run.options.place_at, run.options.place_at)
         request = f"POST /v1/tables/{table}/place"
-        if until(lambda: self.origin().ask(request).get("placed"), run.options.seconds + 60):
+        if until(lambda: bool(self.origin().ask(request).get("placed")), run.options.seconds + 60):
             run.note("placed", table)
             run.add("placed", table=table)
 

@@ -27,7 +27,7 @@ import network
 from refresh import FORK, ORIGINS, Fleet, call, retry
 
 STEPS = "calm kill freeze cut slow_link slow_cpu empty old_disk add remove snapshot backup newcomer".split()
-WRITERS, WRITES_A_SECOND, KEYS, OUTAGE_SECONDS = 4, 25, 50_000, 8
+WRITERS, WRITES_A_SECOND, KEYS, OUTAGE_SECONDS = 4, 25, 50_000, 6
 
 
 def changes_of(keys: list[str], rate: int, writer: int) -> Iterator[list[str]]:

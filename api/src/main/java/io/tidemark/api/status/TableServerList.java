@@ -19,6 +19,7 @@ public record TableServerList(List<Server> servers, List<String> idle) {
    *
    * @param groups those of the table that it holds, from 0 to 63
    * @param joining those that it is copying, to take another server's place
+   * @param full whether it has no room for more of the table
    * @param problem why it is not healthy, or null
    */
   public record Server(
@@ -29,6 +30,7 @@ public record TableServerList(List<Server> servers, List<String> idle) {
       String url,
       List<Integer> groups,
       List<Integer> joining,
+      boolean full,
       boolean removed,
       @Nullable String problem) {}
 }

@@ -104,7 +104,9 @@ public final class TableServersCommand extends Action {
           server.name(),
           server.table(),
           server.zone(),
-          Objects.requireNonNullElse(server.problem(), server.removed() ? "removed" : "healthy"),
+          Objects.requireNonNullElse(
+              server.problem(),
+              server.removed() ? "removed" : server.full() ? "healthy, full" : "healthy"),
           Groups.of(server.groups())
               + (server.joining().isEmpty() ? "" : "; copying " + Groups.of(server.joining())));
     }

@@ -20,8 +20,12 @@ public sealed interface Ask {
    */
   record Follow(EpochHistory history, long commands, byte[] control) implements Ask {}
 
-  /** How it stands, with its digests at these positions. */
-  record Report(long head, List<Long> marks) implements Ask {}
+  /**
+   * How it stands, with its digests at these positions.
+   *
+   * @param partBytes the memory that the largest part takes; 0 if no server has said
+   */
+  record Report(long head, List<Long> marks, long partBytes) implements Ask {}
 
   /** Some of these rows, from the first on, as this live version has them at or past a position. */
   record Find(int part, long version, long atLeast, List<WantedRow> rows) implements Ask {}
@@ -86,7 +90,8 @@ public sealed interface Ask {
       case Follow m ->
           out.message(
               1, to -> to.message(1, m.history::write).uint(2, m.commands).bytes(3, m.control));
-      case Report m -> out.message(2, to -> to.uint(1, m.head).uints(2, m.marks));
+      case Report m ->
+          out.message(2, to -> to.uint(1, m.head).uints(2, m.marks).uint(3, m.partBytes));
       case Find m ->
           out.message(
               3,
@@ -120,7 +125,7 @@ public sealed interface Ask {
   private static @Nullable Ask read(int kind, FieldReader in) {
     return switch (kind) {
       case 1 -> new Follow(in.message(1, EpochHistory::read), in.uint(2), in.bytes(3));
-      case 2 -> new Report(in.uint(1), in.uints(2));
+      case 2 -> new Report(in.uint(1), in.uints(2), in.uint(3));
       case 3 -> new Find(part(in), in.uint(1), in.uint(3), in.messages(4, WantedRow::read));
       case 4 -> new NextSweep(in.upTo(1, Shards.COUNT - 1), in.uint(2));
       case 5 -> new Pause(in.uint(1), part(in), in.uint(3));

@@ -26,6 +26,7 @@ final class HeldParts {
   private final TableServer.Loops loops;
   private final String self;
   private final PartFeeds feeds;
+  private final PartRoom room;
   private final Bulk bulk;
   private final KeptChunks kept;
   private final Map<Integer, HeldPart> parts = new ConcurrentSkipListMap<>();
@@ -33,10 +34,11 @@ final class HeldParts {
   private volatile Control control = Control.EMPTY;
   private volatile @Nullable String whyNotReady = "no origin has said what it is to hold";
 
-  HeldParts(TableServer.Loops loops, String self, PartFeeds feeds, Bulk bulk) {
+  HeldParts(TableServer.Loops loops, String self, PartFeeds feeds, PartRoom room, Bulk bulk) {
     this.loops = loops;
     this.self = self;
     this.feeds = feeds;
+    this.room = room;
     this.bulk = bulk;
     kept = new KeptChunks(loops.control(), bulk);
   }
@@ -72,12 +74,17 @@ final class HeldParts {
     kept.follow(control);
     List<Integer> wanted = wanted();
     List<Integer> before = List.copyOf(parts.keySet());
-    if (!wanted.equals(before)) {
-      before.stream().filter(index -> !wanted.contains(index)).forEach(this::drop);
-      wanted.forEach(index -> parts.computeIfAbsent(index, this::open));
-      if (!before.equals(List.copyOf(parts.keySet()))) {
-        LOG.info("parts: {} -> {}", before, parts.keySet());
-      }
+    before.stream().filter(index -> !wanted.contains(index)).forEach(this::drop);
+    wanted.stream().filter(this::isOwn).forEach(index -> parts.computeIfAbsent(index, this::open));
+    room.holds(
+        control,
+        parts.size(),
+        (int) parts.keySet().stream().filter(index -> !isOwn(index)).count());
+    // The leader offers one that does not fit to another server.
+    wanted.forEach(index ->
+        parts.computeIfAbsent(index, _ -> isOwn(index) || !room.claim() ? null : open(index)));
+    if (!before.equals(List.copyOf(parts.keySet()))) {
+      LOG.info("parts: {} -> {}", before, parts.keySet());
     }
     feeds.keepOnly(wanted);
     parts.values().forEach(HeldPart::follow);
@@ -85,6 +92,11 @@ final class HeldParts {
 
   private List<Integer> wanted() {
     return control.roster().placement().partsOf(self).stream().map(Placement.Part::index).toList();
+  }
+
+  /** Whether it is one of the part's three servers, and not only joining them. */
+  private boolean isOwn(int index) {
+    return control.roster().placement().parts().get(index).servers().contains(self);
   }
 
   private @Nullable HeldPart open(int index) {
@@ -133,25 +145,28 @@ final class HeldParts {
   }
 
   Reply report(Ask.Report ask, long epoch) {
+    room.partTakes(ask.partBytes());
     List<PartStanding> standings =
         parts.values().stream()
             .map(part ->
                 part.standing(vouched(part.index, epoch).isPresent(), ask.head(), ask.marks()))
             .toList();
     // Once only, or each snapshot would take the server that copies it last out of service.
-    if (whyNotReady != null && follows(epoch) && parts.keySet().containsAll(wanted())) {
+    if (whyNotReady != null
+        && follows(epoch)
+        && wanted().stream().filter(this::isOwn).allMatch(parts::containsKey)) {
       whyNotReady =
           standings.stream()
               .flatMap(part -> Stream.ofNullable(lackOf(part)))
               .findFirst()
               .orElse(null);
     }
-    return new Reply.Stands(standings, Objects.requireNonNullElse(problem(), ""));
+    return new Reply.Stands(standings, Objects.requireNonNullElse(problem(), ""), room.isFull());
   }
 
   /** A part that it is only joining does not count. */
   private @Nullable String lackOf(PartStanding part) {
-    if (!control.roster().placement().parts().get(part.part()).servers().contains(self)) {
+    if (!isOwn(part.part())) {
       return null;
     }
     return !part.stored().containsAll(control.committedManifests())

@@ -22,8 +22,8 @@ public sealed interface Reply {
 
   record Failed(String reason) implements Reply {}
 
-  /** {@code problem} is empty if it has none. */
-  record Stands(List<PartStanding> parts, String problem) implements Reply {}
+  /** {@code problem} is empty if it has none. One that is {@code full} joins no further part. */
+  record Stands(List<PartStanding> parts, String problem, boolean full) implements Reply {}
 
   record Found(List<FoundRow> rows) implements Reply {}
 
@@ -69,7 +69,12 @@ public sealed interface Reply {
       case Done _ -> out.message(2, _ -> {});
       case Failed m -> out.message(3, to -> to.string(1, m.reason));
       case Stands m ->
-          out.message(4, to -> to.messages(1, m.parts, PartStanding::write).string(2, m.problem));
+          out.message(
+              4,
+              to ->
+                  to.messages(1, m.parts, PartStanding::write)
+                      .string(2, m.problem)
+                      .bool(3, m.full));
       case Found m -> out.message(5, to -> to.messages(1, m.rows, FoundRow::write));
       case Swept m -> out.message(6, to -> to.uint(1, m.step.endShard()).bool(2, m.step.frees()));
       case Paused m -> out.message(7, to -> to.uint(1, m.position).uint(2, m.seconds));
@@ -96,7 +101,7 @@ public sealed interface Reply {
       case 1 -> new Hello(Node.read(in));
       case 2 -> new Done();
       case 3 -> new Failed(in.string(1));
-      case 4 -> new Stands(in.messages(1, PartStanding::read), in.string(2));
+      case 4 -> new Stands(in.messages(1, PartStanding::read), in.string(2), in.bool(3));
       case 5 -> new Found(in.messages(1, FoundRow::read));
       case 6 -> new Swept(new SweepStep(in.upTo(1, Shards.COUNT), in.bool(2)));
       case 7 -> new Paused(in.uint(1), in.uint(2));

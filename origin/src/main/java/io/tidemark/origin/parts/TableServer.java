@@ -44,6 +44,7 @@ public final class TableServer implements ServerRows {
   private final Node self;
   private final Bulk bulk;
   private final KnownCatalog catalog;
+  private final PartRoom room;
   private final HeldParts parts;
 
   /** By address. It changes on the control loop. */
@@ -58,13 +59,15 @@ public final class TableServer implements ServerRows {
       Node self,
       Directory directory,
       BulkSettings bulkSettings,
-      StreamSettings streamSettings) {
+      StreamSettings streamSettings,
+      Capacity capacity) {
     this.loops = loops;
     this.self = self;
     bulk = new Bulk(loops.bulk(), disk.folder("chunks"), self, bulkSettings);
     catalog = new KnownCatalog(loops.control(), disk.folder("log"), directory);
     var feeds = new PartFeeds(loops, disk.folder("log"), self, directory, bulk, streamSettings);
-    parts = new HeldParts(loops, self.name(), feeds, bulk);
+    room = new PartRoom(loops.control(), disk, capacity);
+    parts = new HeldParts(loops, self.name(), feeds, room, bulk);
     loops.stream().loop().execute(() -> loops.stream().every(OFTEN, WHEN_IDLE, parts::vouch));
     loops
         .control()
@@ -211,7 +214,11 @@ public final class TableServer implements ServerRows {
   public CompletableFuture<?> close() {
     closed = true;
     return CompletableFuture.runAsync(
-            () -> origins.values().forEach(OriginLink::close), loops.control().loop())
+            () -> {
+              room.close();
+              origins.values().forEach(OriginLink::close);
+            },
+            loops.control().loop())
         .thenCompose(_ ->
             CompletableFuture.allOf(
                 parts.all().stream().map(HeldPart::stop).toArray(CompletableFuture<?>[]::new)))

@@ -86,7 +86,7 @@ public final class PlacedRows implements TableRows, RemoteRows {
     if (log.caughtUp()) {
       servers.brief();
     }
-    var report = new Ask.Report(log.head(), log.marks());
+    var report = new Ask.Report(log.head(), log.marks(), tally.partBytes());
     servers.all().forEach(server -> server.poll(report, this::tallySoon));
     tallySoon();
     stored.shedSpare(state.control());

@@ -30,10 +30,17 @@ public record PlacedStanding(
   /**
    * One that holds a part, or answers.
    *
+   * @param full whether it has no room for another part
    * @param problem empty if it has none
    */
   public record Server(
-      Node node, Groups groups, Groups joining, boolean heard, boolean removed, String problem) {}
+      Node node,
+      Groups groups,
+      Groups joining,
+      boolean heard,
+      boolean full,
+      boolean removed,
+      String problem) {}
 
   static PlacedStanding of(Servers links, Control control, StoredParts stored) {
     Placement placement = control.roster().placement();
@@ -48,6 +55,7 @@ public record PlacedStanding(
               groupsOf(placement, part -> part.servers().contains(name)),
               groupsOf(placement, part -> part.move() != null && part.move().to().equals(name)),
               link.isPresent(),
+              link.filter(ServerLink::isFull).isPresent(),
               placement.removed().contains(name),
               link.map(ServerLink::problem)
                   .orElseGet(() ->

@@ -59,6 +59,11 @@ public final class PlacementKeeper {
             applied.catalog().logId(),
             heard,
             name -> servers.silence(name).compareTo(lostAfter) > 0,
+            (name, part) ->
+                servers
+                    .heard(name)
+                    .filter(server -> server.isFull() && server.standing(part).isEmpty())
+                    .isPresent(),
             (name, part) -> hasAll(name, part, retained));
     return placer
         .next()

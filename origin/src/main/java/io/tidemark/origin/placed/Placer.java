@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param table sets the order among equals, so that tables do not all favour one server
  * @param heard the servers that answer, by name
  * @param isLost whether one has been silent for so long that its parts should move
+ * @param isFull whether one has no room for a part that it does not hold
  * @param hasAll whether one has all that is retained of a part, and is level
  */
 record Placer(
@@ -30,6 +31,7 @@ record Placer(
     UUID table,
     Map<String, Node> heard,
     Predicate<String> isLost,
+    BiPredicate<String, Integer> isFull,
     BiPredicate<String, Integer> hasAll) {
   /** Empty if nothing is to change. */
   Optional<Placement> next() {
@@ -77,7 +79,9 @@ record Placer(
   private Part first(int index, List<Part> others) {
     var servers = new ArrayList<String>();
     while (servers.size() < Placement.COPIES) {
-      servers.add(best(new Part(index, servers, null), "", others).orElseThrow());
+      var part = new Part(index, servers, null);
+      // A table must start somewhere.
+      servers.add(best(part, "", others).or(() -> best(usable(), part, "", others)).orElseThrow());
     }
     return new Part(index, List.copyOf(servers), null);
   }
@@ -85,7 +89,7 @@ record Placer(
   /** Ends a move that is done, or that never will be. */
   private Part settled(Part part) {
     Move move = part.move();
-    if (move == null || mustGo(move.to())) {
+    if (move == null || mustGo(move.to()) || isFull.test(move.to(), part.index())) {
       return part.with(null);
     }
     return hasAll.test(move.to(), part.index()) ? part.moved() : part;
@@ -129,7 +133,11 @@ record Placer(
 
   /** The server that should take another's place in a part, or with no such name a free place. */
   private Optional<String> best(Part part, String leaving, List<Part> all) {
-    return usable()
+    return best(usable().filter(name -> !isFull.test(name, part.index())), part, leaving, all);
+  }
+
+  private Optional<String> best(Stream<String> among, Part part, String leaving, List<Part> all) {
+    return among
         .filter(name -> !part.servers().contains(name))
         .min(
             Comparator.comparingLong((String name) -> crowding(name, part, leaving))

@@ -33,6 +33,7 @@ final class ServerLink {
   private final Map<Long, CompletableFuture<Reply>> open = new LinkedHashMap<>();
   private volatile Map<Integer, PartStanding> parts = Map.of();
   private volatile String problem = "it has yet to report";
+  private volatile boolean full = true;
   private volatile long heardNanos;
   private long shunnedUntilNanos;
   private long lastId;
@@ -83,6 +84,7 @@ final class ServerLink {
                     : stands.parts().stream()
                         .collect(Collectors.toMap(PartStanding::part, part -> part));
             problem = failure != null ? Failures.describe(failure) : stands.problem();
+            full = failure != null || stands.full();
             onAnswer.run();
           });
     }
@@ -115,6 +117,11 @@ final class ServerLink {
   /** Empty if it has none. */
   String problem() {
     return problem;
+  }
+
+  /** Whether it has no room for another part, or has yet to say. Safe on any thread. */
+  boolean isFull() {
+    return full;
   }
 
   /** It was slow, so others are asked first for a while. */

@@ -6,6 +6,7 @@ import io.tidemark.core.Groups;
 import io.tidemark.core.StateDigest;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.parts.PartStanding;
+import io.tidemark.origin.tables.TableFigures;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,10 +15,11 @@ import java.util.List;
  * What the table servers' last reports add up to.
  *
  * @param digests of the states on which a majority of every part's servers agrees, with all groups
+ * @param partBytes the most memory that any server has for one part
  * @param position see {@link RemoteRows#position}
  */
-record Tally(List<StateDigest> digests, long position) {
-  static final Tally NONE = new Tally(List.of(), 0);
+record Tally(List<StateDigest> digests, long position, long partBytes) {
+  static final Tally NONE = new Tally(List.of(), 0, 0);
 
   private record State(long version, long position) {}
 
@@ -57,6 +59,13 @@ record Tally(List<StateDigest> digests, long position) {
                 new GroupDigests(GroupDigests.ZERO.ends(), all)));
       }
     });
-    return new Tally(digests, position);
+    long partBytes =
+        parts.stream()
+            .flatMap(servers::standings)
+            .mapToLong(
+                standing -> standing.figures().stream().mapToLong(TableFigures::memoryBytes).sum())
+            .max()
+            .orElse(0);
+    return new Tally(digests, position, partBytes);
   }
 }

@@ -36,7 +36,7 @@ class MessagesTest {
   private static final List<Ask> ASKS =
       List.of(
           new Ask.Follow(EpochHistory.of(new Point(5, 6), 7), 8, KEY),
-          new Ask.Report(9, List.of(0L, 9L)),
+          new Ask.Report(9, List.of(0L, 9L), 7),
           new Ask.Find(15, 2, 3, WANTED),
           new Ask.NextSweep(4095, 5),
           new Ask.Pause(-1, 2, 3),
@@ -65,7 +65,8 @@ class MessagesTest {
                       Map.of(1L, 0L),
                       List.of(new PartStanding.Vote(1, 4, Collections.nCopies(4, DIGEST))),
                       ID)),
-              "full"),
+              "full",
+              true),
           new Reply.Found(
               List.of(
                   new FoundRow(1, 2, 3, true, KEY),

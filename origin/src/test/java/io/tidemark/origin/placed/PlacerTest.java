@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PlacerTest {
   private final Map<String, Node> heard = new TreeMap<>();
   private final Set<String> lost = new HashSet<>();
+  private final Set<String> full = new HashSet<>();
   private Placement now = Placement.NONE;
 
   private void start(int count, int zones) {
@@ -30,7 +31,14 @@ class PlacerTest {
 
   private boolean step(boolean copied) {
     Optional<Placement> next =
-        new Placer(now, new UUID(1, 2), heard, lost::contains, (_, _) -> copied).next();
+        new Placer(
+                now,
+                new UUID(1, 2),
+                heard,
+                lost::contains,
+                (name, _) -> full.contains(name),
+                (_, _) -> copied)
+            .next();
     next.ifPresent(placement -> now = placement);
     return next.isPresent();
   }
@@ -88,6 +96,28 @@ class PlacerTest {
     settle();
     assertThat(now.nodes()).doesNotContainKey("s0");
     assertThat(loads()).containsOnly(16);
+  }
+
+  @Test
+  void aLostServersPartsLeaveItsZoneWhenItsFellowHasNoRoom() {
+    start(6, 3);
+    settle();
+    Node gone = heard.remove("s0");
+    lost.add("s0");
+    step(false);
+    assertThat(now.partsOf("s3")).hasSize(16);
+
+    full.add("s3");
+    settle();
+
+    assertThat(loads()).containsExactly(10, 10, 8, 10, 10);
+
+    lost.clear();
+    full.clear();
+    heard.put("s0", gone);
+    settle();
+
+    assertThat(loads()).containsOnly(8);
   }
 
   @Test

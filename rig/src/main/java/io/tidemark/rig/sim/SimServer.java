@@ -4,6 +4,7 @@ import io.tidemark.bulk.BulkSettings;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.TableScope;
+import io.tidemark.origin.parts.Capacity;
 import io.tidemark.origin.parts.TableServer;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * The production table server on a simulated host. Only its twins, of placed tables, run anything.
  */
 final class SimServer extends Member {
+  /** For the table, from its next start on. */
+  long memoryBytes = Long.MAX_VALUE;
+
   private @Nullable TableServer server;
   private @Nullable OutlivingLoop rowsLoop;
 
@@ -41,7 +45,8 @@ final class SimServer extends Member {
             node,
             fleet.directory(this, env),
             BulkSettings.defaults(),
-            fleet.streamSettings());
+            fleet.streamSettings(),
+            new Capacity(memoryBytes));
   }
 
   TableServer server() {

@@ -21,6 +21,7 @@ import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.origin.tables.ReadState;
+import io.tidemark.origin.tables.TableFigures;
 import io.tidemark.simkit.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -229,6 +230,30 @@ class PlacedStoriesTest {
                 == 12,
         ofSeconds(90));
     awaitVerified();
+  }
+
+  @Test
+  void aServerTakesOnlyThePartsThatItHasRoomFor() {
+    stopWriting();
+    SimServer lost = ads.servers().getFirst();
+    SimServer small = ads.servers().getLast();
+    long partBytes =
+        ads.servers().stream()
+            .flatMap(server -> server.server().figures().stream())
+            .mapToLong(TableFigures::memoryBytes)
+            .max()
+            .orElseThrow();
+    // Thirteen parts and a half, in two versions.
+    small.memoryBytes = 27 * partBytes;
+    small.host.kill();
+    restart(small);
+    lost.host.kill();
+
+    sim.runUntil(() -> placement().partsOf(lost.node.name()).size() == 3, ofSeconds(60));
+    sim.runFor(ofSeconds(2));
+
+    assertThat(small.server().parts()).isEqualTo(13);
+    assertThat(placement().parts()).allMatch(part -> part.move() == null);
   }
 
   @Test

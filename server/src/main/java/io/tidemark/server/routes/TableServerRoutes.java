@@ -1,6 +1,7 @@
 package io.tidemark.server.routes;
 
 import io.tidemark.api.status.TableServerList;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Permission;
@@ -71,6 +72,7 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningS
         node.http(),
         server.groups().numbers(),
         server.joining().numbers(),
+        server.full(),
         server.removed(),
         server.problem().isEmpty() ? null : server.problem());
   }
@@ -116,6 +118,25 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningS
           "too_few_servers",
           "the table %s needs %d table servers, and only %d others answer: start another first"
               .formatted(table.name, Placement.COPIES, others));
+    }
+    List<PlacedStanding.Server> all = table.standing.servers();
+    Groups stuck =
+        all.stream()
+            .filter(server -> server.node().name().equals(name))
+            .map(PlacedStanding.Server::groups)
+            .reduce(Groups.NONE, Groups::or);
+    for (PlacedStanding.Server other : all) {
+      boolean mayTake = !other.full() || other.joining().size() > 0 || !other.problem().isEmpty();
+      if (mayTake && other.heard() && !other.removed()) {
+        stuck = stuck.and(other.groups());
+      }
+    }
+    if (stuck.size() > 0) {
+      throw new ApiException(
+          409,
+          "too_few_servers",
+          "no other table server has room for groups %s of the table %s: start another first"
+              .formatted(stuck, table.name));
     }
   }
 }

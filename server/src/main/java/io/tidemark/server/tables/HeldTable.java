@@ -13,6 +13,7 @@ import io.tidemark.node.Metrics;
 import io.tidemark.node.NodeHost;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.origin.member.NamedTables;
+import io.tidemark.origin.parts.Capacity;
 import io.tidemark.origin.parts.TableServer;
 import io.tidemark.origin.tables.TableFigures;
 import io.tidemark.publish.build.BuildService;
@@ -46,7 +47,8 @@ final class HeldTable {
       UUID logId,
       HttpDirectory origins,
       BulkSettings bulk,
-      StreamSettings stream) {
+      StreamSettings stream,
+      Capacity capacity) {
     this.name = name;
     this.logId = logId;
     Transport transport = host.transport();
@@ -61,7 +63,9 @@ final class HeldTable {
             scope.env(transport.streamEnv()), bulkEnv, scope.env(transport.streamEnv()));
     Disk disk =
         scope.own(host.disk().folder(TableName.FOLDER).folder(NamedTables.folderOf(name, logId)));
-    server = new TableServer(loops, disk, host.self(), new OwnLog(origins, logId), bulk, stream);
+    server =
+        new TableServer(
+            loops, disk, host.self(), new OwnLog(origins, logId), bulk, stream, capacity);
     builds =
         new BuildService(
             server,

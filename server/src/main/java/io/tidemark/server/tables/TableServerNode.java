@@ -19,6 +19,8 @@ import io.tidemark.node.NodeHost;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.node.RunningNode;
 import io.tidemark.origin.member.NamedTables;
+import io.tidemark.origin.parts.Capacity;
+import io.tidemark.store.TableSettings;
 import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -67,6 +69,7 @@ public final class TableServerNode implements RunningNode {
     host = new NodeHost(Role.TABLE_SERVER, options);
     BulkSettings shared = bulk.sharing();
     StreamSettings stream = StreamSettings.defaults().sharedBy(this::parts, HeapShare.heapBytes());
+    var capacity = new Capacity(TableSettings.defaults().memoryCapBytes());
     opener =
         (name, logId) ->
             new HeldTable(
@@ -75,7 +78,8 @@ public final class TableServerNode implements RunningNode {
                 logId,
                 new HttpDirectory(origins, List.of(), credentials, name),
                 shared,
-                stream);
+                stream,
+                capacity);
     host.http().metrics().bulkBytes(() -> sum(Bulk::bytesSent), () -> sum(Bulk::bytesReceived));
     host.http().start(this::whyNotReady, this::whyNotReady, this::status, Json.object());
     Thread.ofPlatform().daemon().name("tidemark-tables").start(this::watch);

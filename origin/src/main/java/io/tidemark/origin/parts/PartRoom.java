@@ -1,0 +1,65 @@
+package io.tidemark.origin.parts;
+
+import io.tidemark.core.io.Disk;
+import io.tidemark.core.io.Env;
+import io.tidemark.origin.control.Control;
+import java.time.Duration;
+
+/** One table's use of its server's {@link Capacity}. On the control loop. */
+final class PartRoom {
+  private static final long MEASURE_EVERY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Env env;
+  private final Disk disk;
+  private final Capacity capacity;
+  private Capacity.Need need = new Capacity.Need(0, 0, 0, 0, 0);
+  private long partBytes;
+  private long freeDiskBytes;
+  private long measureAtNanos;
+  private boolean measuring;
+  private boolean closed;
+
+  PartRoom(Env env, Disk disk, Capacity capacity) {
+    this.env = env;
+    this.disk = disk;
+    this.capacity = capacity;
+    measureAtNanos = env.clock().nanos();
+  }
+
+  /** Takes the memory of a part, from an origin that knows it. */
+  void partTakes(long bytes) {
+    partBytes = bytes > 0 ? bytes : partBytes;
+  }
+
+  /** Notes what it holds now, of which some is being copied. */
+  void holds(Control control, int parts, int joining) {
+    need = Capacity.Need.of(control, parts, joining, partBytes);
+    if (!closed) {
+      capacity.note(this, need);
+    }
+    if (!measuring && env.clock().nanos() >= measureAtNanos) {
+      measuring = true;
+      env.offload(disk::freeBytes)
+          .whenComplete((free, failure) -> {
+            measuring = false;
+            measureAtNanos = env.clock().nanos() + MEASURE_EVERY_NANOS;
+            freeDiskBytes = failure == null ? free : 0;
+          });
+    }
+  }
+
+  boolean claim() {
+    boolean fits = !closed && capacity.claim(this, need, freeDiskBytes);
+    need = fits ? need.plusOne() : need;
+    return fits;
+  }
+
+  boolean isFull() {
+    return !capacity.fitsAnother(this, need, freeDiskBytes);
+  }
+
+  void close() {
+    closed = true;
+    capacity.forget(this);
+  }
+}

@@ -36,6 +36,10 @@ public record BulkSettings(
     return new BulkSettings(bytesPerSecond, memoryBytes, loadsPerSecond);
   }
 
+  public BulkSettings withMemory(long bytes) {
+    return new BulkSettings(budgetBytesPerSecond, bytes, loadsPerSecond);
+  }
+
   /** The same, with one budget for all the tables that are given the result. */
   public BulkSettings sharing() {
     return new BulkSettings(budgetBytesPerSecond, memoryBytes, loadsPerSecond, budget());

@@ -1,6 +1,7 @@
 package io.tidemark.bulk;
 
 import io.tidemark.core.Pace;
+import io.tidemark.core.Role;
 import java.time.Duration;
 
 /**
@@ -16,13 +17,20 @@ final class Crossing {
   /** At most 34 MB/s, so a region's two gateways together leave an origin half of 1 Gbit/s. */
   private static final int BLOCKS_A_SECOND = 256;
 
+  /** A commit waits for a table server's copy, which crosses no origin's link. */
+  private static final int SERVERS_BLOCKS_A_SECOND = 4 * BLOCKS_A_SECOND;
+
   /** A new connection needs four round trips for its first block. */
   static final Duration PATIENCE = Duration.ofSeconds(3);
 
-  private final Pace pace = new Pace(BLOCKS_A_SECOND * 100L, Duration.ofMillis(200));
+  private final Pace pace;
   private final BulkThrottle backoff;
 
-  Crossing(BulkThrottle backoff) {
+  Crossing(Role fetcher, BulkThrottle backoff) {
+    pace =
+        new Pace(
+            100L * (fetcher == Role.TABLE_SERVER ? SERVERS_BLOCKS_A_SECOND : BLOCKS_A_SECOND),
+            Duration.ofMillis(200));
     this.backoff = backoff;
   }
 

@@ -59,7 +59,7 @@ final class Neighbour implements Link.Receiver {
     this.link =
         accepted != null ? accepted : site.env.network().connect(node.address(), Plane.BULK, this);
     this.lanes = Lanes.areUsed(site.self, node) ? new Lanes(this) : null;
-    this.supply = new Supply(lanes == null ? null : new Crossing(site.backoff));
+    this.supply = new Supply(lanes == null ? null : new Crossing(site.self.role(), site.backoff));
     if (lanes != null && dialled) {
       lanes.dial(site);
     }

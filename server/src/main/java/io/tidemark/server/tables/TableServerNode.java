@@ -47,6 +47,9 @@ public final class TableServerNode implements RunningNode {
   private static final Logger LOG = LoggerFactory.getLogger(TableServerNode.class);
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
+  /** A chunk of a table of 100 GB has 7 MB, and a few must be under way from each peer. */
+  private static final int HEAP_FOR_CHUNKS = 64;
+
   private final NodeHost host;
   private final HttpDirectory cluster;
   private final BiFunction<TableName, UUID, HeldTable> opener;
@@ -67,7 +70,9 @@ public final class TableServerNode implements RunningNode {
     var origins = new KnownOrigins(options.origins(), credentials != null);
     cluster = new HttpDirectory(origins, List.of(), credentials, TableName.DEFAULT);
     host = new NodeHost(Role.TABLE_SERVER, options);
-    BulkSettings shared = bulk.sharing();
+    BulkSettings shared =
+        bulk.withMemory(Math.max(bulk.memoryBytes(), HeapShare.heapBytes() / HEAP_FOR_CHUNKS))
+            .sharing();
     StreamSettings stream = StreamSettings.defaults().sharedBy(this::parts, HeapShare.heapBytes());
     var capacity = new Capacity(TableSettings.defaults().memoryCapBytes());
     opener =

@@ -185,9 +185,10 @@ public record Control(
         .with(erasures.listed(command.list(), command.keys()));
   }
 
-  /** Whether a build, a rollback or an export is under way. */
+  /** Whether a build or a rollback may be under way. */
   public boolean isBuilding() {
-    return holds.all().stream().anyMatch(hold -> hold.kind() == Hold.Kind.PUBLISH);
+    return holds.all().stream()
+        .anyMatch(hold -> hold.kind() == Hold.Kind.PUBLISH && !hold.name().startsWith(Hold.EXPORT));
   }
 
   /** All that a table server needs, which is all but the fleet. */

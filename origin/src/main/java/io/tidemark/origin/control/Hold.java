@@ -33,6 +33,9 @@ public record Hold(
 
   public static final long NO_VERSION = 0;
 
+  /** Begins the name of a {@link Kind#PUBLISH} hold for work that builds nothing. */
+  public static final String EXPORT = "export-";
+
   /** Who holds. */
   public enum Kind {
     CUT,

@@ -64,7 +64,7 @@ public final class PlacementKeeper {
                     .heard(name)
                     .filter(server -> server.isFull() && server.standing(part).isEmpty())
                     .isPresent(),
-            (name, part) -> hasAll(name, part, retained));
+            (name, part) -> hasAll(name, part, retained) && !mayBeBuilding(control, part));
     return placer
         .next()
         .<Command>map(next -> new Command.Place(next, List.copyOf(retained)))
@@ -84,6 +84,12 @@ public final class PlacementKeeper {
     return able && !control.isBuilding()
         ? Optional.of(new Command.Place(now.in(Placement.Phase.HANDED_OVER), List.copyOf(retained)))
         : Optional.empty();
+  }
+
+  /** Whether the server that is to leave a part may have a share of a build, which would fail. */
+  private boolean mayBeBuilding(Control control, int part) {
+    Placement.Move move = control.roster().placement().parts().get(part).move();
+    return move != null && servers.heard(move.from()).isPresent() && control.isBuilding();
   }
 
   private boolean hasAll(String server, int part, Set<ChunkId> retained) {

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * @param heard the servers that answer, by name
  * @param isLost whether one has been silent for so long that its parts should move
  * @param isFull whether one has no room for a part that it does not hold
- * @param hasAll whether one has all that is retained of a part, and is level
+ * @param hasAll whether one has all that is retained of a part, is level, and may take over now
  */
 record Placer(
     Placement now,

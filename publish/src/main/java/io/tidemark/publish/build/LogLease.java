@@ -18,17 +18,22 @@ public final class LogLease implements AutoCloseable {
   private static final int ATTEMPTS = 3;
 
   private final Versions versions;
-  private final String name = "work-" + UUID.randomUUID();
+  private final String name;
   private final List<ChunkId> read;
   private final long after;
   private final CountDownLatch closed = new CountDownLatch(1);
 
   public LogLease(BuildSite site, Job job) {
-    this(site, List.of(), job);
+    this(site, "work-", List.of(), job);
   }
 
-  /** The same for work that also reads these manifests. */
-  public LogLease(BuildSite site, List<ChunkId> read, Job job) {
+  /** The same for an export, which also reads these manifests. A table may move meanwhile. */
+  public static LogLease forExport(BuildSite site, List<ChunkId> read, Job job) {
+    return new LogLease(site, Hold.EXPORT, read, job);
+  }
+
+  private LogLease(BuildSite site, String prefix, List<ChunkId> read, Job job) {
+    name = prefix + UUID.randomUUID();
     this.read = read;
     versions = site.versions();
     after = take(site, job);

@@ -120,7 +120,7 @@ public record Export(long version, VersionChain chain, long position) {
       throws IOException {
     int first = sent.get();
     try (var table = new StoredChain(site, chain, Chunks.Fetch.TABLE, job);
-        var _ = new LogLease(site, chain.manifests(), job)) {
+        var _ = LogLease.forExport(site, chain.manifests(), job)) {
       long time = table.timeAt(table.rollTo(position, job));
       site.workers()
           .eachPartition(

@@ -86,6 +86,16 @@ class RollbackReadinessTest {
     write(1);
 
     assertThat(rollBack()).isLessThan(20);
+    assertThat(origin.history().get(3).orElseThrow().snapshot().manifest())
+        .isEqualTo(origin.holds.getFirst().manifests().getFirst());
+  }
+
+  @Test
+  void oneThatIsLetGoBeforeTheCommitLeavesAChainThatIsOnlyLonger() throws IOException {
+    keepUp();
+    origin.meanwhile = origin.holds::clear;
+    rollBack();
+    assertThat(origin.history().get(3).orElseThrow().snapshot().position()).isZero();
   }
 
   @Test

@@ -28,6 +28,7 @@ import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Past;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.RolledSnapshot;
 import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.control.Tenures;
 import io.tidemark.origin.control.Terms;
@@ -520,7 +521,10 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   private VersionChain chainOf(Catalog.Transfer link) {
     return link.base() == 0
         ? new VersionChain(link)
-        : history().get(link.base()).orElseThrow().chain().plus(link);
+        : RolledSnapshot.under(link, holds)
+            .findAny()
+            .orElse(history().get(link.base()).orElseThrow().chain())
+            .plus(link);
   }
 
   /** By the store's own staging, up to the head. */

@@ -138,13 +138,15 @@ public record Control(
     Decoder.require(
         version.witness() != null || version.terms().rollbackOf() == link.base(),
         "a build with no snapshot has no witness");
-    return Stream.concat(
+    return Stream.of(
+            RolledSnapshot.under(link, version.terms().rollbackOf() == 0 ? List.of() : holds.all()),
             history().get(link.base()).map(Published::chain).stream(),
             holds.all().stream()
                 .filter(carrying(link))
                 .filter(hold -> hold.version() == link.base())
                 .map(Hold::chain)
                 .filter(Objects::nonNull))
+        .flatMap(chains -> chains)
         .filter(chain -> chain.canTake(link))
         .findFirst()
         .orElseThrow(() ->

@@ -11,6 +11,7 @@ import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.RolledSnapshot;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.Versions;
 import java.io.IOException;
@@ -25,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the version that restores an earlier one. Its chain is that one's with an empty delta, so
- * all that is built are the deltas back from the versions that hosts serve. A late one gets a
+ * Makes the version that restores an earlier one. Its chain is that one's, or its {@link
+ * RolledSnapshot}, with an empty delta, so all that is built are the deltas back from the versions that hosts serve. One that would leave much log to replay gets a
  * snapshot instead, so that the log since is replayed here once, and not by every origin and host.
  */
 public final class Rollback {
@@ -41,21 +42,34 @@ public final class Rollback {
   private final long number;
   private final Terms terms;
   private final VersionChain chain;
+  private final boolean rolled;
   private final Job job;
   private boolean inMemory;
 
   /** The caller holds the log that the chain needs. */
-  public Rollback(Crew crew, long number, Terms terms, VersionChain chain, Job job) {
+  public Rollback(Crew crew, long number, Terms terms, VersionChain own, Job job) {
     this.crew = crew;
     site = crew.site();
     this.number = number;
     this.terms = terms;
-    this.chain = chain;
+    chain = RolledSnapshot.latest(site.versions(), terms.rollbackOf(), own);
+    rolled = !chain.equals(own);
     this.job = job;
     inMemory = site.versions().isInMemory(terms.rollbackOf());
   }
 
   public Published commit() throws IOException {
+    try {
+      return make();
+    } catch (RefusedException e) {
+      if (rolled && site.versions().isLost(chain.snapshot().manifest())) {
+        throw new RefusedException("version_moved", "a rolled snapshot was lost: try again");
+      }
+      throw e;
+    }
+  }
+
+  private Published make() throws IOException {
     Versions versions = site.versions();
     // A version that cannot be loaded gives no delta, and must not prevent leaving it.
     List<Long> bases =
@@ -70,7 +84,7 @@ public final class Rollback {
     try {
       built =
           withRows(
-              RolledSnapshot.latest(versions, terms.rollbackOf(), chain),
+              chain,
               order -> SnapshotDraft.build(crew, order, bases, Set.of(), job));
     } catch (RefusedException | UncheckedIOException e) {
       if (!extensible || (e instanceof RefusedException own && !own.code().equals("no_room"))) {
@@ -84,11 +98,16 @@ public final class Rollback {
     }
   }
 
-  /** Whether loading its chain would take longer for the log than for the rows. */
+  /**
+   * Whether loading its chain would take longer for the log than for the rows. A rolled snapshot is
+   * allowed the time in which the next is made.
+   */
   private boolean isLate() {
     return !inMemory
         && job.await(site.versions().sync()) - chain.snapshot().position()
-            > Math.max(FEW_CHANGES, end().rows());
+            > (rolled
+                ? 2 * Math.max(RollbackReadiness.FEW_CHANGES, end().rows())
+                : Math.max(FEW_CHANGES, end().rows()));
   }
 
   /** No scrub reads a retired version, and a lone origin's next start would need its only copy. */

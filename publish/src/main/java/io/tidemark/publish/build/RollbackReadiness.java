@@ -1,9 +1,11 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.core.Features;
 import io.tidemark.core.VersionChain;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.RolledSnapshot;
 import io.tidemark.origin.control.Versions;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,14 +23,14 @@ import org.slf4j.LoggerFactory;
 public final class RollbackReadiness implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackReadiness.class);
 
-  /** So much log costs a rollback about what its rows do, and a roll half of its work. */
-  private static final int CHANGES_A_ROW = 2;
-
-  /** So many are rolled in about a second. */
-  private static final long FEW_CHANGES = 1_000_000;
+  /**
+   * A roll is due after a change for each row, which a host replays in about the time that it loads
+   * the rows, and at least after this many.
+   */
+  static final long FEW_CHANGES = 500_000;
 
   /** One roll takes at most this many times what is due, which bounds its spill and its loss. */
-  private static final int MOST_STEPS = 16;
+  private static final int MOST_STEPS = 32;
 
   private static final Duration LIFETIME = Duration.ofHours(2);
   private static final Duration RENEWAL = Duration.ofMinutes(5);
@@ -68,10 +70,12 @@ public final class RollbackReadiness implements AutoCloseable {
       VersionChain from =
           RolledSnapshot.latest(versions, version, Objects.requireNonNull(target.chain()));
       holdOnly(new RolledSnapshot(version, from.snapshot()));
-      long due = Math.max(fewChanges, CHANGES_A_ROW * target.rows());
-      long start = from.snapshot().position();
-      if (head - start > due
+      long due = Math.max(fewChanges, target.rows());
+      long start = from.last().position();
+      if (head - from.snapshot().position() > due
+          && head > start
           && rollbacks.get() == 0
+          && site.catalog().features().contains(Features.RELEASE_5)
           && System.nanoTime() - restUntilNanos >= 0
           && !versions.isInMemory(version)
           && from.manifests().stream().noneMatch(versions::isLost)) {
@@ -87,7 +91,7 @@ public final class RollbackReadiness implements AutoCloseable {
     try (var lease = new LogLease(site, job)) {
       if (from.snapshot().position() >= lease.after()) {
         long through = site.log().range(atLeast - 1, atLeast).next().through();
-        RolledSnapshot rolled = RolledSnapshot.make(site, version, from, through, job);
+        RolledSnapshot rolled = RollTask.make(site, version, from, through, job);
         LOG.info("version {}: rolled to position {}", version, rolled.snapshot().position());
         renewAtNanos = System.nanoTime();
         holdOnly(rolled);
@@ -100,7 +104,7 @@ public final class RollbackReadiness implements AutoCloseable {
 
   private void holdOnly(@Nullable RolledSnapshot wanted) {
     Versions versions = site.versions();
-    for (RolledSnapshot held : RolledSnapshot.all(versions).toList()) {
+    for (RolledSnapshot held : RolledSnapshot.in(versions.holds()).toList()) {
       String name = held.shipment().name();
       if (!held.equals(wanted)) {
         job.await(versions.release(name));

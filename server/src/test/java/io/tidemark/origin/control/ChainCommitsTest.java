@@ -104,6 +104,24 @@ class ChainCommitsTest {
   }
 
   @Test
+  void aRollbackStartsFromTheRolledSnapshotThatItWasMadeOn() {
+    story.refresh();
+    story.run(Duration.ofSeconds(1));
+    VersionChain own = story.version(1).chain();
+    var rolled = new RolledSnapshot(1, new Transfer(new ChunkId(3, 0, 0, 0), 0, story.head, 77));
+    List<ChunkId> kept = List.of(rolled.snapshot().manifest());
+    String name = rolled.shipment().name();
+    story.apply(new Command.TakeHold(name, Hold.Kind.REPLICATION, Hold.HEAD, 0, kept, 600_000));
+
+    Transfer empty = carried(1, rolled.snapshot().position());
+    commit(empty, 1, null);
+    story.apply(new Command.Release(name));
+    assertThat(liveChain()).containsExactly(rolled.snapshot(), empty);
+    assertThat(story.control().committedManifests()).containsAll(kept);
+    assertThat(story.version(1).chain()).isEqualTo(own);
+  }
+
+  @Test
   void smallDeltasAndARollbacksLinkOutlastTheirChainForHostsThatAreAway() {
     Transfer second = extend();
     extend();

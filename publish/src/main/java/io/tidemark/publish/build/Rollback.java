@@ -27,8 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the version that restores an earlier one. Its chain is that one's, or its {@link
- * RolledSnapshot}, with an empty delta, so all that is built are the deltas back from the versions that hosts serve. One that would leave much log to replay gets a
- * snapshot instead, so that the log since is replayed here once, and not by every origin and host.
+ * RolledSnapshot}, with an empty delta, so all that is built are the deltas back from the versions
+ * that hosts serve. One that would leave much log to replay gets a snapshot instead, so that the
+ * log since is replayed here once, and not by every origin and host.
  */
 public final class Rollback {
   private static final Logger LOG = LoggerFactory.getLogger(Rollback.class);
@@ -82,10 +83,7 @@ public final class Rollback {
     }
     Draft built;
     try {
-      built =
-          withRows(
-              chain,
-              order -> SnapshotDraft.build(crew, order, bases, Set.of(), job));
+      built = withRows(chain, order -> SnapshotDraft.build(crew, order, bases, Set.of(), job));
     } catch (RefusedException | UncheckedIOException e) {
       if (!extensible || (e instanceof RefusedException own && !own.code().equals("no_room"))) {
         throw e;

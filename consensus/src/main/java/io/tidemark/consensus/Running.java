@@ -73,8 +73,6 @@ final class Running implements Output, Links.Inbox {
   private final List<CompletableFuture<Boolean>> handOvers = new ArrayList<>();
   private final CompletableFuture<Void> idle = new CompletableFuture<>();
   private final CompletableFuture<Void> outdated = new CompletableFuture<>();
-  private final Runnable settling = () -> guard(this::settle);
-  private final Runnable impatience = () -> guard(this::onPatienceEnded);
   private @Nullable CompletableFuture<?> stopped;
   private @Nullable UUID tiedTo;
   private @Nullable EntryId applied;
@@ -156,8 +154,11 @@ final class Running implements Output, Links.Inbox {
 
   private void awaitEndOfPatience() {
     raft.patienceLeft()
-        .ifPresent(nanos ->
-            env.loop().schedule(Duration.ofNanos(nanos), () -> env.loop().afterInput(impatience)));
+        .ifPresent(nanos -> env.loop().schedule(Duration.ofNanos(nanos), this::readThenLook));
+  }
+
+  private void readThenLook() {
+    env.loop().afterInput(() -> guard(this::onPatienceEnded));
   }
 
   private void onPatienceEnded() {
@@ -256,7 +257,7 @@ final class Running implements Output, Links.Inbox {
   private void settleSoon() {
     if (!settleDue) {
       settleDue = true;
-      env.loop().execute(settling);
+      env.loop().execute(() -> guard(this::settle));
     }
   }
 

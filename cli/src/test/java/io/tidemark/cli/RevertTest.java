@@ -89,4 +89,14 @@ class RevertTest extends TableStory {
     assertThat(origin.run("get", "k", "--table", "spend", "--at-time", "2h").err())
         .contains("the earliest is 20");
   }
+
+  @Test
+  void aRestoredTableRefusesAPeriodFromBeforeItsRestore() {
+    create("spend");
+    run("backup", "--table", "spend", "--to", dir.resolve("backup"));
+    run("restore", "--from", dir.resolve("backup"), "--as", "again");
+
+    assertThat(origin.run("revert", "--table", "again", "--writer", "", "--since", "1h").err()).contains("the earliest is 20");
+    assertThat(run("history", "k", "--table", "again").out()).contains("build, version 1");
+  }
 }

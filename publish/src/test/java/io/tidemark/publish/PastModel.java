@@ -1,7 +1,7 @@
 package io.tidemark.publish;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What {@code history}, {@code --at-time} and {@code revert} must answer. It was written from their
@@ -20,9 +22,11 @@ import java.util.function.Predicate;
  * <ul>
  *   <li>A build's edits are how its version differs from the one before, when it is published.
  *   <li>A build that was rolled back has edited nothing, and nor has the rollback.
- *   <li>A {@code put} or {@code delete} touches every tag of its row.
+ *   <li>A {@code put} or {@code delete} touches the tags that it sets, and those that the row had.
+ *   <li>A build that deletes a row deletes whatever else a revert would put in it.
  *   <li>No erasure is reverted. Nor is a row whose erasure stands, as it takes no build.
- *   <li>A revert is no later build. What it left out or overrode stays so, until it is rolled back.
+ *   <li>A revert is no later build. What it left out or overrode stays so, until it is rolled back
+ *       or a later one covers the same change.
  *   <li>A change that overwrites between a cut and its publish hides what the job gave. If it is
  *       left out, the build counts as having changed whatever its job may have.
  * </ul>
@@ -57,6 +61,13 @@ final class PastModel {
   record Edit(long time, String key, Map<String, Tag> set, Set<String> removed, boolean deletes)
       implements Entry {}
 
+  /** What a revert changed in a row, which later reverts work out anew. */
+  record Mended(Edit edit) implements Entry {
+ @Override public String key() { return edit.key; }
+
+ @Override public long time() { return edit.time; }
+ }
+
   /**
    * Follows a build's edits, for one key. {@code own} is what its job did; null if it did nothing.
    */
@@ -74,15 +85,22 @@ final class PastModel {
       Map<String, Map<String, Tag>> rows,
       Set<String> contested,
       Set<String> barred,
-      List<Entry> entries) {}
+      Order order) {}
+
+  /** A revert as it was asked for. Its period includes both ends. */
+  record Order(long time, String writer, long since, long until, boolean overBuilds) {
+    boolean covers(Change change) {
+      return change.writer.equals(writer) && change.time >= since && change.time <= until && change.op != Op.ERASE && change.op != Op.UNERASE;
+    }
+  }
 
   /** The changes since the key's last erasure, that included, and the versions that altered it. */
   record History(List<Change> changes, List<Integer> versions) {}
 
-  private record Version(long time, int logged, List<Entry> entries) {}
+  private record Version(long time, int logged, List<Entry> entries, List<Order> reverts) {}
 
   private final List<Change> log = new ArrayList<>();
-  private final List<Version> versions = new ArrayList<>(List.of(new Version(0, 0, List.of())));
+  private final List<Version> versions = new ArrayList<>(List.of(new Version(0, 0, List.of(), List.of())));
 
   void write(Change change) {
     log.add(change);
@@ -90,8 +108,7 @@ final class PastModel {
 
   /** The table as it was at the end of that second, less what any later erasure took. */
   Map<String, Map<String, Tag>> at(long time) {
-    Version live = versions.stream().filter(one -> one.time <= time).toList().getLast();
-    var rows = replay(entries(live, change -> change.time <= time), time);
+    var rows = replay(entries(liveAt(time), change -> change.time <= time), time);
     log.stream()
         .filter(change -> change.op == Op.ERASE && change.time > time)
         .forEach(change -> rows.remove(change.key));
@@ -114,17 +131,17 @@ final class PastModel {
       Edit edit = own.stream().filter(each -> each.key.equals(key)).findAny().orElse(null);
       entries.add(new Published(time, key, cut, changedOnly, edit, next.get(key)));
     }
-    versions.add(new Version(time, log.size(), entries));
+    versions.add(new Version(time, log.size(), entries, base.reverts));
   }
 
-  private static List<Edit> edits(
+  private List<Edit> edits(
       long time, Map<String, Map<String, Tag>> from, Map<String, Map<String, Tag>> to) {
     var edits = new ArrayList<Edit>();
     for (String key : union(from.keySet(), to.keySet())) {
       if (!Objects.equals(from.get(key), to.get(key))) {
         var before = from.getOrDefault(key, Map.of());
         var set = new TreeMap<>(to.getOrDefault(key, Map.of()));
-        var removed = new TreeSet<>(before.keySet());
+        var removed = to.containsKey(key) ? new TreeSet<>(before.keySet()) : allNames();
         removed.removeAll(set.keySet());
         set.entrySet().removeAll(before.entrySet());
         edits.add(new Edit(time, key, set, removed, !to.containsKey(key)));
@@ -135,22 +152,16 @@ final class PastModel {
 
   /** Goes back to the version before, as a new one. */
   void rollBack(long time) {
-    versions.add(
-        new Version(time, log.size(), entries(versions.get(versions.size() - 2), _ -> true)));
+    Version before = versions.get(versions.size() - 2);
+    versions.add(new Version(time, log.size(), entries(before, _ -> true), before.reverts));
   }
 
   /** Works out a revert of a period that includes both its ends. {@link #commit} then takes it. */
   Revert revert(long now, String writer, long since, long until, boolean overBuilds) {
-    Predicate<Change> bad =
-        change ->
-            change.writer.equals(writer)
-                && change.time >= since
-                && change.time <= until
-                && change.op != Op.ERASE
-                && change.op != Op.UNERASE;
+    var order = new Order(now, writer, since, until, overBuilds);
     var live = at(now);
-    var keeping = replay(without(bad, false), now);
-    var overriding = replay(without(bad, true), now);
+    var keeping = replay(without(new Order(now, writer, since, until, false)), now);
+    var overriding = replay(without(new Order(now, writer, since, until, true)), now);
     var rows = overBuilds ? overriding : keeping;
     var contested = new TreeSet<String>();
     var barred = new TreeSet<String>();
@@ -166,16 +177,17 @@ final class PastModel {
       }
     }
     barred.forEach(key -> rows.compute(key, (_, _) -> live.get(key)));
-    var entries = without(bad, overBuilds);
-    entries.removeIf(entry -> isBarred(entry.key()));
-    entries(versions.getLast(), _ -> true).stream()
-        .filter(entry -> isBarred(entry.key()))
-        .forEach(entries::add);
-    return new Revert(rows, contested, barred, entries);
+    return new Revert(rows, contested, barred, order);
   }
 
   void commit(long time, Revert revert) {
-    versions.add(new Version(time, log.size(), revert.entries));
+    List<Entry> entries = entries(versions.getLast(), _ -> true);
+    edits(time, at(time), revert.rows).forEach(edit -> entries.add(new Mended(edit)));
+    versions.add(new Version(time, log.size(), entries, reverts(revert.order)));
+  }
+
+  private List<Order> reverts(Order next) {
+    return Stream.concat(versions.getLast().reverts.stream(), Stream.of(next)).toList();
   }
 
   /**
@@ -222,48 +234,75 @@ final class PastModel {
     return entries;
   }
 
-  private List<Entry> without(Predicate<Change> bad, boolean overBuilds) {
-    var touched = new HashSet<String>();
-    var leftOut = new ArrayList<Change>();
+  /** The newest version's entries, with the rows that this order touches worked out anew. */
+  private List<Entry> without(Order order) {
+    Set<String> keys = log.stream().filter(order::covers).map(Change::key).collect(Collectors.toSet());
+    var leftOut = new LinkedHashMap<Change, Order>();
     var kept = new ArrayList<Entry>();
     for (Entry entry : entries(versions.getLast(), _ -> true)) {
-      String row = entry.key() + "/";
+      // A build that came after a revert was made from rows that it had mended.
+      var open = new LinkedHashMap<>(leftOut);
+      open.entrySet().removeIf(each -> !each.getKey().key.equals(entry.key()) || each.getValue().time < entry.time());
       switch (entry) {
-        case Change change when bad.test(change) -> {
-          leftOut.add(change);
-          change.tags.keySet().forEach(name -> touched.add(row + name));
-          if (change.op == Op.PUT || change.op == Op.DELETE) {
-            touched.add(row);
+        case Entry other when !keys.contains(other.key()) -> kept.add(other);
+        case Change change -> {
+          if (change.op == Op.ERASE) {
+            leftOut.keySet().removeAll(open.keySet());
           }
+          reverts(order).reversed().stream().filter(each -> each.covers(change)).findFirst()
+              .ifPresentOrElse(latest -> leftOut.put(change, latest), () -> kept.add(change));
         }
-        case Published build when !overBuilds -> {
-          leftOut.stream()
-              .filter(change ->
-                  change.key.equals(build.key)
-                      && change.time > build.cut
-                      && change.op != Op.INCREMENT)
-              .forEach(change -> kept.addAll(hidden(change, build)));
-          kept.add(build);
+        case Published build ->
+            open.forEach((change, by) -> {
+              if (!by.overBuilds && change.time > build.cut && change.op != Op.INCREMENT) {
+                kept.addAll(hidden(change, build));
+              }
+            });
+        case Edit edit -> {
+          open.values().removeIf(by -> !by.overBuilds);
+          kept.addAll(overridden(edit, open.keySet()));
         }
-        case Edit edit when overBuilds -> {
-          var set = new TreeMap<>(edit.set);
-          var removed = new TreeSet<>(edit.removed);
-          set.keySet().removeIf(name -> touched.contains(row + name));
-          removed.removeIf(name -> touched.contains(row + name));
-          if (!touched.contains(row) && (set.size() + removed.size() > 0 || edit.set.isEmpty())) {
-            kept.add(new Edit(edit.time, edit.key, set, removed, edit.deletes));
-          }
-        }
-        default -> {
-          if (entry instanceof Change change && change.op == Op.ERASE) {
-            touched.removeIf(name -> name.startsWith(row));
-            leftOut.removeIf(earlier -> earlier.key.equals(change.key));
-          }
-          kept.add(entry);
-        }
+        case Mended _ -> {}
       }
     }
     return kept;
+  }
+
+  /** What is left of a build's edit without the tags that these changes touch. */
+  private List<Edit> overridden(Edit edit, Set<Change> changes) {
+    var set = new TreeMap<>(edit.set);
+    var removed = new TreeSet<>(edit.removed);
+    for (Change change : changes) {
+      set.keySet().removeAll(touched(change));
+      removed.removeAll(touched(change));
+    }
+    return set.isEmpty() && removed.isEmpty() && !edit.set.isEmpty()
+        ? List.of()
+        : List.of(new Edit(edit.time, edit.key, set, removed, edit.deletes));
+  }
+
+  private Set<String> touched(Change change) {
+    if (change.op != Op.PUT && change.op != Op.DELETE) {
+      return change.tags.keySet();
+    }
+    var before = replay(entries(liveAt(change.time), other -> other.time < change.time), change.time);
+    return union(change.tags.keySet(), before.getOrDefault(change.key, Map.of()).keySet());
+  }
+
+  private Version liveAt(long time) {
+    return versions.stream().filter(one -> one.time <= time).toList().getLast();
+  }
+
+  private TreeSet<String> allNames() {
+    var names = new TreeSet<String>();
+    for (Entry entry : entries(versions.getLast(), _ -> true)) {
+      if (entry instanceof Change change) {
+        names.addAll(change.tags.keySet());
+      } else if (entry instanceof Edit edit) {
+        names.addAll(edit.set.keySet());
+      }
+    }
+    return names;
   }
 
   /**
@@ -273,12 +312,7 @@ final class PastModel {
     boolean wholeRow = change.op == Op.PUT || change.op == Op.DELETE;
     var names = new TreeSet<>(change.tags.keySet());
     if (wholeRow) {
-      for (Entry entry : entries(versions.getLast(), _ -> true)) {
-        names.addAll(
-            entry instanceof Change any
-                ? any.tags.keySet()
-                : entry instanceof Edit edit ? edit.set.keySet() : Set.of());
-      }
+      names.addAll(allNames());
     } else if (build.changedOnly && build.own != null && !build.own.deletes) {
       names.retainAll(union(build.own.set.keySet(), build.own.removed));
     }
@@ -295,7 +329,7 @@ final class PastModel {
     var rows = new TreeMap<String, Map<String, Tag>>();
     for (Entry entry : entries) {
       expire(rows, entry.key(), entry.time());
-      apply(rows, entry);
+      apply(rows, entry instanceof Mended(Edit edit) ? edit : entry);
     }
     List.copyOf(rows.keySet()).forEach(key -> expire(rows, key, time));
     return rows;
@@ -321,7 +355,7 @@ final class PastModel {
             yield !edit.deletes || !row.isEmpty();
           }
           case Change change -> apply(row, change, existed);
-          case Published _ -> existed;
+          case Published _, Mended _ -> existed;
         };
     if (!exists) {
       rows.remove(entry.key());

@@ -184,7 +184,6 @@ public final class Retrace implements Closeable {
     void take(List<Logged> piece) {
       for (Logged logged : piece) {
         stepBefore(logged.position());
-        waiting.add(logged);
         if (logged.change().op() == Change.Op.ERASE) {
           keeping.forget(logged.change());
           overriding.forget(logged.change());
@@ -198,13 +197,18 @@ public final class Retrace implements Closeable {
             note(logged, overriding, undo);
           }
         }
+ waiting.add(logged);
       }
       applyWaiting();
     }
 
     private void note(Logged logged, Shadow shadow, Undo undo) {
       if (next < steps.size() && undo.overBuilds) {
-        shadow.spare(logged.change(), undo.position);
+        Change change = logged.change();
+        if (change.op().replaces()) {
+          applyWaiting();
+        }
+        shadow.spare(change, change.op().replaces() ? actual.at(EncodedRow.ofKey(change.key()), change.time()) : null, undo.position);
       }
       for (int i = next;
           !undo.overBuilds && i < steps.size() && steps.get(i).position < undo.position;

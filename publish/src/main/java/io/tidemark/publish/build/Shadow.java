@@ -27,10 +27,7 @@ final class Shadow {
       }
     }
 
-    private void add(Touched other) {
-      whole |= other.whole;
-      names.addAll(other.names);
-    }
+    
 
     private boolean has(ByteBuffer name) {
       return whole || names.contains(name);
@@ -62,18 +59,21 @@ final class Shadow {
     this.rows = rows;
   }
 
-  void spare(Change change, long before) {
-    note(spared, change, before);
+  /** {@code found} is the row that the change met, of which a put or delete took every tag. */
+  void spare(Change change, @Nullable EncodedRow found, long before) {
+    Touched touched = touched(spared, change, before);
+    touched.add(false, change.tags().cursor());
+    if (found != null && change.op().replaces()) {
+      touched.add(false, found.tags());
+    }
   }
 
   void doubt(Change change, int step) {
-    note(doubted, change, step);
+    touched(doubted, change, step).add(change.op().replaces(), change.tags().cursor());
   }
 
-  private static <K> void note(Map<EncodedRow, Map<K, Touched>> all, Change change, K under) {
-    all.computeIfAbsent(EncodedRow.ofKey(change.key()), _ -> HashMap.newHashMap(1))
-        .computeIfAbsent(under, _ -> new Touched())
-        .add(change.op().replaces(), change.tags().cursor());
+  private static <K> Touched touched(Map<EncodedRow, Map<K, Touched>> all, Change change, K under) {
+    return all.computeIfAbsent(EncodedRow.ofKey(change.key()), _ -> HashMap.newHashMap(1)).computeIfAbsent(under, _ -> new Touched());
   }
 
   /** An erasure leaves nothing of the changes before it. */
@@ -90,12 +90,12 @@ final class Shadow {
         && (stored == null ? build.before.get(key) == null : build.before.has(stored))) {
       return;
     }
-    var kept = new Touched();
+    var kept = new HashSet<ByteBuffer>();
     spared
         .getOrDefault(key, Map.of())
         .forEach((until, tags) -> {
           if (build.position < until) {
-            kept.add(tags);
+            kept.addAll(tags.names);
           }
         });
     EncodedRow old = build.before.at(key, build.time);
@@ -105,24 +105,22 @@ final class Shadow {
     Map<ByteBuffer, LaterBuilds.Value> nexts = LaterBuilds.tags(next);
     Map<ByteBuffer, LaterBuilds.Value> tags = LaterBuilds.tags(own);
 
-    boolean sets = false;
+    boolean whole = (old != null && next == null) || (unknown != null && unknown.whole);
+ boolean sets = false;
     boolean any = false;
     for (ByteBuffer name :
         Stream.of(olds, nexts, tags)
             .flatMap(each -> each.keySet().stream())
             .collect(Collectors.toSet())) {
-      if (!kept.has(name)
-          && (!Objects.equals(olds.get(name), nexts.get(name))
+      if (!kept.contains(name)
+          && (whole || !Objects.equals(olds.get(name), nexts.get(name))
               || (unknown != null && unknown.has(name)))) {
         any = true;
         sets |= tags.compute(name, (_, _) -> nexts.get(name)) != null;
       }
     }
     // A row can come or go with no tags.
-    boolean bare =
-        !kept.whole
-            && nexts.isEmpty()
-            && ((old == null) != (next == null) || (unknown != null && unknown.whole));
+    boolean bare = nexts.isEmpty() && (whole || (old == null && next != null));
     if (any || bare) {
       boolean exists = !tags.isEmpty() || (next != null && (sets || bare || own != null));
       rows.set(key, exists ? encode(key, tags) : null);

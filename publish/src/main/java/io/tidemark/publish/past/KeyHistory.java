@@ -75,10 +75,10 @@ public final class KeyHistory {
             whole, hash -> hash == key.hash(), eras.stream().skip(first).map(Past.Era::chain), job);
     position = Math.clamp(position, eras.get(first).position(), times.end(first));
     rows = read(key, eras.get(first).chain(), position, site, job);
-    if (first == 0
-        && eras.getFirst().version() == 1
-        && (since == null || since <= times.earliest())) {
-      noteVersion(eras.getFirst(), new Rows());
+    Past.Era oldest = eras.getFirst();
+    boolean wasPublished = oldest.version() == 1 && whole.versions().history().get(1).filter(known -> known.publishedMillis() == oldest.sinceMillis()).isPresent();
+    if (wasPublished && (since == null || since <= times.earliest())) {
+      noteVersion(oldest, new Rows());
     }
     for (int index = first; index < eras.size(); index++) {
       Past.Era era = eras.get(index);

@@ -1,6 +1,7 @@
 package io.tidemark.publish.past;
 
 import io.tidemark.core.VersionChain;
+import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Past;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.publish.build.BuildSite;
@@ -16,8 +17,10 @@ import java.util.stream.Stream;
 /**
  * Finds the version and position of a time. Times are Unix seconds, as the log's are, and each
  * stands for the end of its second. The caller keeps the log held.
+ *
+ * @param whole whether the table had no changes before the first era, in this log or a former one
  */
-public record Times(List<Past.Era> eras, Log log, long head, long now) {
+public record Times(List<Past.Era> eras, Log log, long head, long now, boolean whole) {
   /** Two clocks may differ by so much. */
   private static final long SLACK_SECONDS = 60;
 
@@ -32,8 +35,9 @@ public record Times(List<Past.Era> eras, Log log, long head, long now) {
               "feature_disabled",
               "the origins keep a table's past only once the feature release-5 is enabled");
     }
-    return new Times(
-        eras, site.log(), Math.max(head, eras.getLast().position()), unixMillis.getAsLong() / 1000);
+    Basis first = site.versions().history().get(1).map(version -> version.terms().basis()).orElse(null);
+    boolean whole = eras.getFirst().version() == 1 && eras.getFirst().position() == 0 && (first == null || first.isWhole());
+    return new Times(eras, site.log(), Math.max(head, eras.getLast().position()), unixMillis.getAsLong() / 1000, whole);
   }
 
   public long earliest() {
@@ -99,7 +103,7 @@ public record Times(List<Past.Era> eras, Log log, long head, long now) {
     Past.Era first = eras.getFirst();
     if (since > earliest()) {
       checked(since - 1);
-    } else if (first.version() != 1 || first.position() != 0) {
+    } else if (!whole) {
       throw notKept(earliest() + 1);
     }
     return lastBy(since - 1, first.position(), head);

@@ -72,7 +72,7 @@ public final class KeyHistory {
     List<Past.Era> eras = times.eras();
     BuildSite site =
         times.sifted(
-            whole, hash -> hash == key.hash(), eras.stream().skip(first).map(Past.Era::chain), job);
+            whole, key, eras.stream().skip(first).map(Past.Era::chain), job);
     position = Math.clamp(position, eras.get(first).position(), times.end(first));
     rows = read(key, eras.get(first).chain(), position, site, job);
     Past.Era oldest = eras.getFirst();

@@ -36,7 +36,7 @@ public record PastState(Times times, long time, long version, VersionChain chain
   /** The key's tags; null if it had no row. */
   public @Nullable Tags read(byte[] key, BuildSite site, Job job) throws IOException {
     EncodedRow wanted = EncodedRow.ofKey(key);
-    BuildSite own = times.sifted(site, hash -> hash == wanted.hash(), Stream.of(chain), job);
+    BuildSite own = times.sifted(site, wanted, Stream.of(chain), job);
     var erased = new boolean[1];
     KeyHistory.forEachChange(
         wanted,

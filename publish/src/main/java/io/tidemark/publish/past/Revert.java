@@ -79,7 +79,7 @@ public record Revert(
     BuildSite site =
         times.sifted(
             whole,
-            keys::mayContain,
+            keys,
             steps.stream().filter(step -> !step.isDelta()).map(Retrace.Step::chain),
             job);
     ErasedRows erased = ErasedRows.at(at, whole, job);

@@ -10,7 +10,8 @@ import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.SiftedLog;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.LongPredicate;
+import io.tidemark.publish.build.KeyFilter;
+import io.tidemark.publish.build.EncodedRow;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -109,9 +110,15 @@ public record Times(List<Past.Era> eras, Log log, long head, long now, boolean w
     return lastBy(since - 1, first.position(), head);
   }
 
-  /** The log that leads from these chains' snapshots to the head, for some keys. */
-  BuildSite sifted(BuildSite site, LongPredicate keys, Stream<VersionChain> chains, Job job) {
+  /** The log that leads from these chains' snapshots to the head, for one key or some. */
+  BuildSite sifted(BuildSite site, EncodedRow key, Stream<VersionChain> chains, Job job) {
+    var keys = new KeyFilter(1);
+    keys.add(key.hash());
+    return sifted(site, keys, chains, job);
+  }
+
+  BuildSite sifted(BuildSite site, KeyFilter keys, Stream<VersionChain> chains, Job job) {
     long after = chains.mapToLong(chain -> chain.snapshot().position()).min().orElse(head);
-    return site.with(SiftedLog.of(site, keys, after, head, job));
+    return site.with(SiftedLog.of(site, keys.predicate(), after, head, job));
   }
 }

@@ -55,6 +55,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [A writer's lines](writer-lines.md) | A WebSocket to every origin. Gaps between requests have replaced its window of four |
 | [Writing once](writing-once.md) | `close()` reports failures that nobody saw, and `write` keeps a bookmark in the ledger |
 | [Named loads](named-loads.md) | The caller names a load, and a follower goes by recorded identity or asks. The tests of likeness are gone |
+| [Bad writers](bad-writers.md) | One record for blocks, freezes and limits. A day of chains is kept, and a revert is a build of changed rows |
 | [Wide rows](wide-rows.md) | Each writer has its own queue of checks, and a write rewrites a row once. Large rows have since been [split into pages](compact-rows.md#pages) |
 | [Kafka formats](kafka-formats.md) | Every decoder gives JSON, and a mapping is a change with fields named in it |
 | [The Kafka connector](kafka-connector.md) | Sources carry an identity and a generation. A doubtful start exits, and unusable records are kept at the origins. The consumer protocol works, but is not the default |

@@ -96,7 +96,8 @@ class RevertTest extends TableStory {
     run("backup", "--table", "spend", "--to", dir.resolve("backup"));
     run("restore", "--from", dir.resolve("backup"), "--as", "again");
 
-    assertThat(origin.run("revert", "--table", "again", "--writer", "", "--since", "1h").err()).contains("the earliest is 20");
+    assertThat(origin.run("revert", "--table", "again", "--writer", "", "--since", "1h").err())
+        .contains("the earliest is 20");
     assertThat(run("history", "k", "--table", "again").out()).contains("build, version 1");
   }
 }

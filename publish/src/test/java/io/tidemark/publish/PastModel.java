@@ -63,10 +63,16 @@ final class PastModel {
 
   /** What a revert changed in a row, which later reverts work out anew. */
   record Mended(Edit edit) implements Entry {
- @Override public String key() { return edit.key; }
+    @Override
+    public String key() {
+      return edit.key;
+    }
 
- @Override public long time() { return edit.time; }
- }
+    @Override
+    public long time() {
+      return edit.time;
+    }
+  }
 
   /**
    * Follows a build's edits, for one key. {@code own} is what its job did; null if it did nothing.
@@ -82,15 +88,16 @@ final class PastModel {
    * @param barred the keys that stay wrong because their erasure stands
    */
   record Revert(
-      Map<String, Map<String, Tag>> rows,
-      Set<String> contested,
-      Set<String> barred,
-      Order order) {}
+      Map<String, Map<String, Tag>> rows, Set<String> contested, Set<String> barred, Order order) {}
 
   /** A revert as it was asked for. Its period includes both ends. */
   record Order(long time, String writer, long since, long until, boolean overBuilds) {
     boolean covers(Change change) {
-      return change.writer.equals(writer) && change.time >= since && change.time <= until && change.op != Op.ERASE && change.op != Op.UNERASE;
+      return change.writer.equals(writer)
+          && change.time >= since
+          && change.time <= until
+          && change.op != Op.ERASE
+          && change.op != Op.UNERASE;
     }
   }
 
@@ -100,7 +107,8 @@ final class PastModel {
   private record Version(long time, int logged, List<Entry> entries, List<Order> reverts) {}
 
   private final List<Change> log = new ArrayList<>();
-  private final List<Version> versions = new ArrayList<>(List.of(new Version(0, 0, List.of(), List.of())));
+  private final List<Version> versions =
+      new ArrayList<>(List.of(new Version(0, 0, List.of(), List.of())));
 
   void write(Change change) {
     log.add(change);
@@ -236,20 +244,25 @@ final class PastModel {
 
   /** The newest version's entries, with the rows that this order touches worked out anew. */
   private List<Entry> without(Order order) {
-    Set<String> keys = log.stream().filter(order::covers).map(Change::key).collect(Collectors.toSet());
+    Set<String> keys =
+        log.stream().filter(order::covers).map(Change::key).collect(Collectors.toSet());
     var leftOut = new LinkedHashMap<Change, Order>();
     var kept = new ArrayList<Entry>();
     for (Entry entry : entries(versions.getLast(), _ -> true)) {
       // A build that came after a revert was made from rows that it had mended.
       var open = new LinkedHashMap<>(leftOut);
-      open.entrySet().removeIf(each -> !each.getKey().key.equals(entry.key()) || each.getValue().time < entry.time());
+      open.entrySet()
+          .removeIf(each ->
+              !each.getKey().key.equals(entry.key()) || each.getValue().time < entry.time());
       switch (entry) {
         case Entry other when !keys.contains(other.key()) -> kept.add(other);
         case Change change -> {
           if (change.op == Op.ERASE) {
             leftOut.keySet().removeAll(open.keySet());
           }
-          reverts(order).reversed().stream().filter(each -> each.covers(change)).findFirst()
+          reverts(order).reversed().stream()
+              .filter(each -> each.covers(change))
+              .findFirst()
               .ifPresentOrElse(latest -> leftOut.put(change, latest), () -> kept.add(change));
         }
         case Published build ->
@@ -285,7 +298,8 @@ final class PastModel {
     if (change.op != Op.PUT && change.op != Op.DELETE) {
       return change.tags.keySet();
     }
-    var before = replay(entries(liveAt(change.time), other -> other.time < change.time), change.time);
+    var before =
+        replay(entries(liveAt(change.time), other -> other.time < change.time), change.time);
     return union(change.tags.keySet(), before.getOrDefault(change.key, Map.of()).keySet());
   }
 

@@ -197,7 +197,7 @@ public final class Retrace implements Closeable {
             note(logged, overriding, undo);
           }
         }
- waiting.add(logged);
+        waiting.add(logged);
       }
       applyWaiting();
     }
@@ -208,7 +208,12 @@ public final class Retrace implements Closeable {
         if (change.op().replaces()) {
           applyWaiting();
         }
-        shadow.spare(change, change.op().replaces() ? actual.at(EncodedRow.ofKey(change.key()), change.time()) : null, undo.position);
+        shadow.spare(
+            change,
+            change.op().replaces()
+                ? actual.at(EncodedRow.ofKey(change.key()), change.time())
+                : null,
+            undo.position);
       }
       for (int i = next;
           !undo.overBuilds && i < steps.size() && steps.get(i).position < undo.position;

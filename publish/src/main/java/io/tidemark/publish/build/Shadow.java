@@ -27,8 +27,6 @@ final class Shadow {
       }
     }
 
-    
-
     private boolean has(ByteBuffer name) {
       return whole || names.contains(name);
     }
@@ -73,7 +71,8 @@ final class Shadow {
   }
 
   private static <K> Touched touched(Map<EncodedRow, Map<K, Touched>> all, Change change, K under) {
-    return all.computeIfAbsent(EncodedRow.ofKey(change.key()), _ -> HashMap.newHashMap(1)).computeIfAbsent(under, _ -> new Touched());
+    return all.computeIfAbsent(EncodedRow.ofKey(change.key()), _ -> HashMap.newHashMap(1))
+        .computeIfAbsent(under, _ -> new Touched());
   }
 
   /** An erasure leaves nothing of the changes before it. */
@@ -106,14 +105,15 @@ final class Shadow {
     Map<ByteBuffer, LaterBuilds.Value> tags = LaterBuilds.tags(own);
 
     boolean whole = (old != null && next == null) || (unknown != null && unknown.whole);
- boolean sets = false;
+    boolean sets = false;
     boolean any = false;
     for (ByteBuffer name :
         Stream.of(olds, nexts, tags)
             .flatMap(each -> each.keySet().stream())
             .collect(Collectors.toSet())) {
       if (!kept.contains(name)
-          && (whole || !Objects.equals(olds.get(name), nexts.get(name))
+          && (whole
+              || !Objects.equals(olds.get(name), nexts.get(name))
               || (unknown != null && unknown.has(name)))) {
         any = true;
         sets |= tags.compute(name, (_, _) -> nexts.get(name)) != null;

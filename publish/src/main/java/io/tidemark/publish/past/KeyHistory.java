@@ -70,13 +70,18 @@ public final class KeyHistory {
     long position = since == null ? times.eras().getFirst().position() : times.before(since);
     int first = since == null ? 0 : times.eraAt(since - 1);
     List<Past.Era> eras = times.eras();
-    BuildSite site =
-        times.sifted(
-            whole, key, eras.stream().skip(first).map(Past.Era::chain), job);
+    BuildSite site = times.sifted(whole, key, eras.stream().skip(first).map(Past.Era::chain), job);
     position = Math.clamp(position, eras.get(first).position(), times.end(first));
     rows = read(key, eras.get(first).chain(), position, site, job);
     Past.Era oldest = eras.getFirst();
-    boolean wasPublished = oldest.version() == 1 && whole.versions().history().get(1).filter(known -> known.publishedMillis() == oldest.sinceMillis()).isPresent();
+    boolean wasPublished =
+        oldest.version() == 1
+            && whole
+                .versions()
+                .history()
+                .get(1)
+                .filter(known -> known.publishedMillis() == oldest.sinceMillis())
+                .isPresent();
     if (wasPublished && (since == null || since <= times.earliest())) {
       noteVersion(oldest, new Rows());
     }

@@ -5,13 +5,13 @@ import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Past;
 import io.tidemark.origin.control.RefusedException;
 import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.Job;
+import io.tidemark.publish.build.KeyFilter;
 import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.SiftedLog;
 import java.time.Instant;
 import java.util.List;
-import io.tidemark.publish.build.KeyFilter;
-import io.tidemark.publish.build.EncodedRow;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -36,9 +36,18 @@ public record Times(List<Past.Era> eras, Log log, long head, long now, boolean w
               "feature_disabled",
               "the origins keep a table's past only once the feature release-5 is enabled");
     }
-    Basis first = site.versions().history().get(1).map(version -> version.terms().basis()).orElse(null);
-    boolean whole = eras.getFirst().version() == 1 && eras.getFirst().position() == 0 && (first == null || first.isWhole());
-    return new Times(eras, site.log(), Math.max(head, eras.getLast().position()), unixMillis.getAsLong() / 1000, whole);
+    Basis first =
+        site.versions().history().get(1).map(version -> version.terms().basis()).orElse(null);
+    boolean whole =
+        eras.getFirst().version() == 1
+            && eras.getFirst().position() == 0
+            && (first == null || first.isWhole());
+    return new Times(
+        eras,
+        site.log(),
+        Math.max(head, eras.getLast().position()),
+        unixMillis.getAsLong() / 1000,
+        whole);
   }
 
   public long earliest() {

@@ -51,6 +51,7 @@ final class HeldParts {
   void follow(Ask.Follow next) {
     Ask.Follow before = followed;
     if (before != null && next.history().forksFrom(before.history())) {
+      kept.fork();
       // Version numbers may now stand for other rows.
       List.copyOf(parts.keySet()).forEach(this::drop);
     } else if (before != null && !isLater(next, before)) {

@@ -102,7 +102,7 @@ final class RemoteShares implements AutoCloseable {
           throw new IOException(why, e);
         }
         unfit.clear();
-        LockSupport.parkNanos(POLL.toNanos());
+        LockSupport.parkNanos(HIRING.toNanos() / 20);
       }
     }
   }

@@ -38,6 +38,7 @@ Most were found by `PastPropertyTest`, whose model was written from the rules an
 | An earlier revert is a build like any other | A second revert brought the first writer's changes back, or called them contested. A version now records what its revert left out |
 | A build acts at its cut | It acts where it is published. An overwrite in between hides the job's value, which is never stored, so that tag cannot be mended |
 | A `put` touches every tag of its row | `--over-builds` then removed a tag that only a later build had added |
+| A change's date is when it was saved | After a restore the log holds its time, so a revert found no change in its period. It now goes by the batch's time, and a lone origin's downtime begins an era |
 | An increment never grows a row | A counter gains digits, and was refused at the limit |
 | A new fault code is harmless | A `Writer` of 0.4.1 could not read the receipt |
 | A counter keeps its name | Yesterday's dated counter vanishes from a good build |

@@ -91,13 +91,20 @@ class RevertTest extends TableStory {
   }
 
   @Test
-  void aRestoredTableRefusesAPeriodFromBeforeItsRestore() {
-    create("spend");
-    run("backup", "--table", "spend", "--to", dir.resolve("backup"));
-    run("restore", "--from", dir.resolve("backup"), "--as", "again");
-
-    assertThat(origin.run("revert", "--table", "again", "--writer", "", "--since", "1h").err())
+  void aRestoredTablesPastBeginsAtItsRestoreAndGoesByWhenChangesWereSaved() throws IOException {
+    create("former");
+    run("backup", "--table", "former", "--to", dir.resolve("backup"));
+    run("restore", "--from", dir.resolve("backup"), "--as", "spend");
+    assertThat(origin.run("revert", "--table", "spend", "--writer", "", "--since", "1h").err())
         .contains("the earliest is 20");
-    assertThat(run("history", "k", "--table", "again").out()).contains("build, version 1");
+    assertThat(run("history", "k", "--table", "spend").out()).contains("build, version 1");
+    long restored = lastSecond();
+
+    write("etl", "{'op': 'set_tags', 'key': 'k', 'tags': {'v': 'junk'}}");
+
+    assertThat(lastSecond()).isGreaterThan(restored);
+    assertThat(tags("--at-time", restored)).isEqualTo("{'v':'former'}");
+    run("revert", "--table", "spend", "--writer", "etl", "--since", restored + 1, "--wait");
+    assertThat(tags()).isEqualTo("{'v':'former'}");
   }
 }

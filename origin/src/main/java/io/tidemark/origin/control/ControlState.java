@@ -33,6 +33,10 @@ public final class ControlState implements ReplicatedState {
    */
   public record Applied(
       long commands, Control control, Tickets tickets, Tenures tenures, @Nullable Catalog catalog) {
+    private Applied with(Control next) {
+      return new Applied(commands, next, tickets, tenures, catalog);
+    }
+
     private void write(FieldWriter out) {
       out.uint(1, commands).message(2, control::write).message(3, tickets::write);
       out.message(4, tenures::write).optionalBytes(5, catalog == null ? null : catalog.toBytes());
@@ -205,14 +209,20 @@ public final class ControlState implements ReplicatedState {
     return catalog == null ? EpochHistory.NONE : catalog.history();
   }
 
+  @Override
+  public void downtimeCounted(Context context) {
+    Applied now = applied;
+    if (features().contains(Features.RELEASE_5)) {
+      applied = now.with(now.control().remembering(context));
+    }
+  }
+
   /** No listener is told: this happens with every batch of erasures, and none waits for it. */
   @Override
   public void erased(long after, Context context) {
     Applied now = applied;
     Erasures next = now.control().erasures().logged(after, context.head(), context.wallMillis());
-    applied =
-        new Applied(
-            now.commands(), now.control().with(next), now.tickets(), now.tenures(), now.catalog());
+    applied = now.with(now.control().with(next));
   }
 
   @Override

@@ -30,6 +30,8 @@ public record Past(List<Era> eras) {
 
   private static final long ALWAYS_BYTES = 1 << 30;
 
+  private static final long SLIP_MILLIS = 100;
+
   /**
    * A stretch in which one version was live. It ends where the next begins.
    *
@@ -45,18 +47,29 @@ public record Past(List<Era> eras) {
       long sinceMillis,
       long snapshotMillis,
       VersionChain chain) {
-    /** The same on the snapshot of the era before, if its version is one delta from that one's. */
+    /** What makes a Unix time of the ledger's, which leaves out a lone origin's downtime. */
+    public long downMillis() {
+      return unixMillis - sinceMillis;
+    }
+
+    private boolean continues(Era before) {
+      return version == before.version
+          && Math.abs(downMillis() - before.downMillis()) < SLIP_MILLIS;
+    }
+
+    /** The same on the snapshot of the era before, if it has that version or one delta more. */
     private Era onTopOf(Era before) {
       Transfer link = chain.last();
+      if (version == before.version) {
+        return on(before.chain, before.snapshotMillis);
+      }
       return link.base() == before.version && before.chain.canTake(link)
-          ? new Era(
-              version,
-              position,
-              unixMillis,
-              sinceMillis,
-              before.snapshotMillis,
-              before.chain.plus(link))
+          ? on(before.chain.plus(link), before.snapshotMillis)
           : this;
+    }
+
+    private Era on(VersionChain other, long otherMillis) {
+      return new Era(version, position, unixMillis, sinceMillis, otherMillis, other);
     }
 
     private void write(FieldWriter out) {
@@ -79,12 +92,10 @@ public record Past(List<Era> eras) {
     }
   }
 
-  /** Begins an era, unless the last has this version and chain. */
+  /** Begins an era, unless the last has this version, chain and downtime. */
   public Past with(long version, VersionChain chain, long head, long unixMillis, long nowMillis) {
     Era last = eras.isEmpty() ? null : eras.getLast();
-    if (last != null && last.version == version && last.chain.equals(chain)) {
-      return this;
-    }
+
     boolean sameSnapshot = last != null && last.chain.snapshot().equals(chain.snapshot());
     var next =
         new Era(
@@ -94,7 +105,9 @@ public record Past(List<Era> eras) {
             nowMillis,
             last != null && sameSnapshot ? last.snapshotMillis : nowMillis,
             chain);
-    return new Past(Stream.concat(eras.stream(), Stream.of(next)).toList());
+    return last != null && next.continues(last) && last.chain.equals(chain)
+        ? this
+        : new Past(Stream.concat(eras.stream(), Stream.of(next)).toList());
   }
 
   /** Without what is too old or too large, or holds a row that is due to leave the disks. */
@@ -129,7 +142,7 @@ public record Past(List<Era> eras) {
           || i == eras.size() - 1
           || era.snapshotMillis - kept.getLast().snapshotMillis >= apartMillis) {
         kept.add(era);
-      } else if (era.version != kept.getLast().version) {
+      } else if (!era.continues(kept.getLast())) {
         kept.add(era.onTopOf(kept.getLast()));
       }
     }

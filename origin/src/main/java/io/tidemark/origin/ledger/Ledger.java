@@ -124,9 +124,13 @@ public final class Ledger {
       control.epochBegan(epochs.history());
     }
     boolean markDue = Batch.markPeriod(entry.wallMillis()) > Batch.markPeriod(wallMillis);
+    long downMillis = unixMillis - wallMillis;
     wallMillis = Math.max(wallMillis, entry.wallMillis());
     if (entry.level().has(FeatureLevel.NUMBERED_FIELDS)) {
       unixMillis = Math.max(unixMillis, entry.wallMillis() + entry.downMillis());
+      if (unixMillis - wallMillis != downMillis) {
+        control.downtimeCounted(context(id));
+      }
     }
     room = isStrict() ? entry.room() : LedgerRoom.MOST;
     writers.limitTo(room);
@@ -439,12 +443,14 @@ public final class Ledger {
         : seed == null || !seed.id().equals(Copy.SEED);
   }
 
+  private ReplicatedState.Context context(UUID id) {
+    return new ReplicatedState.Context(
+        id, index, head, wallMillis, gate(), epochs.history(), unixMillis);
+  }
+
   private Outcome command(Proposal.Command command, UUID id) {
     long live = control.liveBuild();
-    var context =
-        new ReplicatedState.Context(
-            id, index, head, wallMillis, gate(), epochs.history(), unixMillis);
-    byte[] answer = control.apply(command.bytes(), context);
+    byte[] answer = control.apply(command.bytes(), context(id));
     if (sources.level().has(SENDER_HISTORY) && control.liveBuild() != live) {
       sources.withPassedReplays().forEach(cursorDeltas::described);
     }

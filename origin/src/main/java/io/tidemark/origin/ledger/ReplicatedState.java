@@ -63,6 +63,9 @@ public interface ReplicatedState {
   /** Notes that the batch from this position to the head has an erase or unerase. */
   default void erased(long after, Context context) {}
 
+  /** Notes that Unix time has moved against the ledger's, before that entry's writes. */
+  default void downtimeCounted(Context context) {}
+
   /** See {@link io.tidemark.core.Cursors#lastErasure}. */
   default @Nullable Long lastErasure() {
     return null;

@@ -55,6 +55,23 @@ class PastTest {
   }
 
   @Test
+  void aLoneOriginsDowntimeBeginsAnEraThatKeepsNoFurtherSnapshot() {
+    var first = new VersionChain(link(0, 0, GIGABYTE));
+    var fresh = new VersionChain(link(0, 1, GIGABYTE));
+    past = past.with(1, first, 0, 0, 0).with(1, fresh, 100, HOUR, HOUR);
+    past = past.with(1, fresh, 150, 3 * HOUR, HOUR).with(1, fresh, 160, 4 * HOUR, 2 * HOUR);
+    past =
+        past.with(1, new VersionChain(link(0, 2, GIGABYTE)), 200, 5 * HOUR, 3 * HOUR)
+            .trimmed(3 * HOUR, Duration.ofDays(2), Erasures.NONE);
+
+    assertThat(past.eras()).extracting(Past.Era::position).containsExactly(0L, 150L, 200L);
+    assertThat(past.eras())
+        .extracting(Past.Era::downMillis)
+        .containsExactly(0L, 2 * HOUR, 2 * HOUR);
+    assertThat(snapshots()).isEqualTo(2);
+  }
+
+  @Test
   void hourlyRewritesShortenIt() {
     for (version = 1; version < 30; version++) {
       keep(

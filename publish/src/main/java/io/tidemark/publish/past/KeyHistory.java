@@ -1,5 +1,7 @@
 package io.tidemark.publish.past;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Change;
@@ -41,6 +43,12 @@ public final class KeyHistory {
       @Nullable Logged change,
       @Nullable Tags before,
       @Nullable Tags after) {
+    private Entry dated(Times times) {
+      return change == null
+          ? this
+          : new Entry(times.savedAt(position), position, version, change, before, after);
+    }
+
     private long bytes() {
       return (change == null ? 0L : change.change().size()) + length(before) + length(after);
     }
@@ -53,7 +61,7 @@ public final class KeyHistory {
   private final EncodedRow key;
   private final byte @Nullable [] tag;
   private final int limit;
-  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long bytes;
   private long leftOut;
   private Rows rows = new Rows();
@@ -96,6 +104,8 @@ public final class KeyHistory {
           key, position, times.end(index), site, job, logged -> apply(logged, era.version()));
       position = times.end(index);
     }
+    entries =
+        entries.stream().map(entry -> entry.dated(times)).collect(toCollection(ArrayDeque::new));
   }
 
   /** Oldest first. */

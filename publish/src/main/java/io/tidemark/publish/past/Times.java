@@ -93,11 +93,25 @@ public record Times(List<Past.Era> eras, Log log, long head, long now, boolean w
     return lastBy(time, eras.get(era).position(), end(era));
   }
 
-  /** The same in a range of the log. */
+  /**
+   * When this cluster saved a change. Its own date is earlier if it is a standby's copy, or came
+   * while the log's time was held after a restore or a takeover.
+   */
+  long savedAt(long position) {
+    Past.Era era =
+        eras.reversed().stream()
+            .filter(each -> each.position() < position)
+            .findFirst()
+            .orElse(eras.getFirst());
+    long millis = log.range(position - 1, position).next().savedAtMillis() + era.downMillis();
+    return Math.max(log.timeAt(position), millis / 1000);
+  }
+
+  /** The last position in a range of the log that was saved by a time. */
   long lastBy(long time, long first, long last) {
     while (first < last) {
       long middle = first + (last - first + 1) / 2;
-      if (log.timeAt(middle) <= time) {
+      if (savedAt(middle) <= time) {
         first = middle;
       } else {
         last = middle - 1;

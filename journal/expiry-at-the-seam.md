@@ -51,6 +51,7 @@ That is now refused, but only if every lasting tag of the row came from the log.
 In the other it removed the tag, and the row should be empty. That was first left as a known issue. Now `BareRows` reads the tag's deadline from the hourly version. If that lacks the tag, it was removed or had expired by the publish, so each reading is replayed.
 If they differ, the build is refused, unless that edit alone has left the live row empty. That takes a table with deadlines, a nightly job that spans the upgrade, and a row with no tags.
 I first let any live row with no tags decide. In 288 stories on a real 0.4.1 that was wrong twice, where the log had removed a tag that the nightly job dropped.
+I also gave all of a row's edits one reading, and so never tried one build setting a tag and the next removing it. Each edit now has its own, and a row with over 1,024 readings is refused.
 The marks no longer wait for `release-5`, as 0.4.1 reads only the names. Otherwise every night of a slow upgrade could be asked.
 
 ## The test

@@ -12,11 +12,13 @@ import tools.jackson.databind.JsonNode;
  *
  * @param offset the last that is saved
  * @param generation how often it was rewound
+ * @param startedHere whether a build started it at that offset
  * @param mark its {@link Epochs}, or {@link Epochs#ADRIFT}
  */
 record SourceStanding(
     long offset,
     long generation,
+    boolean startedHere,
     String mark,
     String identity,
     boolean retired,
@@ -30,6 +32,8 @@ record SourceStanding(
           new SourceStanding(
               source.path("offset").asLong(),
               source.path("generation").asLong(),
+              source.path("started_by").asLong(0) != 0
+                  && source.path("started_at").asLong(-1) == source.path("offset").asLong(),
               source.path("mark").asString(""),
               source.path("identity").asString(""),
               source.path("retired").asBoolean(),
@@ -40,8 +44,10 @@ record SourceStanding(
 
   /** Whether it stands where a stamp with no epoch put it, and no connector has accepted that. */
   boolean isUnchecked() {
+    // Origins note such a stamp only under release-5. Any connector's write leaves an identity.
+    boolean untouched = startedHere && (adrift() || (identity.isEmpty() && mark.isEmpty()));
     return offset >= 0
-        && elections.uncheckedAfterMillis() > 0
+        && (elections.uncheckedAfterMillis() > 0 || untouched)
         && elections.leaderEpoch() < 0
         && Epochs.parse(mark).latest().isEmpty();
   }

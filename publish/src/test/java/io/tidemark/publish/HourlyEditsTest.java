@@ -272,6 +272,38 @@ class HourlyEditsTest extends ExpiringStory {
     assertThat(nightly(cap(1))).isNull();
   }
 
+  @ParameterizedTest(name = "by release 0.4.1: {0}")
+  @ValueSource(booleans = {false, true})
+  void oneHourlySetsATagAndTheNextRemovesIt(boolean old) throws IOException {
+    write(count(1, 1));
+    Tags first = OTHER.withDeadline(now + 20);
+    cutAfter(Change.put(bytes("u"), first));
+    long nightlyCut = cut;
+    Map<String, Tags> nightlyRead = read;
+    origin.chunks.tamper = old ? HourlyEditsTest::unmarked : rows -> rows;
+    now += 100;
+    cutAfter(Change.delete("other"));
+    hourly(cap(2));
+    long setter = origin.history().live().orElseThrow().number();
+    now += 100;
+    cutAfter(Change.delete("other"));
+    now += 10;
+    write(Change.delete("other"));
+    hourly(Tags.EMPTY);
+    origin.chunks.tamper = rows -> rows;
+    now += 100;
+    write(Change.delete("other"));
+    assertThat(live(now)).containsEntry("u", Tags.EMPTY);
+    origin.dropChain(setter);
+    cut = nightlyCut;
+    read = nightlyRead;
+    if (old) {
+      assertThatThrownBy(() -> nightly(first)).hasMessageContaining("empty or absent");
+    } else {
+      assertThat(nightly(first)).isEqualTo(Tags.EMPTY);
+    }
+  }
+
   private static byte[] bytes(String text) {
     return text.getBytes(UTF_8);
   }

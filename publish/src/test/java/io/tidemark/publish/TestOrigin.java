@@ -342,6 +342,14 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
             .toList());
   }
 
+  /** As when a retired version can no longer be restored. */
+  void dropChain(long number) {
+    published.replaceAll(v ->
+        v.number() != number
+            ? v
+            : version(v.number(), v.terms(), v.position(), v.rows(), null, v.deltas(), false));
+  }
+
   private Published version(
       long number,
       Terms terms,

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,27 @@ final class BareRows implements Closeable {
       Kept build, long cutTime, @Nullable Map<ByteBuffer, Value> recorded, Set<ByteBuffer> names) {
     private boolean isUnmarked() {
       return recorded != null && recorded.values().stream().anyMatch(Edits::isUnmarked);
+    }
+  }
+
+  /** The readings of a row's unmarked edits: each can have any of these deadlines. */
+  private record Fates(long[] deadlines, int edits) {
+    private static final int MOST_READINGS = 1024;
+
+    boolean areTooMany() {
+      return Math.pow(deadlines.length, edits) > MOST_READINGS;
+    }
+
+    int readings() {
+      return (int) Math.pow(deadlines.length, edits);
+    }
+
+    /** Gives the edits' deadlines in turn. In reading 0, all are removals. */
+    LongSupplier of(int reading) {
+      return LongStream.iterate(reading, rest -> rest / deadlines.length)
+              .map(rest -> deadlines[(int) (rest % deadlines.length)])
+              .iterator()
+          ::nextLong;
     }
   }
 
@@ -93,21 +116,23 @@ final class BareRows implements Closeable {
     for (var each : bare.entrySet()) {
       EncodedRow key = each.getKey();
       List<Logged> changes = Objects.requireNonNull(lacked.get(key));
+      Fates fates = fates(each.getValue(), changes, time);
       List<Boolean> exists =
-          deadlines(each.getValue(), changes, time)
-              .mapToObj(deadline -> {
+          IntStream.range(0, fates.areTooMany() ? 1 : fates.readings())
+              .mapToObj(reading -> {
                 var rows = new Rows(keys);
                 rows.set(key, built.get(key));
-                rows.apply(history(key, each.getValue(), changes, shown, deadline));
+                rows.apply(history(key, each.getValue(), changes, shown, fates.of(reading)));
                 return rows.at(key, time) != null;
               })
               .distinct()
+              .limit(2)
               .toList();
       // An edit alone can have left the live row empty only by a removal.
       boolean alone = !logged.contains(key) && isAlone(each.getValue(), log);
       EncodedRow live = base.at(key, time);
       boolean removed = alone && live != null && LaterBuilds.tags(live).isEmpty();
-      boolean known = exists.size() == 1 || removed;
+      boolean known = (exists.size() == 1 && !fates.areTooMany()) || removed;
       doubted = known ? doubted : key;
       boolean empty = known && exists.getFirst();
       next.set(key, empty ? EncodedRow.ofKey(key.key()) : null);
@@ -120,17 +145,21 @@ final class BareRows implements Closeable {
     return entries.size() == 1 && entries.getFirst().build.cut() >= log.after();
   }
 
-  /** A deadline for each way in which an unmarked edit can have ended, with a removal first. */
-  private LongStream deadlines(List<Entry> entries, List<Logged> changes, long time) {
-    if (!expiring || entries.stream().noneMatch(Entry::isUnmarked)) {
-      return LongStream.of(REMOVED);
-    }
+  /** A tag can have been removed, or have expired by now or before any later removal. */
+  private Fates fates(List<Entry> entries, List<Logged> changes, long time) {
     LongStream removals =
-        changes.stream()
-            .map(Logged::change)
-            .filter(change -> change.op() == Change.Op.REMOVE_TAGS)
-            .mapToLong(Change::time);
-    return LongStream.concat(LongStream.of(REMOVED, time), removals).distinct();
+        LongStream.concat(
+            entries.stream().skip(1).mapToLong(Entry::cutTime),
+            changes.stream()
+                .map(Logged::change)
+                .filter(change -> change.op() == Change.Op.REMOVE_TAGS)
+                .mapToLong(Change::time));
+    return new Fates(
+        LongStream.concat(LongStream.of(REMOVED, time), removals).distinct().toArray(),
+        entries.stream()
+            .filter(entry -> expiring && entry.isUnmarked())
+            .mapToInt(entry -> entry.names.size())
+            .sum());
   }
 
   private List<Change> history(
@@ -138,12 +167,12 @@ final class BareRows implements Closeable {
       List<Entry> entries,
       List<Logged> changes,
       Function<Entry, Dated> shown,
-      long deadline) {
+      LongSupplier assumed) {
     var all = new ArrayList<>(changes);
     for (Entry entry : entries) {
       Dated version = expiring && entry.isUnmarked() ? shown.apply(entry) : null;
       long cut = entry.build.cut();
-      for (Change write : writes(key, entry, version, deadline)) {
+      for (Change write : writes(key, entry, version, assumed)) {
         all.add(new Logged(cut, "", cut, false, write.at(entry.cutTime)));
       }
     }
@@ -155,10 +184,10 @@ final class BareRows implements Closeable {
    * An entry as changes, with the tags' deadlines but not their values.
    *
    * @param version rows from after its build; null if the record says enough
-   * @param assumed the deadline of a tag that those lack, if it had passed by their time
+   * @param assumed gives the deadline of each tag that those lack, if it had passed by their time
    */
   private static List<Change> writes(
-      EncodedRow key, Entry entry, @Nullable Dated version, long assumed) {
+      EncodedRow key, Entry entry, @Nullable Dated version, LongSupplier assumed) {
     if (entry.recorded == null) {
       return List.of(Change.delete(key.key()));
     }
@@ -171,7 +200,7 @@ final class BareRows implements Closeable {
       long deadline = tag != null && Edits.isSet(tag) ? tag.deadline() : REMOVED;
       if (version != null) {
         Value seen = kept.get(name);
-        deadline = seen != null ? seen.deadline() : Math.min(assumed, version.time());
+        deadline = seen != null ? seen.deadline() : Math.min(assumed.getAsLong(), version.time());
         deadline = deadline > entry.cutTime ? deadline : REMOVED;
       }
       if (deadline == REMOVED) {

@@ -62,12 +62,11 @@ public final class PublishRoutes {
   private static final String DIGEST = "[0-9a-f]{32}";
   private static final int OPEN_UPLOADS = 4;
   private static final int REQUEST_BYTES = 16 << 20;
-  private static final Duration EVENT_INTERVAL = Duration.ofMillis(250);
+  
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(20);
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(10);
 
-  /** How long the parts of a build wait for one more to start. */
-  private static final Duration GATHERING = Duration.ofMinutes(10);
+  
 
   private static final Duration RESUMABLE = Duration.ofMinutes(10);
 
@@ -215,7 +214,7 @@ public final class PublishRoutes {
         out -> {
           Party party = join((int) uploader, (int) parts, member);
           try {
-            serve(party, asked, (int) uploader, leads, request, out);
+            new PublishEvents(site, party, (int) uploader, request, out).stream(asked, leads);
           } finally {
             party.leave((int) uploader, member);
             if (party.isOver()) {
@@ -288,80 +287,6 @@ public final class PublishRoutes {
                 known != null && known.admits(uploader, parts, member) ? known : fresh.get());
   }
 
-  /** Streams one member's events. */
-  private void serve(
-      Party party,
-      PublishRequest asked,
-      int uploader,
-      BooleanSupplier leads,
-      Request request,
-      OutputStream out)
-      throws IOException {
-    while (!awaitAny(party.whole)) {
-      if (!request.isConnected() || !leads.getAsBoolean()) {
-        send(out, failure(ApiException.unavailable("this origin no longer leads")));
-        return;
-      } else if (site.versions().history().withId(asked.id()).isPresent() && !asked.dryRun()) {
-        // The other parts may have heard so, and will not come.
-        send(out, failure(ApiException.unavailable("a version has taken this id meanwhile")));
-        return;
-      } else if (party.sinceLastJoined().compareTo(GATHERING) > 0) {
-        send(
-            out,
-            failure(
-                new ApiException(
-                    409,
-                    "part_missing",
-                    "no command has come for part %s of %d: all parts must run at the same time"
-                        .formatted(party.missing(), party.size()))));
-        return;
-      }
-      send(
-          out,
-          new Job.Progress(
-              "waiting for part %s of %d".formatted(party.missing(), party.size()), 0));
-    }
-    // A lone command has yet to hear anything, so a refusal is the answer itself.
-    while (!awaitAny(party.opened, party.last)) {
-      if (party.size() > 1 || site.remote().isPlaced()) {
-        send(out, party.job.progress());
-      }
-    }
-    if (party.size() == 1 && party.opened.isCompletedExceptionally() && !site.remote().isPlaced()) {
-      throw Errors.explain(party.opened.exceptionNow());
-    } else if (party.opened.state() == Future.State.SUCCESS) {
-      var event = new LinkedHashMap<>(party.opened.join());
-      event.putAll(
-          Json.object(
-              "first_file", party.firstFileOf(uploader), "last_silence_ms", LastSilence.MILLIS));
-      send(out, event);
-    }
-    Consent consent = party.job.consent();
-    for (int put = 0; request.isConnected(); ) {
-      CompletableFuture<?> next = consent.nextQuestion();
-      int question = consent.question();
-      if (question > put && party.confirms(uploader)) {
-        send(
-            out, Json.object("step", party.job.progress().step(), "share", 0, "confirm", question));
-        put = question;
-      }
-      awaitAny(party.last, next);
-      if (party.last.isDone()) {
-        send(out, party.last.join());
-        return;
-      }
-      send(out, party.job.progress());
-    }
-  }
-
-  /** False if none has ended by the time of the next event. */
-  private static boolean awaitAny(CompletableFuture<?>... futures) {
-    return CompletableFuture.anyOf(futures)
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, EVENT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
-  }
-
   /** The name in its certificate, or else the one that it gives. */
   static String sender(Request request, BuildSite site) {
     String given = request.query("writer");
@@ -373,10 +298,7 @@ public final class PublishRoutes {
         : WriteBody.checkedName("writer", given);
   }
 
-  private static void send(OutputStream out, Object event) throws IOException {
-    out.write(Json.bytes(event));
-    out.flush();
-  }
+  
 
   /** Does the publish, cleans up, and gives the last event. Only the first that it gives counts. */
   private void work(Party party, Run run) {
@@ -410,7 +332,7 @@ public final class PublishRoutes {
               : Errors.explain(e);
       // The message may quote a key.
       LOG.info("publish ended with an error: {}", error.code());
-      var event = failure(error);
+      var event = PublishEvents.failure(error);
       if (e instanceof WrongStampException wrong) {
         event.putAll(wrong.fields());
       }
@@ -424,10 +346,7 @@ public final class PublishRoutes {
     }
   }
 
-  private static Map<String, @Nullable Object> failure(ApiException error) {
-    return Json.object(
-        "status", error.status(), "error", error.code(), "message", error.getMessage());
-  }
+  
 
   /** The event that says where the rows go. */
   private Map<String, @Nullable Object> opening(String name, Crew crew, PublishRequest asked) {
@@ -474,7 +393,7 @@ public final class PublishRoutes {
 
   private Object build(Job job, Publication publication, List<SentRows.Sums> sent)
       throws IOException, InterruptedException {
-    while (!turn.tryAcquire(EVENT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+    while (!turn.tryAcquire(PublishEvents.INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
       job.report("waiting for another publish", 0);
     }
     try {

@@ -7,11 +7,13 @@ import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.parts.PartStanding;
 import io.tidemark.store.NotReadyException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -33,15 +35,24 @@ final class Division {
     this.able = able;
   }
 
-  /** Among the servers that are heard, and best those that are level and well. */
+  /**
+   * Among the servers that are heard, and best those that are level and well, and are not copying a
+   * part.
+   */
   static List<Builder> of(Servers servers, Set<String> without) {
+    Set<String> joining =
+        servers.placement().parts().stream()
+            .flatMap(part -> Stream.ofNullable(part.move()))
+            .map(Placement.Move::to)
+            .collect(Collectors.toSet());
     var able = new ArrayList<List<Node>>();
     for (int part = 0; part < Placement.PARTS; part++) {
       List<Node> heard = nodes(servers.those(part, _ -> true).stream(), without);
       List<Node> well =
           nodes(
               servers.those(part, PartStanding::level).stream()
-                  .filter(server -> server.problem().isEmpty()),
+                  .filter(server ->
+                      server.problem().isEmpty() && !joining.contains(server.node.name())),
               without);
       if (heard.isEmpty()) {
         throw new NotReadyException("no table server can build groups " + Placement.groupsOf(part));
@@ -82,7 +93,11 @@ final class Division {
 
   /** To a server that has room, or can pass one of its groups on. */
   private boolean give(int group, Set<Node> tried) {
-    for (Node server : able.get(group / GROUPS_A_PART)) {
+    // The least busy first, so that each part's result is copied from as many as can be.
+    for (Node server :
+        able.get(group / GROUPS_A_PART).stream()
+            .sorted(Comparator.comparingInt(each -> groupsOf(each).size()))
+            .toList()) {
       if (tried.add(server)) {
         Groups own = groupsOf(server);
         if (own.size() < most || own.numbers().stream().anyMatch(other -> give(other, tried))) {

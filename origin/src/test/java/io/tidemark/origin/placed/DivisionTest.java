@@ -34,6 +34,7 @@ class DivisionTest {
 
     assertThat(builders.stream().flatMap(each -> each.groups().numbers().stream()))
         .containsExactlyElementsOf(Groups.ALL.numbers());
+    assertThat(builders.stream().map(Builder::server).distinct()).hasSize(servers);
     assertThat(builders)
         .allMatch(each ->
             able.get(each.part()).contains(each.server())

@@ -1,21 +1,21 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.node.http.ApiException;
-import java.util.function.BooleanSupplier;
-import io.tidemark.publish.build.BuildSite;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.origin.control.Consent;
-import java.time.Duration;
-import java.io.IOException;
-import io.tidemark.publish.build.Job;
+import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.formats.Json;
+import io.tidemark.node.http.ApiException;
+import io.tidemark.node.http.Request;
+import io.tidemark.origin.control.Consent;
+import io.tidemark.publish.build.BuildSite;
+import io.tidemark.publish.build.Job;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
-import io.tidemark.api.publish.PublishRequest;
-import io.tidemark.node.http.Request;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to one command of a {@link Party}, as lines of JSON. */
 record PublishEvents(BuildSite site, Party party, int uploader, Request request, OutputStream out) {
@@ -28,8 +28,13 @@ record PublishEvents(BuildSite site, Party party, int uploader, Request request,
   void stream(PublishRequest asked, BooleanSupplier leads) throws IOException {
     while (!awaitAny(party.whole)) {
       ApiException end = whyNotWait(asked, leads);
-      if (end != null) { send(failure(end)); return; }
-      send(new Job.Progress("waiting for part %s of %d".formatted(party.missing(), party.size()), 0));
+      if (end != null) {
+        send(failure(end));
+        return;
+      }
+      send(
+          new Job.Progress(
+              "waiting for part %s of %d".formatted(party.missing(), party.size()), 0));
     }
     open();
     follow();
@@ -42,20 +47,29 @@ record PublishEvents(BuildSite site, Party party, int uploader, Request request,
       // The other parts may have heard so, and will not come.
       return ApiException.unavailable("a version has taken this id meanwhile");
     } else if (party.sinceLastJoined().compareTo(GATHERING) > 0) {
-      return new ApiException(409, "part_missing", "no command has come for part %s of %d: all parts must run at the same time".formatted(party.missing(), party.size()));
+      return new ApiException(
+          409,
+          "part_missing",
+          "no command has come for part %s of %d: all parts must run at the same time"
+              .formatted(party.missing(), party.size()));
     }
     return null;
   }
 
   private void open() throws IOException {
-    // A command of 0.4.1 takes no event before the upload's name, and a refusal as the answer itself.
+    // A command of 0.4.1 takes no event before the upload's name, and a refusal as the answer
+    // itself.
     boolean quiet = party.size() == 1 && !site.remote().isPlaced();
     while (!awaitAny(party.opened)) {
-      if (!quiet) { send(party.job.progress()); }
+      if (!quiet) {
+        send(party.job.progress());
+      }
     }
     if (!party.opened.isCompletedExceptionally()) {
       var event = new LinkedHashMap<>(party.opened.join());
-      event.putAll(Json.object("first_file", party.firstFileOf(uploader), "last_silence_ms", LastSilence.MILLIS));
+      event.putAll(
+          Json.object(
+              "first_file", party.firstFileOf(uploader), "last_silence_ms", LastSilence.MILLIS));
       send(event);
     } else if (quiet) {
       throw Errors.explain(party.opened.exceptionNow());
@@ -72,18 +86,25 @@ record PublishEvents(BuildSite site, Party party, int uploader, Request request,
         put = question;
       }
       awaitAny(party.last, next);
-      if (party.last.isDone()) { send(party.last.join()); return; }
+      if (party.last.isDone()) {
+        send(party.last.join());
+        return;
+      }
       send(party.job.progress());
     }
   }
 
   /** False if none has ended by the time of the next event. */
   private static boolean awaitAny(CompletableFuture<?>... futures) {
-    return CompletableFuture.anyOf(futures).handle((_, _) -> true).completeOnTimeout(false, INTERVAL.toMillis(), TimeUnit.MILLISECONDS).join();
+    return CompletableFuture.anyOf(futures)
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   static Map<String, @Nullable Object> failure(ApiException error) {
-    return Json.object("status", error.status(), "error", error.code(), "message", error.getMessage());
+    return Json.object(
+        "status", error.status(), "error", error.code(), "message", error.getMessage());
   }
 
   private void send(Object event) throws IOException {

@@ -29,9 +29,7 @@ import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.OffsetIndex;
 import io.tidemark.publish.build.SentRows;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +38,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -62,11 +59,9 @@ public final class PublishRoutes {
   private static final String DIGEST = "[0-9a-f]{32}";
   private static final int OPEN_UPLOADS = 4;
   private static final int REQUEST_BYTES = 16 << 20;
-  
+
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(20);
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(10);
-
-  
 
   private static final Duration RESUMABLE = Duration.ofMinutes(10);
 
@@ -298,8 +293,6 @@ public final class PublishRoutes {
         : WriteBody.checkedName("writer", given);
   }
 
-  
-
   /** Does the publish, cleans up, and gives the last event. Only the first that it gives counts. */
   private void work(Party party, Run run) {
     String name = UUID.randomUUID().toString();
@@ -345,8 +338,6 @@ public final class PublishRoutes {
       run.ended().complete(true);
     }
   }
-
-  
 
   /** The event that says where the rows go. */
   private Map<String, @Nullable Object> opening(String name, Crew crew, PublishRequest asked) {

@@ -1,4 +1,5 @@
-# For placed tables. Add it to kustomization.yaml. Before scaling down, run `tidemark table-servers remove` for the last pod.
+# For placed tables. Add it to kustomization.yaml.
+# Before scaling down, run `tidemark table-servers remove` for the last pod.
 apiVersion: v1
 kind: Service
 metadata: {name: tidemark-table-server}

@@ -136,7 +136,9 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: The table {{ $labels.table }} has grown by {{ $value | humanize }}B in ten minutes, on hosts that are nearly full.
+          summary: >-
+            The table {{ $labels.table }} has grown by {{ $value | humanize }}B in ten minutes,
+            on hosts that are nearly full.
           runbook: docs/runbook.md#tidemarktablefillshosts
       - alert: TidemarkTableNearLimit
         expr: min by (cluster, table) (tidemark_table_size_bytes / tidemark_table_max_size_bytes) > 0.8

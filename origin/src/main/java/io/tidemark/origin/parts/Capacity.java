@@ -3,7 +3,7 @@ package io.tidemark.origin.parts;
 import io.tidemark.core.Catalog;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Placement;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -45,7 +45,7 @@ public final class Capacity {
   }
 
   private final long memoryBytes;
-  private final Map<Object, Need> tables = new IdentityHashMap<>();
+  private final Map<Object, Need> tables = new HashMap<>();
 
   /** {@code memoryBytes} is what the rows of all tables may take. */
   public Capacity(long memoryBytes) {
@@ -69,7 +69,7 @@ public final class Capacity {
 
   /** It leaves room for any one table's next version, in memory and on the disk. */
   synchronized boolean fitsAnother(Object table, Need now, long freeDiskBytes) {
-    var all = new IdentityHashMap<>(tables);
+    var all = new HashMap<>(tables);
     all.put(table, now.plusOne());
     LongSummaryStatistics memory = each(all, need -> need.parts * need.memoryBytes);
     long toCopy = each(all, need -> need.joining * need.retainedBytes).getSum();

@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /**
  * Takes what a node's parents send, keeps in touch with them, and does as the {@link Choice} says.
@@ -322,13 +321,14 @@ final class Parents implements Parent.Owner {
     parent.pace(askedMillis.getAsInt());
     parent.follow(live.head(), true, now);
     // A table server has a primary for each of its parts.
-    LOG.atLevel(self.role() == Role.TABLE_SERVER ? Level.DEBUG : Level.INFO)
-        .log(
-            "primary {} -> {} at position {}: {}",
-            former == null ? "none" : former.node.name(),
-            parent.node.name(),
-            live.head(),
-            why.reason());
+    Consumer<String> log = self.role() == Role.TABLE_SERVER ? LOG::debug : LOG::info;
+    log.accept(
+        "primary %s -> %s at position %s: %s"
+            .formatted(
+                former == null ? "none" : former.node.name(),
+                parent.node.name(),
+                live.head(),
+                why.reason()));
     roster.primary(parent);
     if (former != null) {
       demote(former, why.overtook(), now);

@@ -1,5 +1,7 @@
 # What a build costs
 
+[The next round](long-log.md) closed most of what this page leaves open.
+
 ## The problem
 
 On release 0.4.1, builds and rollbacks failed past 70 GB of log. One changed row took 41 s after an hour's log. A rewrite cost an origin 23 s of processor for a million

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Half of the hash of each change's key, for the newest stretches of the log. Searching those costs
- * a hundredth of unpacking the batches. Each stretch is a file that does not outlive the process.
+ * far less than unpacking the batches. Each stretch is a file that does not outlive the process.
  * One that is missing, damaged or of another history only means that its batches are all read. Safe
  * on any thread.
  */

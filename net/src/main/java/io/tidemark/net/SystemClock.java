@@ -35,6 +35,8 @@ public final class SystemClock implements Clock {
   private final HardwareClock hardware =
       new HardwareClock(Path.of("/sys/class/rtc/rtc0/since_epoch"), this::nanos);
 
+  private final StolenTime stolen = new StolenTime(Path.of("/proc/stat"));
+
   private SystemClock() {}
 
   /** Brings {@link #missedMillis} up to date. It may block for some milliseconds. */
@@ -77,6 +79,11 @@ public final class SystemClock implements Clock {
   @Override
   public long threadNanos() {
     return read(CLOCK_THREAD_CPUTIME_ID);
+  }
+
+  @Override
+  public double stolenPerRun() {
+    return stolen.perRun(nanos());
   }
 
   private static long read(int clock) {

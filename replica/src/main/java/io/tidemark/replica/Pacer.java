@@ -94,7 +94,9 @@ final class Pacer {
     long ran = env.clock().threadNanos() - ranBefore;
     if (needsOnlyACore) {
       long now = env.clock().nanos();
-      share.note(now, ran, now - start - ran);
+      // Giving way would win back none of what is stolen, and leave the other cores idle.
+      long stolen = (long) ((double) ran * env.clock().stolenPerRun());
+      share.note(now, ran, now - start - ran - stolen);
     }
     long cost = (long) (ran / share.cores());
     account.paidUpAtNanos.updateAndGet(paidUpAt -> Math.max(paidUpAt, start) + cost);

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.lang.foreign.MemorySegment;
 import static io.tidemark.store.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -63,8 +64,14 @@ final class Index {
 
   /** Empties a new index. */
   static long cleared(long index) {
-    for (int position = 0; position < capacity(index); position++) {
-      MEMORY.set(JAVA_LONG, Block.body(block(index)) + 8L * position, mask(index));
+    long body = Block.body(block(index));
+    long bytes = 8L * capacity(index);
+    if (bytes > 0) {
+      MEMORY.set(JAVA_LONG, body, mask(index));
+    }
+    // A loop over the slots runs too seldom to be compiled early in a load.
+    for (long done = Long.BYTES; done < bytes; done *= 2) {
+      MemorySegment.copy(MEMORY, body, MEMORY, body + done, Math.min(done, bytes - done));
     }
     return index;
   }

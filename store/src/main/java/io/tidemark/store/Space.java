@@ -92,7 +92,11 @@ final class Space {
     long address = take(1);
     Libc.attempt("madvise", pointer(address), UNIT_BYTES, Libc.MADV_HUGEPAGE);
     // A fault in Java code would keep a collection waiting, and with it every other thread.
-    Libc.attempt("memset", pointer(address), 0, UNIT_BYTES);
+    try {
+      Libc.call("madvise", pointer(address), UNIT_BYTES, Libc.MADV_POPULATE_WRITE);
+    } catch (IOException _) {
+      Libc.attempt("memset", pointer(address), 0, UNIT_BYTES); // Linux before 5.14.
+    }
     return address;
   }
 

@@ -18,6 +18,14 @@ public interface Clock {
     return nanos();
   }
 
+  /**
+   * For each second that this machine's cores have lately run, how long they were lent to other
+   * machines. A thread waits out that time even if it has a core to itself.
+   */
+  default double stolenPerRun() {
+    return 0;
+  }
+
   /** Wall time, which may be wrong by any amount and may jump. It never lowers staleness. */
   long wallMillis();
 

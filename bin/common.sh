@@ -112,11 +112,11 @@ rehearse() {
   local work kind
   echo "tidemark: preparing for quick starts, once"
   work=$(mktemp -d) || return 0
-  # The pipe waits for the two JVMs that this one starts.
+  # The pipe waits for the three JVMs that this one starts.
   env -u JAVA_TOOL_OPTIONS timeout 90 "$JAVA_HOME/bin/java" "@$home/conf/jvm/all" "@$home/conf/jvm/origin" "@$home/conf/jvm/brief" \
     -XX:-AOTClassLinking "-XX:AOTCacheOutput=$caches-origin.new" "-Dtidemark.home=$home" -cp "$1" \
     io.tidemark.cli.rehearsal.Origin "$work" "$caches" 2>&1 | cat >"$caches.log" || true
-  for kind in origin nodes commands; do
+  for kind in origin nodes host commands; do
     touch "$caches-$kind.new"
     mv "$caches-$kind.new" "$caches-$kind.aot"
   done

@@ -25,10 +25,15 @@ public final class Nodes {
     LogLines.install();
     Path dir = Path.of(args[0]);
     List<String> urls = List.of(args[1]);
-    Commands.run(Map.of(), "subscriber", "--help");
     RelayNode.start(
         options(dir, "relay", urls), BulkSettings.defaults(), StreamSettings.defaults());
-    NodeOptions options = options(dir, "subscriber", urls);
+    runSidecar(dir, "subscriber", urls);
+    Commands.finish();
+  }
+
+  static void runSidecar(Path dir, String name, List<String> urls) throws Exception {
+    Commands.run(Map.of(), "subscriber", "--help");
+    NodeOptions options = options(dir, "subscriber", name, urls);
     var sidecar = SidecarNode.start(options);
     sidecar.subscriber().awaitPosition(1, Duration.ofSeconds(30));
     try (var caller =
@@ -37,11 +42,14 @@ public final class Nodes {
         caller.call(Call.get(path));
       }
     }
-    Commands.finish();
   }
 
   static NodeOptions options(Path dir, String role, List<String> origins) throws IOException {
-    return NodeOptions.loopback(dir.resolve(role), role, origins)
+    return options(dir, role, role, origins);
+  }
+
+  private static NodeOptions options(Path dir, String role, String name, List<String> origins) throws IOException {
+    return NodeOptions.loopback(dir.resolve(name), name, origins)
         .withCredentials(Credentials.load(dir.resolve("pki").resolve(role)));
   }
 }

@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
-/** Runs an origin in this process, and {@link Nodes} and {@link Commands} in two others. */
+/** Runs an origin in this process, and {@link Nodes}, {@link Host} and {@link Commands} in others. */
 public final class Origin {
   private Origin() {}
 
@@ -25,18 +25,20 @@ public final class Origin {
     String output = "-XX:AOTCacheOutput=" + args[1];
     List<Process> others =
         List.of(
-            // Linking ahead would load a relay's classes into each of thousands of subscribers.
-            launch(Nodes.class, dir, url, output + "-nodes.new", "-XX:-AOTClassLinking"),
-            launch(Commands.class, dir, url, output + "-commands.new"));
+            // Linking ahead would load every role's classes into each node.
+            launch(Nodes.class, "command", dir, url, output + "-nodes.new", "-XX:-AOTClassLinking"),
+            // A short drill then makes as much code hot as a real load does.
+            launch(Host.class, "subscriber", dir, url, output + "-host.new", "-XX:CompileThresholdScaling=0.1"),
+            launch(Commands.class, "command", dir, url, output + "-commands.new"));
     for (Process other : others) {
       other.getInputStream().readAllBytes(); // It ends early, so all write their caches at once.
     }
     System.exit(0); // The folder is thrown away, so there is nothing to leave cleanly.
   }
 
-  private static Process launch(Class<?> main, Path dir, String url, String... flags)
+  private static Process launch(Class<?> main, String role, Path dir, String url, String... flags)
       throws IOException {
-    var builder = new ProcessBuilder(Jvm.command(List.of("command"), List.of(flags), main));
+    var builder = new ProcessBuilder(Jvm.command(List.of(role), List.of(flags), main));
     builder.command().addAll(List.of(dir.toString(), url));
     return builder.redirectError(Redirect.INHERIT).start();
   }
